@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures unthrottled exports of a local cluster. Linux only. See docs/export.md."""
+"""Measures unthrottled exports of a local cluster. Linux only. See docs/performance.md."""
 
 import argparse
 import json
@@ -31,13 +31,16 @@ class Progress(NamedTuple):
     cpu_seconds: float
 
 
-def run_sql(options: argparse.Namespace, sql: str) -> None:
+def create_client_command(options: argparse.Namespace) -> list[str]:
     password = (options.data_dir / "secrets" / "root.password").read_text().strip()
-    command = ["mariadb", "-h127.0.0.1", f"-P{options.port}", "-uroot", f"-p{password}"]
-    subprocess.run(command, input=sql, text=True, check=True)
+    return ["mariadb", f"-h{options.host}", f"-P{options.port}", "-uroot", f"-p{password}"]
 
 
-def insert_orders(options: argparse.Namespace, first_order_id: int) -> None:
+def run_sql(options: argparse.Namespace, sql: str) -> None:
+    subprocess.run(create_client_command(options), input=sql, text=True, check=True)
+
+
+def insert_orders(options: argparse.Namespace, first_order_id: int, row_count: int) -> None:
     generator = random.Random(first_order_id)
     words = [random.Random(seed).randbytes(4).hex() for seed in range(2000)]
 
@@ -54,13 +57,20 @@ def insert_orders(options: argparse.Namespace, first_order_id: int) -> None:
             f" '{generator.randbytes(16).hex()}', '{' '.join(generator.choices(words, k=8))}')"
         )
 
-    last_order_id = min(first_order_id + 100 * BATCH_ROW_COUNT, options.load_rows)
+    last_order_id = min(first_order_id + 100 * BATCH_ROW_COUNT, row_count)
     statements = [
         "INSERT INTO app.orders VALUES "
         + ",".join(map(format_row, range(start, min(start + BATCH_ROW_COUNT, last_order_id))))
         for start in range(first_order_id, last_order_id, BATCH_ROW_COUNT)
     ]
     run_sql(options, ";\n".join(statements))
+
+
+def load_orders(options: argparse.Namespace, row_count: int) -> None:
+    run_sql(options, SCHEMA)
+    starts = range(0, row_count, 100 * BATCH_ROW_COUNT)
+    with ProcessPoolExecutor(LOADER_COUNT) as pool:
+        list(pool.map(insert_orders, [options] * len(starts), starts, [row_count] * len(starts)))
 
 
 def get_cpu_seconds(pids: list[int]) -> float:
@@ -123,6 +133,7 @@ def measure_export(options: argparse.Namespace, pids: list[int]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--data-dir", type=Path, required=True)
+    parser.add_argument("--host", default="127.0.0.1")
     parser.add_argument("--port", type=int, default=15306)
     parser.add_argument("--load-rows", type=int, default=0, help="first create and fill app.orders")
     parser.add_argument("--database", default="app")
@@ -133,10 +144,7 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3)
     options = parser.parse_args()
     if options.load_rows:
-        run_sql(options, SCHEMA)
-        starts = range(0, options.load_rows, 100 * BATCH_ROW_COUNT)
-        with ProcessPoolExecutor(LOADER_COUNT) as pool:
-            list(pool.map(insert_orders, [options] * len(starts), starts))
+        load_orders(options, options.load_rows)
     status_command = [CELLGATE, "cluster", "status", "--json", f"--data-dir={options.data_dir}"]
     pids = [node["pid"] for node in json.loads(subprocess.check_output(status_command))["nodes"]]
     for _ in range(options.runs):

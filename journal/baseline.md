@@ -84,7 +84,7 @@ dependencies already downloaded.
 32 cores running nothing else, 4 shards, `bench --read-rate 50000 --warmup 45s --duration 15s`, three runs: 3,050, 3,103 and
 3,116 reads per CPU second, point read p99 of 9.0 to 12.2 ms, and no wrong answer.
 
-For comparison with the rows of [performance.md](../docs/performance.md), by its methods:
+For comparison with the rows of [first-release-performance.md](first-release-performance.md), by its methods:
 
 | Run at the tag | Reads per CPU second | Other figures |
 |---|---|---|

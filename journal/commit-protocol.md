@@ -35,7 +35,7 @@ recovering participant then run the same rule (`CommitTally`), and neither decid
   the primary that has just vanished, and waits 2 s for the connection to time out.
 - **Deadlocks.** Wound-wait and wait-die abort transactions that are merely queued on a hot row, which is the common case
   here. Edge-chasing probes abort only in a real cycle. A probe travels only toward older transactions, so exactly one
-  member, the youngest, gets its own back.
+  member, the youngest, gets its own back. [deadlock-detection.md](deadlock-detection.md) has what replaced that rule.
 
 ## Executing and preparing in one request
 

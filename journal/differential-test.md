@@ -151,3 +151,42 @@ Wrong guess: that `TIMEDIFF(?, ?)` derives `DATETIME`. MySQL gives -1 second for
 
 Seeds 1000-1149 then differed in one warning (the two-byte `VARBINARY`), and the fresh seeds 1150-1199 in 9 of 25,000 statements: a binary parameter compared with
 JSON (2, now 1235), `NULLIF('12:30', time_column)` (MySQL returns 856845975552; now 1235), `CONCAT_WS` overwriting a date literal (excluded), one warning and four types.
+
+## Second reading, and fresh batches
+
+| Seeds | Statements | Differences | What was cellgate's |
+|---|---|---|---|
+| 1150-1249 | 50,000 | 13 | Text of `COALESCE(float)`; digits of `CASE` sorted by two tables; `CEILING`'s type; parameters of `MINUTE`, `-` and `NULLIF`; operands after a NULL |
+| 2000-2099 | 50,000 | 7 | Parameters of bit operators, and beside `NULL`. From here on, nullability is compared too |
+| 3000-3059 | 29,818 | 10 | A `TIME` parameter kept its fraction in a string column; parameters of `~` |
+| 4000-4059 | 30,000 | 4 | None; two forms are now refused |
+| 5000-5059 | 30,000 | 7 | `TIME BETWEEN` mixed bounds; a number as a date parameter; the length of `DIV` |
+| 6000-6059 | 30,000 | 3 | An `ENUM` lost its index in a mixed `CASE` or `IN`; the type of a NULL parameter |
+| 7000-7053 | 27,000 | 3 | A type under `MAX(CEILING(?))` |
+| 8000-8051 | 26,000 | 3 | Malformed text in a bit operator; two `TIME` parameters, now refused |
+| 9000-9051 | 26,000 | 1 | MySQL's error 1270 for the collation of a `NULLIF` parameter, when another parameter makes it prepare again. Now 1235 |
+
+Each batch ran after the fixes and exclusions of the one before, and none was clean. The four relaxations that are not MySQL's defects:
+
+| Relaxation | Now |
+|---|---|
+| Warnings of an operand after a NULL | Fixed: each operator skips operands as MySQL's does. Still not compared: conditions and rows, and a constant count that no row evaluates |
+| Warnings at `PREPARE` | Narrowed. MySQL raises them at `PREPARE` and cellgate at each execution, so cellgate may have more, but never fewer |
+| Unsigned overflow in a filter | Stays, and covers `DIV`. Which rows are evaluated depends on the plan; the outcome is error 1690 or the right rows |
+| Last digits of sums | Stays. MySQL's `DOUBLE` sum depends on row order, and its grouped `AVG` on an index that only cellgate's tables have here |
+
+Exclusions from the time of MariaDB were deleted: NULLs in rows, and mixed types assigned to an `ENUM`. The two-byte exclusion now hides only code 1292.
+New exclusions, each a defect of MySQL, which [a second reading](changed-tests.md) has reproduced:
+
+| MySQL 8.4.2 | Excluded |
+|---|---|
+| A row comparison in `WHERE` drops unmatched rows of a `LEFT JOIN` | That filter |
+| `-1 IN (18446744073709551615, 2.5)` is true for a column | Such lists |
+| `ON b.k1 = -0.5` joins -1 | A fraction equal to a joined key |
+| `k0 > '2024-03-31 23:59:59' AND k0 <=> '20240131'` finds a row | `<=>` with irregular date text beside `AND` |
+| A temporary table cuts a lengthening `REPLACE`, and saturates `AVG(YEAR(d) + ?)` | Those forms |
+| `COUNT(?)` is 0 beside a `DISTINCT` aggregate; `CAST(? AS TIME)` of `'1.005'` is 0; `MD5` and `SHA1` share `SHA2`'s defect | Those parameters and digests |
+
+Lengths of computed columns equalled MySQL's in 19,080 of 20,931 columns, before small later fixes. The test requires only that each value fits.
+
+Wrong guess: that a bit operator could refuse a parameter derived as bytes when it is bound. `PREPARE` binds the derived types, so that refused every `x & ~?`.

@@ -13,7 +13,8 @@ later epoch, so nothing is discarded without a change.
 **Undecided transactions.** A recovered shard that had lost a PREPARE fenced it, so one healthy shard aborted what another had
 committed. Committing whenever the others are prepared was rejected: the usual case is a transaction that never reached the failed
 shard. The shard now answers "expired", which decides only after all others have answered, and votes older than 3 s are asked for
-again. That is a timing argument: a recovery within the life of a vote, on a participant or a router, can still split an outcome.
+again. That is a timing argument: a recovery within the life of a vote, on a participant or a router, could still split an outcome.
+[forced-recovery.md](forced-recovery.md) closes that gap.
 
 A vote's lifetime doubles after each expiry, so a fixed delay in `force-recovery` would not close that gap.
 

@@ -77,3 +77,25 @@ larger blocks, which every point read that misses the cache would pay for. The f
 The estimate divided all remaining bytes by the total rate. At a limited rate that rate falls as small shards finish, so shards of 200 and 1,000 MB, each
 100 MB in, were given five ninths of the true time. It is now the maximum over shards of each one's remaining bytes at its own rate. That is too high for an
 unthrottled, CPU-bound worker with uneven shards, whose last shards speed up.
+
+## Toward 150 MB/s per core
+
+Not reached, and nothing below was kept. 150 MB/s is 1,270 ns per row, and RocksDB's iterator and zstd take 1,200. All runs were short, on a
+32-core machine with a load of 40 to 125, so they show only large effects.
+
+In a 573 MB export of 8 shards, `perf` put 52% of the worker's samples in compiled Java on the shard threads, about four times the steady cost, and 10% in the compilers.
+The guess was that threads on different cores contend for the profile counters of code that C2 has not compiled yet. Worker CPU seconds:
+
+| Change | 8 shards, 573 MB | 256 shards, 382 MB |
+|---|---|---|
+| None | 12.8, 10.3; 12.7, 10.8, 9.1 | 30.1, 14.1, 11.6 |
+| Pinned to one core | 6.2, 7.1 | |
+| C1 only | 9.6, 11.3 | |
+| C2 only | 10.4, 9.8 | |
+| Compile thresholds times 1; times 0.3 | 10.3, 12.9; 18.0, 18.8 | |
+| One encoding thread for the first 96 MiB, then one per core ([patch](alternatives/export-encoder-limit.patch)) | 9.5, 9.9, 9.2 | 17.6, 11.7, 19.3 |
+| An export of no rows | 2.5, 2.9 | |
+
+One core halves a short export's cost, but the limit on threads did not reproduce that beyond the noise, and made runs a little longer. So contention in the encoders is at most part of the cause.
+
+Adding an export to the startup cache's training run took a one-row export to 2.3 s of CPU, from about 2.7, at a different machine load. The cache, which every process maps, had also grown from 65 to 83 MB since that baseline. Not kept.

@@ -34,3 +34,10 @@ acknowledged before the holder sends COMMIT.
 - Some older mutants are found later than before: `lookup-keeps-floor` at seed 907 (144 before), `resolve-keeps-floor` at 1,447 (25), and
   `unchecked-later-pages` at none of 1,500 (25), so it got a scenario. New fault kinds and cut rules arrived at the same time as the lock waits
   of these sessions; their shares were not measured.
+
+## Absent rows at READ COMMITTED
+
+The first checker ignored every row that a locking statement with a page size found absent. Now such a row is exempt only from the
+one-snapshot checks, and only if the statement had a second page (for SQL: a small page size). Recency and tokens apply to it.
+Seed 4317 then failed: a descending scan of the index `(address, version)` ended a page before a row, and an update moved the row's
+entry behind it. InnoDB's cursor misses such a row too (reasoned, not run), so exactly that case is excused.

@@ -106,3 +106,29 @@ memory that had been used before, and 30 to 120 ms into new memory. Streaming th
 
 Encoding a command and decoding it are single tasks, of 60 to 200 ms for 100,000 rows on a shared core, and the collector copies six objects
 per row on every copy. Other writes to the shard wait behind the fragments, about 400 ms for 20 MB at 4 MiB per round trip.
+
+## Shared nodes: every task above 2 ms
+
+With 200 replicas on one event loop, a bulk write must not delay other shards. A patched build logged each pass of a loop that used over 2 ms of CPU, with its stacks,
+during six UPDATEs of 100,000 rows (`benchmarks/write_contention.py bulk-write`). The machine's load average was 50 to 75, so all times are inflated. One run each; the changes were not measured separately.
+
+| Cause | Change |
+|---|---|
+| Encoding on the primary; joining and decoding on each replica | Above 128 KiB both run on another thread. A primary does not decode what it encoded |
+| Five sums over all writes, and one task that created all versions | A write set carries its size. Versions are created 256 at a time |
+| 1 MiB was copied for each follower in one poll | 256 KiB per follower and millisecond |
+| A page of an INSERT was one task, also before a direct PREPARE | 128 rows at a time. Added after the table below |
+| After any conflict, a page of an UPDATE ran again in one piece | Its earlier parts stay if range locks protect them |
+
+| | Primary's node: sum, longest | Followers' nodes: sum, longest |
+|---|---|---|
+| Before | 1,383 ms, 103 ms | 257 to 472 ms, 103 ms |
+| After | 791 ms, 14 ms | 124 to 183 ms, 38 ms |
+
+Streaming the codec on the loop, a fragment at a time, was not built: the page faults of a 16 MB value would have stayed there.
+
+The remaining long passes are socket writes and first touches of buffers. **The collector now stalls more than the loop does**: 12 to 38 young pauses per node, 0.9 to 1.4 s in all, since each row keeps six objects for 7 s.
+Still in one piece: a READ COMMITTED page after a conflict, one large value, and parsing a large statement on its router.
+
+While one client wrote and then read 40 rows of 16 MB (`large-rows`), another's point reads had a p99 of 146 ms and a maximum of 240 ms, against 4 and 20 ms before it, at a load average of 54.
+Each value is copied several times in one task on its router and on the node that reads it, and shares a connection with the other reads.

@@ -61,3 +61,10 @@ versions, so its gain is the machine's.
 
 I expected READ COMMITTED to be the faster level, since it commits on one shard. Its claim took 133 ms against 95: it passed rows whose commit was
 appended and waited for that commit, although it returned none of them. `SKIP LOCKED` at that level now depends only on the rows that it locks.
+
+## A statement that both locks and takes the snapshot
+
+`SELECT (SELECT SUM(amount) FROM refunds ...) FROM payments WHERE id = 1 FOR UPDATE` refunded twice at REPEATABLE READ, and once on MySQL. InnoDB
+takes its snapshot at the first unlocked read, after the lock wait; ours preceded the wait, and a holder that only locked the row left no version that moves it.
+Taking the snapshot in a later batch would miss joins that run in one program. So such a statement uses READ COMMITTED's rule: a new lock raises the cut to the
+shard's last release. If an earlier batch's unlocked reads have changed by then, that is a conflict.

@@ -62,7 +62,7 @@ three full collections of 66 ms in 30 s, and none in four later runs.
 
 ## What is left
 
-`docs/performance.md` has the profile. It is flat in Java. The routers' kernel time is at least 23 µs of the goal's 40, and only
+[first-release-performance.md](first-release-performance.md#roofline) has the profile. It is flat in Java. The routers' kernel time is at least 23 µs of the goal's 40, and only
 fewer system calls per client request would lower it, which is what io_uring did. Cheaper fsync hand-offs were not tried: the log
 threads are 4% of the total.
 
@@ -70,3 +70,16 @@ threads are 4% of the total.
 
 Pacing lives below the simulator's event loop, and `verify` sends too few commands to switch it on. So a build of c09dbae whose loops always pace ran
 `verify` for 3 minutes with seed 3001 and all kinds of fault. It passed, with 94 to 100% of each kind of operation served.
+
+## Pools that reuse their latest connection
+
+With shared pools in `bench`, a profile showed no pause in the routers at all, and 13.5% of their time in `epoll_wait`. I found it only because a pacing interval of 2 ms changed nothing.
+Such a pool, like HikariCP, sends most commands on a connection that has just answered, so its mean think time is that of a closed loop.
+
+| Option | Verdict |
+|---|---|
+| Count idle connections | A closed-loop job beside an idle pool would be slowed several times |
+| Try pacing on each loop, and watch its rate | The pool moves its load to the unpaced loops, so every trial would fail. Reasoned, not run |
+| **Try it on all loops together, and keep it while the command rate holds** | Chosen. At least 1% of the commands must come from idle connections, which spares a pure closed loop the trials |
+
+On three slow 8-core machines at 33,000 reads/s each, the routers' loops went from 2.01, 2.08 and 1.97 cores to 1.90, 2.07 and 1.72 (one run each). A pool that spans routers can still make a trial fail, which costs only the gain.

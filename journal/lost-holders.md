@@ -1,5 +1,16 @@
 # Replacing the lost holders of an export's cut
 
+## SQL snapshots
+
+A SQL snapshot had one holder, and a second that nobody waited for, never on a primary and never replaced. The promise check saw three errors 9006 with
+only one site down. Two scenario tests now give that error on the old code: the holders' sites fail, or all other sites lag at the start.
+
+| Option | Verdict |
+|---|---|
+| Repair every SQL snapshot as an export's | Any node restart would copy whole shards for a dump of a few seconds |
+| Refuse the snapshot unless two sites hold it | A lagging replica would refuse reads |
+| **Retain in all three sites, wait up to 1 s for the second, and repair only a shard that one site holds** | Chosen. The start costs one more round trip between sites |
+
 ## Problem
 
 An export's cut was frozen once, on one replica per site. A 30-minute `verify` run (seed 180) then lost both holders of a cut that had

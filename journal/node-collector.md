@@ -46,8 +46,8 @@ An earlier cluster of 1,024 shards lost half of its primaries at a load average 
 
 Not measured: what the barriers cost the event loop.
 
-The flags depend on the replica count, which only the topology file knows. The cluster launcher passes it in
-`CELLGATE_REPLICA_COUNT`. For a node that is started directly, `bin/cellgate` asks a short-lived JVM first.
+The flags depend on the replica count, which only the topology file knows. The cluster launcher passes a profile in
+`CELLGATE_NODE_PROFILE`. For a node that is started directly, `bin/cellgate` asks a short-lived JVM first.
 
 `OldGenerationLimit` stays. Routers and nodes with one replica still use collectors that fill their old generation before they collect
 it, and it does nothing under the concurrent ones.
@@ -64,3 +64,22 @@ quiet machine, one run each, G1 and then Shenandoah:
 
 [Other runs](shared-nodes.md#measurements) agree, so nodes use G1. Why Shenandoah stalls was not examined. Its flags were
 `-XX:+UseShenandoahGC -Xms256m -XX:ConcGCThreads=2 -XX:ShenandoahGuaranteedGCInterval=30000 -XX:ShenandoahMinFreeThreshold=50`.
+
+## And again: ZGC
+
+Collector logs under the mix showed what the p99 was made of. 256 shards, 100,000 reads/s, slow 8-core machines with two nodes each, so that two variants ran side by side. One run each.
+
+| Node's collector | Mean and longest pause, ms | Pauses in about 30 s | Loop, collector and refinement, cores |
+|---|---|---|---|
+| G1, 5 ms goal | 16 to 27; 60 | 12 to 29 | 0.86 to 1.00 |
+| G1, promoting at once, 48 MiB young | 9; 15 | 25 | 0.92 |
+| The same with 128 MiB | 16; 27 | 12 | 0.93 |
+| Parallel, 48 MiB | 23; 43 | 30 | 0.89 |
+| Serial, 24 MiB | 19; 35 | 59 | 0.81, on a faster machine |
+| **ZGC** | None that the log lists | | 0.94, beside the G1 of 0.93 |
+
+A write left about 17 objects that lived for 7 to 20 s. [Arrays](node-cpu.md) replaced five of them, and G1's mean pause was then still 11 to 13 ms. So nodes use ZGC, which costs the startup cache
+(`cluster up` with 256 shards takes 7 to 12 s, not 5) and huge pages. A second cache built for ZGC did not shorten a start. Touching 1 GiB per node at the start gained nothing.
+
+Routers keep the parallel collector: with ZGC their loops used 5.9 cores against 4.6, in noisy runs. I expected a larger young generation to make their pauses rarer, and it made them longer too: 6 ms at 96 MiB, 13 at 256 and 20 at 512,
+with 1 MiB of survivors. With the heap touched at the start and a fixed layout they are 5 to 6 ms at 256 MiB. The two flags were not tried apart.

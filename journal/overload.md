@@ -67,7 +67,7 @@ with `SCHED_BATCH`, and the point read p99 was 117, 112 and 212 ms. We did not t
 ### Both designs, alternately
 
 One virtual machine, commit `ff98984` with and without the patch below, 54,000 reads/s for 60 s. Its capacity was 27,000 with the second design. With the first it was
-26,000, apart from one passing step at 38,000. `docs/overload.md` has three more runs of the second design.
+26,000, apart from one passing step at 38,000. [first-release-faults.md](first-release-faults.md#overload) has three more runs of the second design.
 
 | Design | Goodput, reads/s | Writes/s | Client timeouts | Refusals, and their p99 | Read p99, 2 s after the drop |
 |---|---|---|---|---|---|
@@ -85,6 +85,12 @@ error over a throughput that ends in timeouts two times in three.
 A load that rises in steps of 4,000 reads/s shows less of that cost. In one later run of each on the same machine, the first design had a point read p99 of 2.4 s at
 46,000 reads/s and 6.3 s at 50,000, and timeouts at 54,000. The second refused nothing up to 30,000, answered 43,900 of 46,000 and nearly all of 50,000, and kept the
 p99 of its answers at 24 to 119 ms. So the capacity that sets "twice" depends on the minute in which it is measured.
+
+### The share of writes
+
+Shedding saved only 42 to 90% of the writes that the cluster could serve, while reads exceeded its capacity, because the cache answers late reads. Late writes are now admitted
+in the ratio of the request rate at saturation to the present one. At most one per 16 late requests passes, so a load of only writes is shed as before. In `OpenLoopAdmissionTest`
+that keeps over 90% of the write rate at twice the load. The smoothed peak rate gave 82%, since it lags behind a surge. It has not been measured on a cluster.
 
 ### What is left
 

@@ -118,7 +118,7 @@ router writes, outdated definitions under a token, broken guards, reused ids, ri
 | 2567ac6 | 24, 6 | 340 | 22 | 483,360 | 46 | 2.5 s | Held |
 
 Commits from 821b8bf on have the shared log. The five promises held in every run. The stalest read missed a write by 4.7 s. In the last run's
-site faults, the surviving sites refused 6 of 8,517 reads. Writes resumed 8 to 20 s after a kill of every process.
+site faults, the surviving sites refused 6 of 8,517 reads (finding 5). Writes resumed 8 to 20 s after a kill of every process.
 
 1. **The manual contradicted itself.** sessions.md promised one cut for every read-only transaction. With `read_mode = 'primary'` at
    `READ COMMITTED` each statement takes a snapshot, as consistency.md says and as MySQL does. The page was corrected, and the
@@ -127,7 +127,53 @@ site faults, the surviving sites refused 6 of 8,517 reads. Writes resumed 8 to 2
    holder once. A read now retries unreachable holders for 3 s (b6bf338). Afterwards, all six snapshots that spanned such a pause outlived it.
    A statement whose holders are really down now fails 3 s later.
 3. **Two default reads missed their router's write with no injected fault**, by 56 and 192 ms, at a load average near 250. The router counted
-   them in `router_reads_behind_own_writes`, so it had seen a shard stall and applied the documented exception. CPU starvation is the likely cause of the stall, since
-   writes took 3 s then, but the record does not prove it. Nothing was changed, and the checker still reports this case.
+   them in `router_reads_behind_own_writes`, so it had seen a shard stall and applied the documented exception. The exception now needs evidence that
+   the shard has no primary: see [read-your-writes.md](read-your-writes.md#when-the-guarantee-yields).
 4. **Open: three of the last run's twenty errors 9006 came while only two nodes of one site were down**, although a snapshot's holders should be in two
    sites. The second holder is best effort and is not replaced, which would explain them, but that was not confirmed.
+5. **The refusals in surviving sites are promise 4 at work.** The recorder sleeps for up to 7 s inside 1% of its transactions. The record of those six was not kept, so
+   the site faults were run again (8202c94, 8 shards, 150 s). The surviving sites refused 16 of 10,335 reads. Each was a later statement of a `READ ONLY` transaction, 4.75 to 6.96 s
+   after its first, when the cut could miss a write older than 5 s. So was the one refusal among 3,322 reads between the faults. No first statement was refused.
+
+## The second check, with replica moves
+
+The product had gained promises that the recorder above never exercised. They were listed from the manual again, and the recorder was extended: 24 verdicts.
+Each of the three new ones was triggered by an altered record.
+
+| Promise | Stated in | Observable form |
+|---|---|---|
+| The cluster serves throughout a move, with every promise | deployment.md | `add-node` or `remove-node` starts before about half of the faults, and is not awaited. `repair` runs while a node or a site is down |
+| Moves complete, with five replicas and at most two in a site | replication.md | The placement, at most 90 s after the final reads |
+| Every promise holds with two sites cut from each other, or a slow host | resilience.md | Both directions, one direction and flapping; 200 ms per disk operation on the node with the most primaries |
+| A global index agrees with its table at every cut, and is unique | sql-schema.md | Contended inserts, upserts and key changes on 40 values, beside online builds. A fifth of the lists' key lookups use a global index, so tokens and staleness are checked through it |
+| All readers of a named cut agree, and it outlasts lost holders | named-cuts.md | A cut about every 15 s. Its first read joins the dependency graph, later reads must equal it, and all are read after the faults |
+| Cached reads, and reads that pass uncommitted entries, are as fresh as others | consistency.md | The existing point reads of hot keys. One router had answered 23,934 reads from its cache at the end of the second run |
+
+Not covered: adding and removing routers, incremental exports, forced recovery, and the 30 s limit for each router by itself (the gap counts a write through any router).
+Shards held only megabytes, so a move took seconds. All runs had 24 shards, began with 6 nodes, and shared the machine with other test runs.
+
+| Commit | Recorder | Seconds | Faults (with a learner) | Replicas added | Statements | Highest load average | Longest write gap in a 33 s site fault | Result |
+|---|---|---|---|---|---|---|---|---|
+| 0f5312c5 | Old | 340 | 18 | 0 | 414,410 | 97 | 2.2 s | Held |
+| f946650c | Extended | 400 | 17 (10) | 151 | 598,069 | 67 | 2.5 s | Findings 6 and 7 |
+| 35d9b376 | Extended, same seed | 400 | 17 (11) | 169 | 595,749 | 84 | 2.6 s | Findings 7 and 8 |
+| 74967900 | Extended | 340 | 15 (10) | 158 | 536,798 | 79 | 1.7 s | Findings 9 and 10, and one refused read of a named cut |
+
+The five promises held in every run. The stalest read missed a write by 4.7 s. Only finding 9 is a wrong answer, and only there did load play a part.
+
+6. **The last holder of a named cut never copied it after a restart.** It became active only once a peer held the cut too. After a kill of every process with two lost disks,
+   that replica was moved: 6 of 23 cuts stayed unreadable, and `remove-node` had not finished after three minutes. A holder now offers the cut once a majority has answered and none lists it as ended
+   (35d9b376; `NamedCutScenarioTest` fails without it). The cost: a released cut can spread again until its lease ends, if a holder missed the release and all peers have restarted since.
+7. **Open: a named cut is refused with 9006 while its reachable holders are all replaced replicas.** Routers ask only present members, and a replica receives about one cut per 5 s round.
+   The cause is from the code and the logs. An attempt to provoke it alone, with one cut and all six nodes removed, got 77 answers and no refusal.
+8. **Open: 5 of 27 named cuts were lost on one shard.** For four, site `c`'s holder had been replaced 5 s before a kill of every process, and the disks of the shard's followers in `a` and `b` were emptied 20 s later.
+   A node that starts deletes its replaced replicas (`HostedReplicas.deleteLeftovers`), whatever cuts they hold. The fifth followed a move and four lost disks in 45 s, and was not traced.
+   The manual allowed a loss of all holders before a copy completes, but said that a replaced replica keeps its cuts; it now states the exception. The fix is to start such a replica again, and to keep it until
+   every reachable site has a holder, not only two replicas.
+9. **Two default reads missed their router's write with no injected fault**, by 36 and 157 ms, at a load average of 79. The router counted them. At that moment two planned handovers took 250 ms
+   instead of the usual 60. `hasNoPrimary` probably took that for a lost primary, which the manual's conditions allow, but a planned transfer should make reads wait. The voters of a transfer did report no contact until the successor's first append.
+   They now report contact while their promised lease lasts, and `ReplicationTest` fails without that.
+10. **Open: `remove-node` stalled again**, so finding 6 was not its only cause. With 30 named cuts, nine replaced replicas were still kept for a retained snapshot 90 s after the last copy. Every cut was readable. The cause was not found.
+
+One mistake was the recorder's. In the f946650c run it read named cuts on pooled connections, whose tokens were newer, and got the documented 9006 78 times. Later runs use new connections,
+and the checker exempts only that message.

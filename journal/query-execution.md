@@ -34,7 +34,7 @@ These choices were reasoned, not measured against their alternatives.
 ## Beside MariaDB, first measurement
 
 These figures, and those of changes 1 to 4, were taken while a bug kept all hot code at the C1 tier.
-[docs/query-performance.md](../docs/query-performance.md) has the current ones.
+[first-release-queries.md](first-release-queries.md) has later ones.
 
 One `mariadb` client ran against each server in turn, and the rows were compared.
 One virtual machine with 8 AMD EPYC cores held the client, MariaDB 10.11 and all 23 processes of 4 shards with 40 ms links.

@@ -2,7 +2,7 @@
 
 All figures here are single runs of sysbench point selects (Zipf keys, 1,000,000 rows, 128 connections) on one 8-core
 virtual machine, with 4 cores for the 23 server processes and 4 for the client. The same MariaDB ranged from 27,000 to
-38,000 reads per CPU second on it, so only large differences mean anything. `docs/performance.md` has the repeated runs.
+38,000 reads per CPU second on it, so only large differences mean anything. [first-release-performance.md](first-release-performance.md) has the repeated runs.
 
 ## Steps
 

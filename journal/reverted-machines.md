@@ -21,3 +21,14 @@ bounds the readings that earlier processes gave. Only this evidence is a proof, 
 With suspensions among the simulator's faults and the router's cache still on the monotonic clock, 1 seed of 1,250 failed with
 a stale read from that cache. `RevertedMachineTest` leaves one kind of evidence per test. The simulator cannot copy a heap, so it
 reverts the disk, tmpfs and clocks under a new process, and suspends a running one, which cannot tell that from a revert.
+
+## What the simulator excuses
+
+The simulator first undid any backward step of the wall clock during a suspension, which also hid the cases that messages reveal.
+Now half of the suspensions leave the wall clock uncorrected, and each machine tracks the time that neither its wall clock nor a
+position in a message has shown it. Only that much is added to the bounds of the lease, staleness and recency checks.
+
+The first model let a message carry all that its sender knew. Seed 2485 refuted it: the whole cluster was suspended, only some wall
+clocks were corrected, and a wall clock moves no position. Raising positions by wall clock steps would pass that evidence on. It was
+rejected on paper: a step on one host would then expire every proof and snapshot of the cluster. Seed 11657 showed the same for a
+process that starts while all others are suspended: its positions begin at its disk's.

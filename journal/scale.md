@@ -3,7 +3,7 @@
 ## Problem
 
 Nothing above 8 shards had run as real processes. The target is 1,280 nodes at 400,000 reads/s and 25,000 writes/s. Machine time
-allowed one run of each attempt, on virtual machines whose speed differs by a factor of 2 or more. docs/scale.md has the third.
+allowed one run of each attempt, on virtual machines whose speed differs by a factor of 2 or more. [first-release-scale.md](first-release-scale.md) has the third.
 
 The first, at commit `f296ced` with changes 1 to 4 below, had 600 cores and TLS. It answered 377,632 reads/s on 182 server cores,
 and 5.6% of reads timed out. A site loss refused no read at 200,000 reads/s, and 823,532 at 400,000.

@@ -57,4 +57,40 @@ One run each on 256 shards, at only 12,000 reads/s on 8 cores, before the per-re
 ## Open
 
 Seed 79645 of 100,000 fails the liveness check. A SERIALIZABLE statement waits its full 50 s for a shared lock, while transactions on a few hot rows
-commit or deadlock slowly around it. It gets its answer, but the queue has not drained after 30 s. Why the queue is that slow is not known.
+commit or deadlock slowly around it. It gets its answer, but the queue has not drained after 30 s. [deadlock-detection.md](deadlock-detection.md) has the cause and the fix.
+
+That seed passes since deadlocks are probed when they form.
+
+## With shared pools, ZGC and polling per node
+
+The mix at 100,000 reads/s on 32 cores, 32 s of warmup and 10 s measured, with one generator for both commits. Runs alternated.
+
+| Commit, shards | Reads per CPU second | Point read p99, ms | Staleness p99, ms |
+|---|---|---|---|
+| 711bf83, 4 | 6,845; 6,744; 6,533 | 19; 19; 16 | 127; 125; 121 |
+| 0f5312c, 4 | 12,572; 13,486; 13,836 | 6.0; 5.0; 4.9 | 69; 66; 61 |
+| 0f5312c, 256 | 10,845; 11,020; 11,084 | 17; 19; 24 | 90; 101; 92 |
+| 0f5312c, 32 | 12,254 | 28 | 91 |
+| 0f5312c, 1,024 | 6,612 | 3,768 | 305 |
+| Another machine: f052f80, 4 | 14,215 | 5.0 | 65 |
+| f052f80, 32 | 11,954 | 5.9 | 71 |
+| f052f80, 256 | 10,467; 11,682; 11,565 | 6.3; 6.0; 6.0 | 71; 61; 72 |
+| f052f80, 1,024 | 8,712 | 22 | 108 |
+
+711bf83 gave about 12,500 with a pool per class. With shared pools it probably never [paces](loop-pacing.md#pools-that-reuse-their-latest-connection), so most of the factor of two is that fix; I did not profile it.
+256 shards cost 1.22 and 1.23 times the CPU of 4 by the medians, and 1.36 in the worst run.
+
+Two changes lie between the commits. Routers ran one full collection of about 100 ms when their old generation first passed 96 MiB, which I inferred from the p99.9 and did not see in a log; they now wait until its initial size is used.
+The cache's polling period had a limit of 20 ms, which saturated the nodes at 1,024 shards. Polling per node raised the hits at 256 shards from 43% to 56%, and its gain in CPU is within the noise (11,288 in one run before it).
+
+Faults ran at that load, and `docs/performance.md` has them. `shard-update` ran on a5d7fb6, where the other shards' p99 was 12 ms against a limit of 46 from a noisy baseline, so a rise of 2 ms would not have shown.
+
+One run each on 4737ef4, 256 shards:
+
+| Run | Result |
+|---|---|
+| `commit_wait`, 100,000 reads/s | 12,233 reads per CPU second, 71% hits, write p50 171 ms, point read p99 42 ms |
+| 6 to 12 nodes and back, 80,000 reads/s | 55 and 60 s, no failed request or wrong answer. Point read p99 was 80 ms in the 60 s that cover the growth, far above twice the normal |
+| The order page at 5,000 per second | p99 344 ms in the first 20 s, and 4.9 ms in the next 10 |
+| TPC-H at scale factor 1, 16 shards | MySQL's time over ours for queries 1 to 7: 1.82, 0.44, 0.22, 0.70, 0.30, 1.08, 0.54. The run then hit my time limit |
+| `named_cuts.py`, `measure-spill` | Both hit my time limits before they printed a result |

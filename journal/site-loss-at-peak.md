@@ -98,7 +98,7 @@ stay below the 800 ms lease whatever the backlog.
 
 ### The final runs
 
-`docs/resilience.md` lists them. On one machine at 22,500 reads/s, the build from before these changes, with its own load generator, had a worst second of 1,417 ms and the new one 877; the moved clients' point read
+[first-release-faults.md](first-release-faults.md) lists them. On one machine at 22,500 reads/s, the build from before these changes, with its own load generator, had a worst second of 1,417 ms and the new one 877; the moved clients' point read
 p99 was 1,139 against 528 ms. That is one run each, and less than the earlier figures of 1.3 to 8 s suggest, which came from other machines. A partition or pause still costs a saturated site 0.9 to 1.7 s.
 
 The return with disks had 5 errors instead of 3,519, and none was a 9001. That run had only 9,600 reads/s and no long doubt, so it does not confirm the fix to the freshness floors either.

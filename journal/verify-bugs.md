@@ -141,7 +141,7 @@ Reads moved to each site's last replica, so one scenario no longer paused the co
 From a fresh clone, the demo, the quick start, the deployment steps, the runbook and the SQL pages' statements and error codes behaved as documented. The advice
 after error 9004 was unsafe ([promises.md](promises.md)).
 
-These are all of its runs. None that finished had a wrong answer or a lost write. [verify.md](../docs/verify.md#results) has the figures of those at 71d2cb2.
+These are all of its runs. None that finished had a wrong answer or a lost write. [first-release-faults.md](first-release-faults.md#runs-of-verify) has the figures of those at 71d2cb2.
 
 | Commit | Run, seed | Result |
 |---|---|---|

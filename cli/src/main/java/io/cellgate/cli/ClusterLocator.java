@@ -1,8 +1,9 @@
 package io.cellgate.cli;
 
 import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.config.ClusterConfig;
-import io.cellgate.server.config.TopologyFile;
+import io.cellgate.server.config.PlacementFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +27,24 @@ public final class ClusterLocator {
     return dataDirectory != null;
   }
 
+  /**
+   * Returns the present processes and replicas. A deployed cluster is asked for them, as the
+   * operator.
+   */
   public ClusterConfig loadConfig() {
+    ClusterConfig config = loadStoredConfig();
+    if (isLocal()) {
+      return config;
+    }
+    try (ClusterAdmin admin = new ClusterAdmin(config)) {
+      return admin.refreshConfig();
+    }
+  }
+
+  /** Returns what the files on this machine know. */
+  public ClusterConfig loadStoredConfig() {
     if (dataDirectory == null && configFile != null) {
-      return TopologyFile.read(configFile);
+      return PlacementFile.readWithTopology(configFile);
     }
     if (dataDirectory == null || configFile != null) {
       throw new CommandException(
@@ -41,6 +57,6 @@ public final class ClusterLocator {
               + " holds no cluster; create one with: cellgate cluster up --data-dir "
               + dataDirectory);
     }
-    return TopologyFile.read(file);
+    return PlacementFile.readWithTopology(file);
   }
 }

@@ -10,6 +10,8 @@ import io.cellgate.export.cut.DurableCut;
 import io.cellgate.export.cut.NodeClient;
 import io.cellgate.export.cut.ShardReader;
 import io.cellgate.export.cut.SnapshotRetainer;
+import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.transport.protocol.SnapshotKind;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -84,7 +87,6 @@ public final class Export {
 
   private Optional<Manifest> runWorker() throws IOException, InterruptedException {
     ExportJob job = openJob();
-    DurableCut cut = job.cut();
     Manifest manifest = directory.findManifest();
     if (manifest != null && !options.resume()) {
       throw new ExportException(directory.getRoot() + " already holds a complete export");
@@ -93,7 +95,7 @@ public final class Export {
       manifest = exportUnderLease(job);
     }
     if (manifest != null) {
-      client.releaseCut(cut.snapshotId());
+      releaseOwnCut(job);
     }
     return Optional.ofNullable(manifest);
   }
@@ -117,7 +119,7 @@ public final class Export {
     if (!job.definition().equals(definition)) {
       throw new ExportException(
           directory.getRoot()
-              + " holds an export with a different database, tables, columns, filter, format or token");
+              + " holds an export with a different database, tables, columns, filter, format, token or cut");
     }
     return job;
   }
@@ -126,28 +128,51 @@ public final class Export {
     String token = definition.minToken();
     long minPosition = token == null ? 0 : PositionToken.decode(topology.getClusterId(), token);
     directory.claimForNewExport();
-    DurableCut cut =
-        new SnapshotRetainer(
-                client,
-                "export to " + directory.getRoot(),
-                options.lease(),
-                options.diskBudgetBytes())
-            .retainSnapshot(minPosition, options.timeout());
+    DurableCut sinceCut = findNamedCut(definition.sinceCutName());
+    DurableCut cut = findNamedCut(definition.cutName());
+    if (cut == null) {
+      cut =
+          new SnapshotRetainer(
+                  client,
+                  SnapshotKind.EXPORT,
+                  "export to " + directory.getRoot(),
+                  options.lease(),
+                  options.diskBudgetBytes())
+              .retainSnapshot(minPosition, options.timeout());
+    } else if (cut.position() < minPosition) {
+      throw new ExportException(
+          "cut '" + definition.cutName() + "' is too old: it precedes --token");
+    } else if (sinceCut != null && cut.position() < sinceCut.position()) {
+      throw new ExportException(
+          "--since '%s' is later than --cut '%s'"
+              .formatted(definition.sinceCutName(), definition.cutName()));
+    }
+    ExportJob job =
+        new ExportJob(
+            ExportJob.VERSION,
+            topology.getClusterId(),
+            Instant.now().toString(),
+            definition,
+            cut,
+            sinceCut);
     try {
-      ExportJob job =
-          new ExportJob(
-              ExportJob.VERSION,
-              topology.getClusterId(),
-              Instant.now().toString(),
-              definition,
-              cut);
       // A mistyped name must not leave a job that can be neither resumed nor replaced.
       var _ = createPlans(job);
       directory.writeJob(job);
       return job;
     } catch (IOException | RuntimeException e) {
-      client.releaseCut(cut.snapshotId());
+      releaseOwnCut(job);
       throw e;
+    }
+  }
+
+  private @Nullable DurableCut findNamedCut(@Nullable String name) throws InterruptedException {
+    return name == null ? null : DurableCut.findByName(client, name, options.timeout());
+  }
+
+  private void releaseOwnCut(ExportJob job) {
+    if (job.ownsCut()) {
+      client.releaseCut(job.cut().snapshotId());
     }
   }
 
@@ -166,11 +191,13 @@ public final class Export {
   }
 
   private List<TablePlan> createPlans(ExportJob job) {
-    return TablePlan.createAll(job, createReader(job, 0).readCatalog());
+    DurableCut sinceCut = job.sinceCut();
+    return TablePlan.createAll(
+        job, readCatalog(job.cut()), sinceCut == null ? null : readCatalog(sinceCut));
   }
 
-  private ShardReader createReader(ExportJob job, int shard) {
-    return new ShardReader(client, job.cut(), shard, options.getReadPolicy());
+  private Catalog readCatalog(DurableCut cut) {
+    return new ShardReader(client, cut, null, 0, options.getReadPolicy()).readCatalog();
   }
 
   private @Nullable Manifest exportUnderLease(ExportJob job)
@@ -180,21 +207,25 @@ public final class Export {
         "Exporting at %s, retained on %s replicas as cut %s.%n",
         PositionToken.encode(job.clusterId(), job.cut().position()),
         job.cut().countOriginalHolders(),
-        HexFormat.of().toHexDigits(snapshotId));
+        Objects.requireNonNullElse(definition.cutName(), HexFormat.of().toHexDigits(snapshotId)));
     progress.flush();
     // Two threads, so that a slow progress report cannot delay a renewal.
     try (ScheduledExecutorService timer = Executors.newScheduledThreadPool(2)) {
-      var _ =
-          timer.scheduleWithFixedDelay(
-              () -> client.renewLease(snapshotId, options.lease()),
-              0,
-              Math.min(options.lease().toMillis() / 4, MAX_RENEWAL_INTERVAL.toMillis()),
-              MILLISECONDS);
+      if (job.ownsCut()) {
+        var _ =
+            timer.scheduleWithFixedDelay(
+                () -> client.renewLease(snapshotId, options.lease()),
+                0,
+                Math.min(options.lease().toMillis() / 4, MAX_RENEWAL_INTERVAL.toMillis()),
+                MILLISECONDS);
+      }
       List<TablePlan> plans = createPlans(job);
-      exportShards(job, plans, timer);
-      return writeManifestIfComplete(job, plans);
+      ProgressReporter reporter = exportShards(job, plans, timer);
+      Manifest manifest = writeManifestIfComplete(job, plans);
+      reporter.printSummary(manifest != null);
+      return manifest;
     } catch (CutLostException e) {
-      client.releaseCut(snapshotId);
+      releaseOwnCut(job);
       Manifest manifest = directory.findManifest();
       if (manifest != null) {
         // Another worker completed the export, and released the cut.
@@ -209,7 +240,8 @@ public final class Export {
     }
   }
 
-  private void exportShards(ExportJob job, List<TablePlan> plans, ScheduledExecutorService timer)
+  private ProgressReporter exportShards(
+      ExportJob job, List<TablePlan> plans, ScheduledExecutorService timer)
       throws IOException, InterruptedException {
     List<Integer> shards = new ArrayList<>();
     for (long shard = options.workerIndex();
@@ -235,7 +267,11 @@ public final class Export {
             new LongAdder());
     List<ShardExporter> exporters = new ArrayList<>();
     for (int shard : shards) {
-      exporters.add(new ShardExporter(context, shard, createReader(job, shard)));
+      exporters.add(
+          new ShardExporter(
+              context,
+              shard,
+              new ShardReader(client, job.cut(), job.sinceCut(), shard, options.getReadPolicy())));
     }
     ProgressReporter reporter = new ProgressReporter(context, exporters, progress);
     long intervalMillis = PROGRESS_INTERVAL.toMillis();
@@ -244,7 +280,7 @@ public final class Export {
             reporter::printProgress, intervalMillis, intervalMillis, MILLISECONDS);
     runInParallel(exporters);
     reports.cancel(false);
-    reporter.printSummary();
+    return reporter;
   }
 
   /** Runs each exporter on its own thread, and stops all of them at the first failure. */

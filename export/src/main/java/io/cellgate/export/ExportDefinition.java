@@ -8,9 +8,16 @@ import org.jspecify.annotations.Nullable;
  * What an export contains. Every worker and every resumed run must agree on it.
  *
  * @param minToken a position token that the cut must cover
+ * @param cutName the named cut to export, or null for a new cut
+ * @param sinceCutName if not null, only the changes since this named cut are exported
  */
 public record ExportDefinition(
-    String database, List<Table> tables, FileFormat format, @Nullable String minToken) {
+    String database,
+    List<Table> tables,
+    FileFormat format,
+    @Nullable String minToken,
+    @Nullable String cutName,
+    @Nullable String sinceCutName) {
   /**
    * One table of the export.
    *

@@ -1,5 +1,7 @@
 package io.cellgate.export;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.export.cut.DurableCut;
 import io.cellgate.export.format.FileFormat;
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The contents of manifest.json, whose presence marks an export as complete.
  *
  * @param token the position token of the cut
+ * @param cut its name, if it has one
+ * @param since the earlier cut, if the files hold only the changes since then
  */
 public record Manifest(
     int version,
@@ -21,17 +25,25 @@ public record Manifest(
     String token,
     long position,
     String startTime,
+    @Nullable String cut,
+    @Nullable Since since,
     List<Shard> shards,
     List<Table> tables) {
   static final int VERSION = 2;
 
+  /** The cut to whose export the changes apply. */
+  public record Since(String cut, String token, long position) {}
+
   /** {@code logIndex} is that of the shard's last entry in the cut. */
   public record Shard(int shard, long logIndex) {}
 
-  /** One table, and its files in shard and key order. */
+  /**
+   * One table, and its files in shard and key order. Earlier releases wrote no {@code primaryKey}.
+   */
   public record Table(
       String name,
       List<Column> columns,
+      @Nullable List<String> primaryKey,
       @Nullable String filter,
       long rowCount,
       List<DataFile> files) {}
@@ -55,6 +67,7 @@ public record Manifest(
               job.definition().format().getFileColumns(plan.getColumns()).stream()
                   .map(Manifest::describeColumn)
                   .toList(),
+              plan.getKeyNames(),
               job.definition().tables().get(tableIndex).filter(),
               files.stream().mapToLong(DataFile::rowCount).sum(),
               files));
@@ -66,10 +79,22 @@ public record Manifest(
         PositionToken.encode(job.clusterId(), cut.position()),
         cut.position(),
         job.startTime(),
+        job.definition().cutName(),
+        describeSince(job),
         IntStream.range(0, states.size())
             .mapToObj(shard -> new Shard(shard, cut.shards().get(shard).logIndex()))
             .toList(),
         tables);
+  }
+
+  private static @Nullable Since describeSince(ExportJob job) {
+    DurableCut cut = job.sinceCut();
+    return cut == null
+        ? null
+        : new Since(
+            requireNonNull(job.definition().sinceCutName()),
+            PositionToken.encode(job.clusterId(), cut.position()),
+            cut.position());
   }
 
   private static Column describeColumn(ColumnDefinition column) {

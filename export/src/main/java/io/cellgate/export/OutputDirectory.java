@@ -75,9 +75,9 @@ final class OutputDirectory implements AutoCloseable {
 
   @Nullable ExportJob findJob() throws IOException {
     ExportJob job = readJson(workDirectory.resolve("job.json"), ExportJob.class);
-    if (job != null && job.version() != ExportJob.VERSION) {
+    if (job != null && (job.version() < 1 || job.version() > ExportJob.VERSION)) {
       throw new ExportException(
-          "the export in %s has format version %s, expected %s"
+          "the export in %s has format version %s, expected 1 to %s"
               .formatted(root, job.version(), ExportJob.VERSION));
     }
     return job;
@@ -121,8 +121,8 @@ final class OutputDirectory implements AutoCloseable {
     return PrivateFiles.openOutput(getTemporaryFile(shard), CREATE_NEW);
   }
 
-  void deleteFile(Manifest.DataFile file) throws IOException {
-    Path path = root.resolve(file.path());
+  void deleteFile(String relativePath) throws IOException {
+    Path path = root.resolve(relativePath);
     if (Files.deleteIfExists(path)) {
       syncPath(requireNonNull(path.getParent()));
     }
@@ -134,15 +134,19 @@ final class OutputDirectory implements AutoCloseable {
 
   /** Gives the shard's temporary file its final name, and returns that relative to the root. */
   String publishFile(String table, int shard, int part, FileFormat format) throws IOException {
-    // A table can have any name, such as "../x" or "manifest.json".
-    String directory = URLEncoder.encode(table, UTF_8).replace(".", "%2E").replace("*", "%2A");
-    String path =
-        String.format(
-            Locale.ROOT, "%s/shard-%04d-%05d.%s", directory, shard, part, format.getExtension());
-    PrivateFiles.createDirectories(root.resolve(directory));
+    String path = formatFilePath(table, shard, part, format);
+    PrivateFiles.createDirectories(requireNonNull(root.resolve(path).getParent()));
     syncPath(root);
     moveDurably(getTemporaryFile(shard), root.resolve(path));
     return path;
+  }
+
+  /** Returns the final name of a data file, relative to the root. */
+  static String formatFilePath(String table, int shard, int part, FileFormat format) {
+    // A table can have any name, such as "../x" or "manifest.json".
+    String directory = URLEncoder.encode(table, UTF_8).replace(".", "%2E").replace("*", "%2A");
+    return String.format(
+        Locale.ROOT, "%s/shard-%04d-%05d.%s", directory, shard, part, format.getExtension());
   }
 
   @Override

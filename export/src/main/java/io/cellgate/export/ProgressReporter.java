@@ -11,6 +11,9 @@ import java.util.stream.IntStream;
 final class ProgressReporter {
   private static final double BYTES_PER_MEGABYTE = 1e6;
 
+  /** Estimates are in whole blocks, and reach 0 before the last rows are read and written. */
+  private static final int MAX_UNFINISHED_PERCENT = 99;
+
   private final ShardExporter.Context context;
   private final List<ShardExporter> exporters;
   private final PrintWriter output;
@@ -38,7 +41,7 @@ final class ProgressReporter {
             : String.format(
                 Locale.ROOT,
                 "%d%%, %s left",
-                (int) (100 * fraction),
+                Math.min(MAX_UNFINISHED_PERCENT, (int) (100 * fraction)),
                 formatSeconds(
                     estimateRemainingSeconds(initialBytes, remainingBytes, getElapsedSeconds()))));
   }
@@ -60,8 +63,12 @@ final class ProgressReporter {
         .reduce(0, Math::max);
   }
 
-  void printSummary() {
-    printLine("100%, took " + formatSeconds(getElapsedSeconds()));
+  /** {@code isComplete} is false while other workers have shards left. */
+  void printSummary(boolean isComplete) {
+    printLine(
+        (isComplete ? "100%" : "done with this worker's shards")
+            + ", took "
+            + formatSeconds(getElapsedSeconds()));
   }
 
   private void printLine(String status) {

@@ -1,5 +1,6 @@
 package io.cellgate.export;
 
+import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.export.cut.ShardReader;
@@ -16,6 +17,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,7 @@ final class ShardExporter {
   private final int pageBytes;
   private ShardProgress state;
   private volatile ScanPosition position;
+  private volatile long lastEstimateBytes;
 
   ShardExporter(Context context, int shard, ShardReader reader) throws IOException {
     this.context = context;
@@ -75,8 +78,16 @@ final class ShardExporter {
     ShardProgress upgraded = stored.upgradeVersion(context.format(), context.plans());
     for (ShardProgress.CompletedFile completed : stored.files()) {
       if (!upgraded.files().contains(completed)) {
-        context.directory().deleteFile(completed.file());
+        context.directory().deleteFile(completed.file().path());
       }
+    }
+    if (stored.version() != upgraded.version() && stored.tableIndex() < context.plans().size()) {
+      // A crash can leave the next file unrecorded, and a repeated table may not reach its name.
+      String table = context.plans().get(stored.tableIndex()).getName();
+      int part = stored.getFiles(stored.tableIndex()).size();
+      context
+          .directory()
+          .deleteFile(OutputDirectory.formatFilePath(table, shard, part, context.format()));
     }
     return upgraded;
   }
@@ -87,15 +98,25 @@ final class ShardExporter {
     }
   }
 
-  /** Returns the disk size of what is left to read. Callable from any thread. */
+  /** Returns the disk size of what is left to read. Callable from any one thread. */
   long estimateRemainingBytes() {
     ScanPosition current = position;
     long byteCount = 0;
     for (int table = current.tableIndex(); table < context.plans().size(); table++) {
-      byte[] nextKey = table == current.tableIndex() ? current.nextKey() : null;
-      byteCount +=
-          reader.estimateBytes(context.plans().get(table).program().getRemainingRange(nextKey));
+      List<KeyRange> ranges =
+          ExportProgram.getRemainingRanges(
+              context.plans().get(table).getRanges(shard),
+              table == current.tableIndex() ? current.nextKey() : null);
+      if (!ranges.isEmpty()) {
+        OptionalLong estimate =
+            reader.estimateBytes(new KeyRange(ranges.getFirst().start(), ranges.getLast().end()));
+        if (estimate.isEmpty()) {
+          return lastEstimateBytes;
+        }
+        byteCount += estimate.getAsLong();
+      }
     }
+    lastEstimateBytes = byteCount;
     return byteCount;
   }
 
@@ -111,7 +132,7 @@ final class ShardExporter {
                 FILE_BUFFER_BYTES);
         RowWriter writer =
             context.format().createWriter(output, plan.getColumns(), context.bufferBytes())) {
-      rowCount = copyRows(plan.program(), writer);
+      rowCount = copyRows(plan, writer);
     }
     long byteCount = Files.size(temporaryFile);
     int part = state.getFiles(state.tableIndex()).size();
@@ -124,9 +145,9 @@ final class ShardExporter {
   }
 
   /** Copies pages until the table ends or the file is full, and returns the number of rows. */
-  private long copyRows(ExportProgram program, RowWriter writer)
-      throws IOException, InterruptedException {
-    ShardRequest request = program.createRequest(shard, pageBytes, state.nextKey());
+  private long copyRows(TablePlan plan, RowWriter writer) throws IOException, InterruptedException {
+    ShardRequest request =
+        plan.program().createRequest(shard, pageBytes, plan.getRanges(shard), state.nextKey());
     ShardReader.PendingPage pending = reader.requestPage(request);
     long rowCount = 0;
     long scannedBytes = 0;

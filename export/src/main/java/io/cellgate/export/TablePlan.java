@@ -1,6 +1,8 @@
 package io.cellgate.export;
 
+import io.cellgate.core.shard.KeyRange;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.catalog.Catalog;
@@ -12,29 +14,56 @@ import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.expression.Scope;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.parser.Parser;
+import io.cellgate.sql.plan.FilterPaths;
+import io.cellgate.sql.plan.Route;
+import io.cellgate.sql.program.AccessPath;
 import io.cellgate.sql.program.ExportProgram;
+import io.cellgate.sql.program.GuardedTable;
+import io.cellgate.sql.program.KeySpan;
 import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.SqlType;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One table of an export, resolved against the catalog of the cut. */
-record TablePlan(ExportProgram program) {
-  /** Throws a DatabaseException if a table, column or filter of {@code job} is invalid. */
-  static List<TablePlan> createAll(ExportJob job, Catalog catalog) {
+/**
+ * One table of an export, resolved against the catalog of the cut.
+ *
+ * @param spansByShard the keys that each shard scans; a shard without an entry has no such row
+ */
+record TablePlan(ExportProgram program, Map<Integer, List<KeySpan>> spansByShard) {
+  /**
+   * Throws if a table, column or filter of {@code job} is invalid.
+   *
+   * @param sinceCatalog that of the earlier cut of an incremental export
+   */
+  static List<TablePlan> createAll(ExportJob job, Catalog catalog, @Nullable Catalog sinceCatalog) {
     String database = catalog.getDatabase(job.definition().database()).name();
-    LocalDateTime now =
-        LocalDateTime.ofInstant(Instant.parse(job.startTime()), ZoneOffset.UTC)
-            .truncatedTo(ChronoUnit.MICROS);
-    return job.definition().tables().stream()
-        .map(table ->
-            createPlan(table, catalog.getTable(new TableName(database, table.name()), null), now))
-        .toList();
+    List<TablePlan> plans = new ArrayList<>();
+    for (ExportDefinition.Table selection : job.definition().tables()) {
+      if (catalog.findView(database, selection.name()) != null) {
+        throw new ExportException(
+            "'"
+                + selection.name()
+                + "' is a view; export its tables, or read it with SET read_cut");
+      }
+      TableDefinition table = catalog.getTable(new TableName(database, selection.name()), null);
+      TablePlan plan = createPlan(job, selection, new GuardedTable(table, catalog.getGuard(table)));
+      if (sinceCatalog != null) {
+        plan.checkComparable(sinceCatalog.findTable(database, table.name()));
+      }
+      plans.add(plan);
+    }
+    return plans;
   }
 
   String getName() {
@@ -42,26 +71,98 @@ record TablePlan(ExportProgram program) {
   }
 
   List<ColumnDefinition> getColumns() {
-    return program.columns().stream().map(program.table().columns()::get).toList();
+    return Stream.concat(
+            program.columns().stream().map(program.table().columns()::get),
+            Stream.of(ExportProgram.CHANGE_COLUMN)
+                .filter(_ -> program.source() == ExportProgram.Source.CHANGES))
+        .toList();
+  }
+
+  /** Returns no names for a table without a primary key. */
+  List<String> getKeyNames() {
+    TableDefinition table = program.table();
+    return table.getPrimaryKey().columns().stream()
+        .filter(column -> column >= RowIdColumn.getFirstVisibleColumn(table))
+        .map(column -> table.columns().get(column).name())
+        .toList();
+  }
+
+  List<KeyRange> getRanges(int shard) {
+    return spansByShard.getOrDefault(shard, List.of()).stream().map(KeySpan::toRange).toList();
   }
 
   private static TablePlan createPlan(
-      ExportDefinition.Table selection, TableDefinition table, LocalDateTime now) {
+      ExportJob job, ExportDefinition.Table selection, GuardedTable guarded) {
+    TableDefinition table = guarded.definition();
+    boolean isIncremental = job.sinceCut() != null;
     List<Integer> columns =
         selection.columns().isEmpty()
             ? IntStream.range(RowIdColumn.getFirstVisibleColumn(table), table.columns().size())
                 .boxed()
                 .toList()
             : selection.columns().stream().map(name -> getColumn(table, name)).distinct().toList();
-    String filter = selection.filter();
+    LocalDateTime now =
+        LocalDateTime.ofInstant(Instant.parse(job.startTime()), ZoneOffset.UTC)
+            .truncatedTo(ChronoUnit.MICROS);
+    BoundExpression filter =
+        selection.filter() == null
+            ? null
+            : new Binder(new FilterScope(table, isIncremental ? null : now))
+                .bindCondition(Parser.parseExpression(selection.filter()));
+    List<IndexDefinition> indexes =
+        table.indexes().stream()
+            .filter(index -> index.isPrimary() || (index.readable() && !isIncremental))
+            .toList();
+    AccessPath path =
+        filter == null || !job.usesIndexes()
+            ? AccessPath.ofFullScan(table)
+            : FilterPaths.findPath(guarded, indexes, filter);
+    ExportProgram.Source source =
+        path.index().isPrimary() ? ExportProgram.Source.ROWS : ExportProgram.Source.PRIMARY_KEYS;
+    Route route = new Route(table, path, null);
     return new TablePlan(
         new ExportProgram(
-            table,
-            columns,
-            filter == null
-                ? null
-                : new Binder(new FilterScope(table, now))
-                    .bindCondition(Parser.parseExpression(filter))));
+            table, columns, filter, isIncremental ? ExportProgram.Source.CHANGES : source),
+        new Warnings()
+            .callCollecting(() -> route.computeSpans(new Object[0], job.cut().shards().size())));
+  }
+
+  /** Throws unless the changes, applied to an export of {@code older}, give one of this table. */
+  private void checkComparable(@Nullable TableDefinition older) {
+    TableDefinition table = program.table();
+    if (older == null || older.id() != table.id()) {
+      throw createIncrementalError("it was created, renamed or truncated between the cuts");
+    } else if (getKeyNames().isEmpty()) {
+      throw createIncrementalError("it has no primary key");
+    } else if (!program.columns().containsAll(table.getPrimaryKey().columns())) {
+      throw createIncrementalError("--columns must include its primary key " + getKeyNames());
+    } else if (program.columns().contains(table.findColumn(ExportProgram.CHANGE_COLUMN.name()))) {
+      throw createIncrementalError("it has a column named " + ExportProgram.CHANGE_COLUMN.name());
+    }
+    IntStream.concat(
+            program.columns().stream().mapToInt(Integer::intValue), findColumns(program.filter()))
+        .forEach(index -> {
+          ColumnDefinition column = table.columns().get(index);
+          if (older.findColumn(column.name()) != index
+              || !older.getColumnType(index).equals(column.type())) {
+            throw createIncrementalError(
+                "its column '" + column.name() + "' was added or changed between the cuts");
+          }
+        });
+  }
+
+  private static IntStream findColumns(@Nullable BoundExpression expression) {
+    return switch (expression) {
+      case null -> IntStream.empty();
+      case ColumnSlot(int column, SqlType _) -> IntStream.of(column);
+      default -> expression.getOperands().stream().flatMapToInt(TablePlan::findColumns);
+    };
+  }
+
+  private ExportException createIncrementalError(String cause) {
+    return new ExportException(
+        "--since cannot export table '%s': %s. Export it without --since"
+            .formatted(getName(), cause));
   }
 
   private static int getColumn(TableDefinition table, String name) {
@@ -73,7 +174,8 @@ record TablePlan(ExportProgram program) {
     return column;
   }
 
-  private record FilterScope(TableDefinition table, LocalDateTime now) implements Scope {
+  /** {@code now} is null in an incremental export, whose filter must mean the same at both cuts. */
+  private record FilterScope(TableDefinition table, @Nullable LocalDateTime now) implements Scope {
     @Override
     public @Nullable BoundExpression resolve(Expression node) {
       if (!(node instanceof Expression.Column name)) {
@@ -93,6 +195,9 @@ record TablePlan(ExportProgram program) {
     public BoundExpression bindSessionValue(SessionValue value) {
       if (value != SessionValue.NOW) {
         throw SqlError.unsupported(value + " in the filter of an export");
+      }
+      if (now == null) {
+        throw SqlError.unsupported("NOW() in the filter of an export with --since; use a constant");
       }
       return new Constant(now, value.getType());
     }

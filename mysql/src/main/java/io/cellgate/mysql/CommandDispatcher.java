@@ -43,6 +43,11 @@ final class CommandDispatcher {
     PayloadReader reader = new PayloadReader(payload);
     int command = reader.readByte();
     responses.beginCommand(command == STMT_EXECUTE || command == STMT_FETCH);
+    DatabaseException refusal = handler.findCommandRefusal(command == PING);
+    if (refusal != null) {
+      connection.closeWithError(refusal);
+      return;
+    }
     switch (command) {
       case QUERY -> handler.executeQuery(payload, 1);
       case STMT_EXECUTE -> executeStatement(reader);

@@ -6,6 +6,7 @@ import io.cellgate.core.runtime.Callback;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The session behind one connection, called on the connection's event loop, one command at a time.
@@ -26,6 +27,11 @@ public interface CommandHandler {
 
   /** Called before each command, with the time since the end of the previous one. */
   default void recordThinkTime(long thinkTimeNanos) {}
+
+  /** Returns an error that closes the connection in place of the next command, or null. */
+  default @Nullable DatabaseException findCommandRefusal(boolean isPing) {
+    return null;
+  }
 
   /** Runs the statements in {@code payload} from {@code offset}. The handler may keep the array. */
   void executeQuery(byte[] payload, int offset);

@@ -12,12 +12,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +57,9 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   /** Whether the channel has closed before {@link #isClosed}, with commands left to finish. */
   private boolean isDisconnected;
+
+  /** Whether the channel is on another loop, which also times the handshake out. */
+  private boolean isInHandshake;
 
   private boolean isDumpProgram;
   private boolean usesMariaDbLibrary;
@@ -129,6 +132,11 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     return Duration.ofNanos(channel.eventLoop().ticker().nanoTime() - lastActivityNanos);
   }
 
+  /** Returns whether no command runs, and none has for {@code duration}. */
+  public boolean isIdleFor(Duration duration) {
+    return !isCommandRunning && getTimeSinceActivity().compareTo(duration) >= 0;
+  }
+
   /** Closes the connection once it has been idle for {@code timeout}. */
   public void setIdleTimeout(Duration timeout) {
     idleCheck.cancel();
@@ -165,18 +173,19 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
       channel.eventLoop().execute(this::releaseResources);
     }
     isClosed = true;
-    packets.flush();
-    channel.close();
+    if (!isInHandshake) {
+      packets.flush();
+      channel.close();
+    }
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    ByteBuf bytes = (ByteBuf) message;
     if (isClosed) {
-      bytes.release();
+      ((ByteBuf) message).release();
       return;
     }
-    input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), input, bytes);
+    appendInput(message);
     processInput();
   }
 
@@ -233,10 +242,27 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Passes the bytes after the TLS request through TLS too, so that none count as encrypted. */
-  void startTls(SslContext tls) {
-    channel.pipeline().addFirst(tls.newHandler(channel.alloc()));
-    channel.pipeline().fireChannelRead(takeInput());
-    awaitPayload();
+  void startTls(ServerSettings.Tls tls) {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          if (!isClosed && channel.isActive()) {
+            isInHandshake = true;
+            new TlsHandshake(channel, this::finishHandshake).start(tls, takeInput());
+          }
+        });
+  }
+
+  private void finishHandshake(List<Object> decrypted) {
+    isInHandshake = false;
+    decrypted.forEach(this::appendInput);
+    if (!channel.isActive()) {
+      releaseResources();
+    } else if (isClosed) {
+      close();
+    } else {
+      awaitPayload();
+    }
   }
 
   void changeUser(PayloadReader reader) {
@@ -325,7 +351,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void processInput() {
-    if (isProcessingInput) {
+    if (isProcessingInput || isInHandshake) {
       return;
     }
     isProcessingInput = true;
@@ -392,6 +418,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   private void recordActivity() {
     lastActivityNanos = channel.eventLoop().ticker().nanoTime();
+  }
+
+  private void appendInput(Object bytes) {
+    input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), input, (ByteBuf) bytes);
   }
 
   private ByteBuf takeInput() {

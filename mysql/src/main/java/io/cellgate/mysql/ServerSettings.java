@@ -1,5 +1,6 @@
 package io.cellgate.mysql;
 
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +14,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record ServerSettings(
     String serverVersion,
-    @Nullable SslContext tls,
+    @Nullable Tls tls,
     boolean requireTls,
     int maxPacketBytes,
     int maxPreparedStatements,
     Duration loginTimeout,
     Duration writeTimeout,
     MemoryBudget memoryBudget,
-    CursorStorage cursorStorage) {}
+    CursorStorage cursorStorage) {
+  /**
+   * How a server offers TLS.
+   *
+   * @param handshakeLoops of the same transport as the connections' loops
+   */
+  public record Tls(SslContext context, EventLoopGroup handshakeLoops) {}
+}

@@ -2,6 +2,7 @@ package io.cellgate.node;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.primary.PrimaryTerm;
+import io.cellgate.node.read.RetainedSnapshots;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.SliceQueue;
@@ -13,7 +14,8 @@ import io.cellgate.storage.Engine;
 import io.cellgate.storage.Eviction;
 import io.cellgate.storage.VersionStore;
 import java.io.UncheckedIOException;
-import java.util.function.LongSupplier;
+import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,27 +38,28 @@ final class EngineWriter {
 
   private final NodeContext context;
   private final Engine engine;
-  private final LongSupplier evictionLimit;
+  private final RetainedSnapshots retainedSnapshots;
   private final StateTransfer transfer;
   private final SliceQueue queue;
   private final MemoryBudget.Account unflushedLog;
+  private final HistoryLeases historyLeases;
   private long evictionTarget;
   private boolean evicting;
   private boolean flushing;
   private long lastFlushNanoTime;
 
-  /** While memory allows, no history above {@code evictionLimit} is evicted. */
   EngineWriter(
       NodeContext context,
       Engine engine,
       StateTransfer transfer,
       SliceQueue queue,
-      LongSupplier evictionLimit) {
+      RetainedSnapshots retainedSnapshots) {
     this.queue = queue;
     this.transfer = transfer;
-    this.evictionLimit = evictionLimit;
+    this.retainedSnapshots = retainedSnapshots;
     this.context = context;
     this.engine = engine;
+    this.historyLeases = new HistoryLeases(context.loop());
     this.unflushedLog = context.loop().openAccount(context.loop().getBudgets().unflushedLog());
     // The replicas of a node start together, and must not flush together.
     double phase = context.spec().shard() * GOLDEN_RATIO % 1;
@@ -68,7 +71,13 @@ final class EngineWriter {
     unflushedLog.setUsedBytes(unflushedLog.getUsedBytes() + entry.payload().length);
   }
 
-  /** Evicts the history that no read needs, sparing the snapshots that {@code primary} has open. */
+  void retainHistory(long snapshot) {
+    historyLeases.add(snapshot);
+  }
+
+  /**
+   * Evicts the history that no read needs, sparing leased snapshots and those of {@code primary}.
+   */
   void evictHistory(@Nullable PrimaryTerm primary) {
     NodeLimits limits = context.limits();
     VersionStore versions = context.state().getVersions();
@@ -76,12 +85,16 @@ final class EngineWriter {
     boolean hasSpareMemory = versions.getMemoryBytes() < context.historyMemory().getLimitBytes(0.5);
     evictionTarget = getHistoryStart();
     if (versions.getMemoryBytes() < context.historyMemory().getLimitBytes(0.75)) {
-      evictionTarget = Math.min(evictionTarget, evictionLimit.getAsLong());
+      evictionTarget = Math.min(evictionTarget, retainedSnapshots.getEvictionLimit());
     }
-    if (primary != null && hasSpareMemory) {
+    if (hasSpareMemory) {
       long lowestPinned =
           Math.max(versions.getFloorPosition(), closedPosition - limits.maxPinnedHistoryNanos());
-      evictionTarget = Math.min(evictionTarget, primary.findOldestSnapshot(lowestPinned));
+      LongStream openSnapshots = primary == null ? LongStream.empty() : primary.getOpenSnapshots();
+      evictionTarget =
+          LongStream.concat(openSnapshots, historyLeases.getSnapshots())
+              .filter(snapshot -> snapshot >= lowestPinned)
+              .reduce(evictionTarget, Math::min);
     }
     // Without versions, an eviction only advances the engine's last entry.
     long stepNanos =
@@ -107,18 +120,21 @@ final class EngineWriter {
     if (versions.releaseStored()) {
       return true;
     }
-    Eviction eviction = transfer.isInstalling() ? null : context.state().startEviction(position);
+    Eviction eviction =
+        transfer.isInstalling() || versions.isEvicting()
+            ? null
+            : context.state().startEviction(retainedSnapshots.prepareEviction(position));
     if (eviction == null) {
       return false;
     }
     if (eviction.getMemoryBytes() <= Math.min(MAX_INLINE_BYTES, context.limits().maxEntryBytes())) {
-      versions.finishEviction(eviction, eviction.tryWrite());
+      versions.finishEviction(eviction, retainedSnapshots.tryEvict(eviction));
       return versions.releaseStored();
     }
     context
         .loop()
         .executeBlocking(
-            eviction::tryWrite,
+            () -> retainedSnapshots.tryEvict(eviction),
             written -> {
               versions.finishEviction(eviction, written);
               if (written && !evicting) {
@@ -159,7 +175,6 @@ final class EngineWriter {
   private void startFlush(Cancellable permit) {
     lastFlushNanoTime = context.loop().nanoTime();
     unflushedLog.setUsedBytes(0);
-    EntryId stored = ShardState.readStoredEntry(engine);
     context
         .loop()
         .executeBlocking(
@@ -167,19 +182,19 @@ final class EngineWriter {
             flushed -> {
               flushing = false;
               permit.cancel();
-              if (flushed) {
-                context.log().compactThrough(stored);
-              }
+              flushed.ifPresent(context.log()::compactThrough);
             });
   }
 
-  private boolean tryFlush() {
+  /** Returns an entry through which the engine is now durable, or nothing if the flush failed. */
+  private Optional<EntryId> tryFlush() {
     try {
+      EntryId stored = ShardState.readStoredEntry(engine);
       engine.flush();
-      return true;
+      return Optional.of(stored);
     } catch (UncheckedIOException e) {
       LOGGER.warn("The engine flush failed; the log is kept until one succeeds", e);
-      return false;
+      return Optional.empty();
     }
   }
 }

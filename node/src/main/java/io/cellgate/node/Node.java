@@ -11,6 +11,7 @@ import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.primary.RecoveryBudget;
+import io.cellgate.node.read.ChangeService;
 import io.cellgate.node.read.ReadQueue;
 import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ProgramRunner;
@@ -41,6 +42,7 @@ public final class Node {
   private final Multiplexer multiplexer;
   private final NodeResources resources;
   private final Map<String, Multiplexer.Endpoint> endpointsById = new HashMap<>();
+  private Topology topology;
   private boolean draining;
   private BiConsumer<ReplicaSpec, EngineCorruptedException> corruptionHandler =
       (_, error) -> {
@@ -56,18 +58,20 @@ public final class Node {
       ShardProgram.Decoder decoder,
       NodeLimits limits,
       Counters counters) {
+    this.topology = topology;
     this.multiplexer = new Multiplexer(loop, network, topology::getProcessId);
     this.resources =
         new NodeResources(
-            topology,
+            () -> this.topology,
             loop,
             clock,
             new ProgramRunner(decoder),
             new ReadQueue(loop, id, counters),
+            new ChangeService(loop),
             new SliceQueue(loop),
             new SliceQueue(loop),
             new RowCache(limits.historyBytes()),
-            NodeBudgets.create(limits.historyBytes(), loop.nanoTime()),
+            NodeBudgets.create(limits.historyBytes(), limits.maxWaitingReads(), loop, counters),
             new RecoveryBudget(),
             new NodeReporter(loop, clock),
             new CoalescedTimer(
@@ -112,6 +116,21 @@ public final class Node {
     requireNonNull(endpointsById.remove(id), id).close();
   }
 
+  /** Like {@link #stopReplica}, for a replica that has left its shard. It is no longer reported. */
+  public void removeReplica(ReplicaSpec spec, Runnable onStopped) {
+    if (replicasById.containsKey(spec.id())) {
+      stopReplica(spec.id(), onStopped);
+    } else {
+      onStopped.run();
+    }
+    resources.reporter().removeReplica(spec.shard());
+  }
+
+  /** Sets where the replicas of other shards are. */
+  public void setTopology(Topology newTopology) {
+    topology = newTopology;
+  }
+
   /** See {@link Replica#setDraining}. It also applies to replicas that start later. */
   public void setDraining(boolean newDraining) {
     draining = newDraining;
@@ -136,7 +155,7 @@ public final class Node {
     for (Replica replica : replicasById.values()) {
       excessBytes += replica.getTransactionBytes();
     }
-    if (excessBytes <= 0) {
+    if (excessBytes <= 0 || resources.budgets().bulkTransactions().abortWaiting(excessBytes)) {
       return;
     }
     List<Replica> bySize =

@@ -33,6 +33,14 @@ public record NodeLimits(
     long flushIntervalNanos,
     int cutChunkBytes) {
 
+  /**
+   * Returns the size above which a command is encoded and decoded off the event loop. It shrinks
+   * with {@link #maxEntryBytes}, so that a test with tiny entries takes both paths.
+   */
+  public long getMaxInlineCodecBytes() {
+    return Math.min(128 << 10, 16L * maxEntryBytes);
+  }
+
   /** Returns the limit on the open transactions of all primaries of the node. */
   long getOpenTransactionBytes() {
     return Math.max(historyBytes, 2 * maxTransactionBytes);

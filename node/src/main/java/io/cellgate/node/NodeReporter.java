@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the progress of a node's replicas to the trackers that subscribe, and hears their clocks. A
- * message is the clock, and then each replica's index in the topology and its report.
+ * message is the clock, and then each replica's shard, number and report.
  */
 final class NodeReporter {
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
@@ -29,12 +29,14 @@ final class NodeReporter {
   private static final long LIVENESS_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   private static final class Source {
-    final int topologyIndex;
+    final int shard;
+    final int replicaNumber;
     final Supplier<ReplicaReport> createReport;
     ReplicaReport lastReport = ReplicaReport.DOWN;
 
-    Source(int topologyIndex, Supplier<ReplicaReport> createReport) {
-      this.topologyIndex = topologyIndex;
+    Source(int shard, int replicaNumber, Supplier<ReplicaReport> createReport) {
+      this.shard = shard;
+      this.replicaNumber = replicaNumber;
       this.createReport = createReport;
     }
   }
@@ -53,10 +55,14 @@ final class NodeReporter {
     this.lastReportNanoTime = loop.nanoTime();
   }
 
-  void addReplica(int topologyIndex, Supplier<ReplicaReport> createReport) {
+  void addReplica(int shard, int replicaNumber, Supplier<ReplicaReport> createReport) {
     // A replica that starts again replaces its predecessor.
-    sources.removeIf(source -> source.topologyIndex == topologyIndex);
-    sources.add(new Source(topologyIndex, createReport));
+    removeReplica(shard);
+    sources.add(new Source(shard, replicaNumber, createReport));
+  }
+
+  void removeReplica(int shard) {
+    sources.removeIf(source -> source.shard == shard);
   }
 
   Connection.Handler accept(Connection tracker) {
@@ -102,7 +108,7 @@ final class NodeReporter {
       ReplicaReport report = source.createReport.get();
       onlyProgress &= hasSameRole(report, source.lastReport);
       source.lastReport = report;
-      report.writeTo(message.writeVarInt(source.topologyIndex));
+      report.writeTo(message.writeVarInt(source.shard).writeVarInt(source.replicaNumber));
     }
     // Every router hears both trackers, so they take turns at relaying progress.
     Collections.rotate(trackers, 1);
@@ -120,6 +126,7 @@ final class NodeReporter {
     return first.readable() == second.readable()
         && first.term() == second.term()
         && first.recoveryEpoch() == second.recoveryEpoch()
-        && first.primaryIndex() == second.primaryIndex();
+        && first.hasPrimaryContact() == second.hasPrimaryContact()
+        && first.primaryNumber() == second.primaryNumber();
   }
 }

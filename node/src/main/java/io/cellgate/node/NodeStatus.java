@@ -28,7 +28,9 @@ public record NodeStatus(
     List<InDoubt> inDoubt,
     ReplicationStatus replication) {
 
-  /** A replica is recovering until it is verified. */
+  /**
+   * A replica is recovering until it is verified, and a follower while it is too stale to serve.
+   */
   public enum Role {
     PRIMARY,
     REPLICA,

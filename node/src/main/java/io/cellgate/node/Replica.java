@@ -10,6 +10,7 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.primary.PrimaryTerm;
 import io.cellgate.node.primary.RecoveryBudget;
+import io.cellgate.node.read.ChangeService;
 import io.cellgate.node.read.ReadService;
 import io.cellgate.node.read.RetainedSnapshots;
 import io.cellgate.node.read.SnapshotReads;
@@ -18,11 +19,13 @@ import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.node.service.RequestMemory;
 import io.cellgate.node.service.SliceQueue;
+import io.cellgate.node.state.EntryDecoder;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.StateTransfer;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.storage.Engine;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Network;
@@ -31,7 +34,10 @@ import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.ReplicaReport;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +55,8 @@ public final class Replica {
 
   private static final long NOT_ELECTED = Long.MAX_VALUE;
 
-  private final Topology topology;
+  private final Supplier<Topology> topology;
+  private final MembershipView membership;
   private final Network network;
   private final ReplicaScope loop;
   private final ShardState state;
@@ -57,8 +64,10 @@ public final class Replica {
   private final ReplicatedLog log;
   private final NodeContext context;
   private final ReadService reads;
+  private final ChangeService changeService;
   private final SnapshotReads snapshotReads;
   private final EngineWriter engineWriter;
+  private final CommitNotifier commitNotifier;
   private final NodeReporter reporter;
   private final RequestMemory requestMemory;
   private final SliceQueue primaryQueue;
@@ -94,11 +103,16 @@ public final class Replica {
     this.applyTask = scope.guardTask(this::applySlice);
     this.recoveryBudget = node.recoveryBudget();
     this.maintenanceTask = scope.guardTask(this::runMaintenance);
-    this.state = new ShardState(engine, node.rowCache());
+    this.state =
+        new ShardState(
+            engine,
+            node.rowCache(),
+            new EntryDecoder(limits.getMaxInlineCodecBytes(), this::decodeInBackground));
     clock.observe(state.getClosedPosition());
     state.getProofs().trackMissedTime(clock);
     this.transfer = new StateTransfer(loop, engine, state, this::scheduleApply);
     this.log = logFactory.start(new LogListener(), transfer, state.getApplied());
+    this.membership = new MembershipView(spec, log, topology.get());
     this.context =
         new NodeContext(
             spec,
@@ -113,23 +127,22 @@ public final class Replica {
             node.counters());
     RetainedSnapshots retainedSnapshots = new RetainedSnapshots(context, engine);
     this.reads = new ReadService(context, node.readQueue(), retainedSnapshots);
-    this.snapshotReads =
-        new SnapshotReads(
-            context, retainedSnapshots, reads, engine, topology.getReplicas(spec.shard()), network);
-    this.engineWriter =
-        new EngineWriter(
-            context, engine, transfer, applyQueue, retainedSnapshots::getEvictionLimit);
+    this.changeService = node.changeService();
+    changeService.addReplica(spec.shard(), reads);
+    this.snapshotReads = new SnapshotReads(context, retainedSnapshots, reads, engine, network);
+    this.engineWriter = new EngineWriter(context, engine, transfer, applyQueue, retainedSnapshots);
+    this.commitNotifier = new CommitNotifier(context);
     this.reporter = node.reporter();
     this.primaryQueue = node.primaryQueue();
     this.requestMemory = new RequestMemory(scope.openAccount(node.budgets().requests()));
     this.maintenanceTimer = node.maintenanceTimer();
-    reporter.addReplica(topology.getReplicas().indexOf(spec), this::createReport);
+    setReportSource(this::createReport);
     network.listen(Service.SHARD, RequestHandler::new);
   }
 
   public NodeStatus getStatus() {
     NodeStatus.Role role =
-        !log.isVerified()
+        !log.isVerified() || (primary == null && !reads.isReadable())
             ? NodeStatus.Role.RECOVERING
             : primary != null ? NodeStatus.Role.PRIMARY : NodeStatus.Role.REPLICA;
     long position = context.clock().getPosition();
@@ -174,6 +187,33 @@ public final class Replica {
     log.transferPrimary(replicaIndex);
   }
 
+  /** Returns the shard's committed configuration if this replica serves as its primary, or null. */
+  public @Nullable ShardConfiguration findCommittedConfiguration() {
+    return primary != null && log.hasLease() ? log.getCommittedConfiguration() : null;
+  }
+
+  /** Returns the number of forced recoveries that this replica has applied. */
+  public long getRecoveryEpoch() {
+    return RecoveryEpoch.fromTerm(state.getApplied().term());
+  }
+
+  public List<RetainedSnapshotStatus> getRetainedSnapshots() {
+    return snapshotReads.getStatuses();
+  }
+
+  /** See {@link ReplicatedLog#changeConfiguration}. */
+  public @Nullable String changeConfiguration(ShardConfiguration next) {
+    return log.changeConfiguration(next);
+  }
+
+  /**
+   * Must precede {@link #acceptDataLoss}, with the highest clock in the cluster, so that the new
+   * epoch starts above every transaction that the shard may have lost.
+   */
+  public void raiseClock(long clusterPosition) {
+    context.clock().observe(clusterPosition);
+  }
+
   /** See {@link ReplicatedLog#acceptDataLoss}. */
   public void acceptDataLoss() {
     log.acceptDataLoss();
@@ -181,7 +221,8 @@ public final class Replica {
 
   /** Ends all work, and runs {@code onStopped} once the engine can be closed. */
   void stop(Runnable onStopped) {
-    reporter.addReplica(topology.getReplicas().indexOf(context.spec()), () -> ReplicaReport.DOWN);
+    setReportSource(() -> ReplicaReport.DOWN);
+    changeService.removeReplica(context.spec().shard());
     loop.stop(onStopped);
   }
 
@@ -197,14 +238,20 @@ public final class Replica {
     });
   }
 
+  private void setReportSource(Supplier<ReplicaReport> source) {
+    ReplicaSpec spec = context.spec();
+    reporter.addReplica(spec.shard(), topology.get().getReplicaNumber(spec), source);
+  }
+
   private ReplicaReport createReport() {
     return new ReplicaReport(
-        !draining && reads.isReadable(),
+        !draining && !membership.isRemoved() && reads.isReadable(),
         log.getTerm(),
-        log.getPrimaryIndex(),
+        membership.getPrimaryNumber(),
+        log.hasPrimaryContact(),
         state.getClosedPosition(),
         state.getResolvedPosition(),
-        RecoveryEpoch.fromTerm(state.getApplied().term()));
+        getRecoveryEpoch());
   }
 
   private void scheduleApply() {
@@ -212,6 +259,10 @@ public final class Replica {
       applyScheduled = true;
       applyQueue.enqueue(applyTask);
     }
+  }
+
+  private <T> void decodeInBackground(Supplier<T> work, Consumer<T> callback) {
+    loop.executeBlocking(work::get, callback.andThen(_ -> scheduleApply()));
   }
 
   private void continueApplyLater() {
@@ -258,18 +309,23 @@ public final class Replica {
         || engineWriter.isBacklogged()) {
       return false;
     }
-    LogEntry entry = getNextEntry();
-    if (applyDelayNanos > 0 && context.clock().getPosition() - entry.position() < applyDelayNanos) {
+    LogEntry entry = findNextEntry();
+    if (entry == null
+        || (applyDelayNanos > 0
+            && context.clock().getPosition() - entry.position() < applyDelayNanos)) {
       return false;
     }
     if (!state.apply(entry)) {
-      continueApplyLater();
+      if (!state.isDecoding()) {
+        continueApplyLater();
+      }
       return false;
     }
     state
         .getOutcomes()
         .expireSingleShardBelow(entry.position() - context.limits().outcomeRetentionNanos());
     engineWriter.recordApplied(entry);
+    commitNotifier.onApplied(state.getDecoder().pollLastCommand());
     if (primary != null) {
       primary.onApplied();
     } else if (index >= firstIndexOfTerm) {
@@ -278,10 +334,14 @@ public final class Replica {
     return true;
   }
 
-  private LogEntry getNextEntry() {
+  /** Returns null while the next committed entry is read from the disk. */
+  private @Nullable LogEntry findNextEntry() {
     // The log would read a large entry from disk again.
     LogEntry unfinished = state.findUnfinishedEntry();
-    return unfinished != null ? unfinished : log.getCommittedEntry(state.getApplied().index() + 1);
+    long index = state.getApplied().index() + 1;
+    return unfinished != null || !log.prefetchEntry(index)
+        ? unfinished
+        : log.getCommittedEntry(index);
   }
 
   void scheduleMaintenance() {
@@ -303,7 +363,7 @@ public final class Replica {
     }
     // A primary acknowledges a write only after applying it, so a slow applier gives up the role.
     laggingRunCount = isApplyBehind() ? Math.min(laggingRunCount + 1, MAX_LAGGING_RUNS) : 0;
-    log.setDraining(draining || isApplyLagging());
+    log.setDraining(draining || membership.isOutgoing() || isApplyLagging());
     if (primary != null) {
       primary.runMaintenance(recoveryBudget);
     }
@@ -316,10 +376,12 @@ public final class Replica {
   }
 
   private boolean isApplyBehind() {
-    long nextIndex = state.getApplied().index() + 1;
-    return !transfer.isInstalling()
-        && nextIndex <= log.getCommitted().index()
-        && log.getCommitted().position() - getNextEntry().position() > ReplicatedLog.LEASE_NANOS;
+    if (transfer.isInstalling() || state.getApplied().index() >= log.getCommitted().index()) {
+      return false;
+    }
+    LogEntry next = findNextEntry();
+    long position = next == null ? state.getApplied().position() : next.position();
+    return log.getCommitted().position() - position > ReplicatedLog.LEASE_NANOS;
   }
 
   private final class LogListener implements ReplicatedLog.Listener {
@@ -387,11 +449,14 @@ public final class Replica {
         case Request.AtCut request -> reads.submit(call, request);
         case Request.ForRetainedSnapshot request ->
             snapshotReads.handle(call, request, primary != null);
+        case Request.GetChanges request -> call.reply(changeService.listChanges(request));
         case Request.GetLastPosition _ -> reads.sendLastPosition(call);
+        case Request.RetainHistory retain -> engineWriter.retainHistory(retain.snapshot());
         case Request.Committed committed ->
             state.recordCommit(committed.commitId(), committed.commitPosition());
-        case Request.InDoubt _ ->
-            call.fail(ClusterError.INTERNAL, "InDoubt is a request to a router, not to a node");
+        case Request.SubscribeToCommits request -> commitNotifier.subscribe(connection, request);
+        case Request.InDoubt _, Request.CommitApplied _ ->
+            call.fail(ClusterError.INTERNAL, "The request is for a router, not for a node");
         case Request.ForPrimary request ->
             primaryQueue.submit(loop.guardTask(() -> handleAsPrimary(call, request)));
       }
@@ -407,6 +472,7 @@ public final class Replica {
 
     @Override
     public void onClose() {
+      commitNotifier.unsubscribe(connection);
       // Behind the connection's queued requests, whose transactions it must end too.
       primaryQueue.submit(
           loop.guardTask(() -> {

@@ -1,5 +1,7 @@
 package io.cellgate.replication;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
@@ -7,11 +9,12 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.replication.clock.ClockAlarm;
 import io.cellgate.replication.clock.ClockMonitor;
-import io.cellgate.replication.clock.ClockProber;
 import io.cellgate.replication.disk.Disk;
+import io.cellgate.replication.health.HealthMonitor;
 import io.cellgate.replication.log.RollbackRecord;
 import io.cellgate.replication.log.SharedLog;
 import io.cellgate.replication.peer.ClosedPositionExchange;
+import io.cellgate.replication.peer.NodeRoutes;
 import io.cellgate.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,13 +41,16 @@ public final class NodeReplication {
       Disk rollbackRecordDisk,
       Counters counters) {}
 
+  private static final long CLOCK_PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
+
   final ReplicationOptions options;
   final SharedLog log;
   final RollbackRecord rollbackRecord;
   final ClockMonitor clockMonitor;
-  final ClockProber prober;
+  final NodeRoutes routes = new NodeRoutes();
+  final HealthMonitor health;
   private final Environment environment;
-  private final ClosedPositionExchange closedPositions;
+  private final ClosedPositionExchange closedPositions = new ClosedPositionExchange();
   private final Map<Integer, RaftLog> raftLogsByShard = new LinkedHashMap<>();
 
   /**
@@ -56,9 +62,36 @@ public final class NodeReplication {
    */
   public static NodeReplication open(
       Environment environment, ReplicationOptions options, boolean createCluster) {
+    List<Integer> shards =
+        environment.topology().getHostedReplicas(environment.nodeId()).stream()
+            .map(ReplicaSpec::shard)
+            .toList();
+    return openLog(environment, options, createCluster, shards, /* acceptsOtherShards= */ false);
+  }
+
+  /**
+   * Like {@link #open}, for a node whose replicas change. It expects to host {@code shards}, which
+   * may be none, and keeps what the log has of others until {@link #discardShard}.
+   */
+  public static NodeReplication openWithShards(
+      Environment environment,
+      ReplicationOptions options,
+      boolean createCluster,
+      List<Integer> shards) {
+    return openLog(environment, options, createCluster, shards, /* acceptsOtherShards= */ true);
+  }
+
+  private static NodeReplication openLog(
+      Environment environment,
+      ReplicationOptions options,
+      boolean createCluster,
+      List<Integer> shards,
+      boolean acceptsOtherShards) {
     try {
-      NodeReplication replication = new NodeReplication(environment, options, createCluster);
-      replication.prober.probePeriodically();
+      NodeReplication replication =
+          new NodeReplication(environment, options, createCluster, shards, acceptsOtherShards);
+      replication.probeClocksPeriodically();
+      replication.health.start();
       return replication;
     } catch (IOException error) {
       throw new UncheckedIOException("cannot open the log of " + environment.nodeId(), error);
@@ -66,32 +99,40 @@ public final class NodeReplication {
   }
 
   private NodeReplication(
-      Environment environment, ReplicationOptions options, boolean createCluster)
+      Environment environment,
+      ReplicationOptions options,
+      boolean createCluster,
+      List<Integer> shards,
+      boolean acceptsOtherShards)
       throws IOException {
     this.environment = environment;
     this.options = options;
     EventLoop loop = environment.loop();
-    Topology topology = environment.topology();
-    closedPositions = new ClosedPositionExchange(topology);
-    List<Integer> shards =
-        topology.getHostedReplicas(environment.nodeId()).stream().map(ReplicaSpec::shard).toList();
     rollbackRecord = new RollbackRecord(environment.rollbackRecordDisk());
     log =
         new SharedLog(
             loop,
             environment.logDisk(),
-            topology.getClusterId(),
+            environment.topology().getClusterId(),
             shards,
             options,
             environment.counters(),
             rollbackRecord::onFrame);
+    if (acceptsOtherShards) {
+      log.acceptOtherShards();
+    }
     log.recover(createCluster);
     // Before the monitor starts, which would take this jump for a suspension.
     environment.clock().observe(log.getLastPosition());
     clockMonitor =
         new ClockMonitor(
             loop, environment.clock(), rollbackRecord.verifyLog(loop.nanoTime()), this::onAlarm);
-    prober = new ClockProber(loop, clockMonitor);
+    health = new HealthMonitor(loop, routes, log::getWriteNanos, environment.counters());
+  }
+
+  private void probeClocksPeriodically() {
+    routes.sendToAll(clockMonitor::createRequest);
+    environment.loop().schedule(CLOCK_PROBE_INTERVAL_NANOS, this::probeClocksPeriodically);
   }
 
   /**
@@ -99,11 +140,23 @@ public final class NodeReplication {
    * {@code start} throws {@link LogCorruptedException} if the state machine is older than the log.
    */
   public ReplicatedLog.Factory createLogFactory(ReplicaSpec spec, Network network) {
+    return createLogFactory(spec, environment.topology().getReplicas(spec.shard()), network);
+  }
+
+  /**
+   * Like {@link #createLogFactory(ReplicaSpec, Network)}, for a replica that the topology may lack.
+   * A shard that is new on this node starts as an empty disk.
+   *
+   * @param knownVoters the five voters of any committed configuration of the shard, or none; they
+   *     apply only until the replica's own data has a configuration entry
+   */
+  public ReplicatedLog.Factory createLogFactory(
+      ReplicaSpec spec, List<ReplicaSpec> knownVoters, Network network) {
     return (listener, snapshots, stored) -> {
       ReplicationEnvironment replicaEnvironment =
           new ReplicationEnvironment(
-              environment.topology(),
               spec,
+              knownVoters,
               environment.loop(),
               network,
               environment.clock(),
@@ -123,21 +176,31 @@ public final class NodeReplication {
    * empty disk. After a crash it may instead find its old log, and is then unverified.
    */
   public void discardReplica(ReplicaSpec spec) {
-    RaftLog raftLog = raftLogsByShard.remove(spec.shard());
+    discardShard(spec.shard());
+  }
+
+  /** Returns the shards of which the log has data, whether or not their replicas run. */
+  public List<Integer> listStoredShards() {
+    return log.listStoredShards();
+  }
+
+  /** Does {@link #discardReplica} for whichever replica of {@code shard} this node has or had. */
+  public void discardShard(int shard) {
+    RaftLog raftLog = raftLogsByShard.remove(shard);
     if (raftLog != null) {
       raftLog.stop();
     }
     clockMonitor.checkClocks();
-    rollbackRecord.setVerified(spec.shard(), false);
+    rollbackRecord.setVerified(shard, false);
     rollbackRecord.update(environment.loop().nanoTime(), clockMonitor);
-    log.getStore(spec.shard()).discard();
+    log.getStore(shard).discard();
   }
 
   private void onAlarm(ClockAlarm alarm) {
     // A process that dies during the alarm must not hand its trust to the next.
     rollbackRecord.clear();
     raftLogsByShard.values().forEach(raftLog -> raftLog.onAlarm(alarm));
-    prober.probePeers();
+    routes.sendToAll(clockMonitor::createRequest);
   }
 
   /** Closes the files. The event loop and its blocking work must have stopped. */

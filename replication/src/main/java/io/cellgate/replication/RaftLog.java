@@ -11,18 +11,27 @@ import io.cellgate.replication.clock.ClockProbe;
 import io.cellgate.replication.consensus.Consensus;
 import io.cellgate.replication.consensus.ConsensusHost;
 import io.cellgate.replication.consensus.LocalReplica;
+import io.cellgate.replication.consensus.Membership;
+import io.cellgate.replication.consensus.PeerTable;
 import io.cellgate.replication.consensus.RaftMessage;
+import io.cellgate.replication.health.BulkPacer;
+import io.cellgate.replication.health.HealthMonitor;
+import io.cellgate.replication.health.HealthReport;
+import io.cellgate.replication.health.PeerNode;
 import io.cellgate.replication.log.EntryLog;
 import io.cellgate.replication.log.LogStore;
 import io.cellgate.replication.log.RollbackRecord;
+import io.cellgate.replication.log.SharedLog;
 import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.replication.peer.PeerLinks;
 import io.cellgate.replication.peer.SnapshotReceiver;
 import io.cellgate.replication.peer.SnapshotSender;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Service;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Runs {@link Consensus} on an event loop, and connects it to the disk and the other replicas. */
 public final class RaftLog implements ReplicatedLog {
@@ -47,10 +56,15 @@ public final class RaftLog implements ReplicatedLog {
   private final LogStore store;
   private final RollbackRecord rollbackRecord;
   private final ClockMonitor clockMonitor;
+  private final HealthMonitor health;
+  private final SharedLog sharedLog;
+  private final PeerTable peers = new PeerTable();
+  private final List<PeerNode> peerNodes = new ArrayList<>();
   private final RevertGuard revertGuard;
   private final PeerLinks links;
   private final LocalReplica replica;
   private final Consensus consensus;
+  private @Nullable Membership linkedMembership;
   private boolean stopped;
   private boolean pollRequested;
   private long latestPollTime = Long.MAX_VALUE;
@@ -69,44 +83,40 @@ public final class RaftLog implements ReplicatedLog {
     this.snapshots = snapshots;
     this.rollbackRecord = node.rollbackRecord;
     this.clockMonitor = node.clockMonitor;
-    this.shard = environment.node().shard();
+    this.health = node.health;
+    this.sharedLog = node.log;
+    this.shard = environment.spec().shard();
     store = node.log.getStore(shard);
     log = new EntryLog(store, options, stored);
     replica =
         new LocalReplica(
-            environment.getReplicaIds(),
-            environment.getReplicaIndex(),
+            environment.spec(),
+            environment.knownVoters(),
+            peers,
             log,
             environment.clock(),
             new Host(),
             listener);
-    replica.resumeAfter(stored);
+    replica.resumeAfter(stored, snapshots.readStoredConfiguration());
     if (rollbackRecord.isVerified(shard)) {
       replica.markVerified();
     }
     consensus = new Consensus(replica, options, environment.counters());
-    links = new PeerLinks(environment, node.prober, new Receiver());
-    List<String> peerNodeIds =
-        environment.topology().getReplicas(shard).stream()
-            .filter(spec -> !spec.equals(environment.node()))
-            .map(ReplicaSpec::nodeId)
-            .toList();
-    revertGuard = new RevertGuard(clockMonitor, peerNodeIds, replica, consensus);
+    links = new PeerLinks(environment, peers, node.routes, new Receiver());
+    revertGuard = new RevertGuard(clockMonitor, replica, consensus);
   }
 
   void start() {
     store.attach(log, new StoreOwner());
     SnapshotReceiver receiver =
-        new SnapshotReceiver(
-            environment.getReplicaIds(), snapshots, consensus::acceptsSnapshot, this::onInstalled);
+        new SnapshotReceiver(peers, snapshots, consensus::acceptsSnapshot, this::onInstalled);
     environment.network().listen(Service.SNAPSHOT, receiver::accept);
     revertGuard.checkEvidence(loop.nanoTime());
     environment
         .closedPositions()
-        .setReplica(
-            environment.node().shard(),
-            new ClosedPositionExchange.Member(consensus, revertGuard::isTrusted));
+        .setReplica(shard, new ClosedPositionExchange.Member(consensus, revertGuard::isTrusted));
     links.start();
+    updateLinks();
     requestPoll();
   }
 
@@ -129,7 +139,7 @@ public final class RaftLog implements ReplicatedLog {
       return;
     }
     environment.counters().getCounter("replication_snapshots_installed_total").increment();
-    replica.resumeAfter(last);
+    replica.resumeAfter(last, snapshots.readStoredConfiguration());
     requestPoll();
   }
 
@@ -161,11 +171,24 @@ public final class RaftLog implements ReplicatedLog {
     }
     latestPollTime = now + MAX_POLL_INTERVAL_NANOS;
     long deadline = Math.min(consensus.poll(), latestPollTime);
+    updateLinks();
     updateRollbackRecord(now);
     if (!consensus.isHoldingBatch()) {
       store.flush();
     }
     schedulePoll(deadline);
+  }
+
+  private void updateLinks() {
+    Membership membership = replica.getMembership();
+    if (!stopped && !membership.equals(linkedMembership)) {
+      linkedMembership = membership;
+      links.setMembers(membership.getMembers());
+    }
+  }
+
+  private String getNodeId(int peer) {
+    return peers.getSpec(peer).nodeId();
   }
 
   private void schedulePoll(long deadline) {
@@ -212,6 +235,12 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public @Nullable List<LogEntry> findPendingEntries(
+      long appliedIndex, long position, int maxCount) {
+    return replica.findPendingEntries(appliedIndex, position, maxCount);
+  }
+
+  @Override
   public ClosedPosition getClosedPosition() {
     return replica.getClosedPosition();
   }
@@ -232,8 +261,34 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean hasPrimaryContact() {
+    return consensus.hasPrimaryContact();
+  }
+
+  @Override
   public int getPrimaryIndex() {
-    return consensus.getPrimaryIndex();
+    return replica.getMembership().findMemberIndex(consensus.getPrimaryIndex());
+  }
+
+  @Override
+  public @Nullable ReplicaSpec findPrimary() {
+    return consensus.getPrimaryIndex() < 0 ? null : peers.getSpec(consensus.getPrimaryIndex());
+  }
+
+  @Override
+  public ShardConfiguration getConfiguration() {
+    return replica.getMembership().getConfiguration();
+  }
+
+  @Override
+  public ShardConfiguration getCommittedConfiguration() {
+    return replica.getCommittedConfiguration();
+  }
+
+  @Override
+  public @Nullable String changeConfiguration(ShardConfiguration next) {
+    requestPoll();
+    return consensus.changeConfiguration(next);
   }
 
   @Override
@@ -249,6 +304,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public LogEntry getCommittedEntry(long index) {
     return replica.pullEntry(index);
+  }
+
+  @Override
+  public boolean prefetchEntry(long index) {
+    return log.prefetchEntry(index);
   }
 
   @Override
@@ -285,7 +345,8 @@ public final class RaftLog implements ReplicatedLog {
         replica.isDraining(),
         getCommitted().index(),
         log.getLast().index(),
-        diskProblem.isEmpty() ? consensus.describeProblem() : diskProblem);
+        diskProblem.isEmpty() ? consensus.describeProblem() : diskProblem,
+        health.describeSlowness());
   }
 
   private final class Receiver implements PeerLinks.Receiver {
@@ -299,8 +360,19 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public void onHealthReport(int sender, HealthReport report) {
+      health.recordReport(getNodeId(sender), report);
+    }
+
+    @Override
+    public void onConnected(int peer) {
+      // A reverted peer gets this evidence before any request for its vote.
+      links.send(peer, clockMonitor.createRequest(getNodeId(peer)));
+    }
+
+    @Override
     public void onProbe(int sender, ClockProbe probe) {
-      String peerId = environment.getNodeId(sender);
+      String peerId = getNodeId(sender);
       long now = loop.nanoTime();
       revertGuard.checkEvidence(now);
       switch (probe) {
@@ -322,6 +394,14 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public void onRead() {
+      if (!stopped) {
+        replica.announceCommit();
+        requestPoll();
+      }
+    }
+
+    @Override
     public long getNeededIndex() {
       return consensus.getNeededIndex();
     }
@@ -335,12 +415,12 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public long getTimerPhase() {
-      return environment.node().nodeId().hashCode() * TIMER_PHASE_MULTIPLIER;
+      return environment.spec().nodeId().hashCode() * TIMER_PHASE_MULTIPLIER;
     }
 
     @Override
     public boolean sharesLog() {
-      return environment.topology().getHostedReplicas(environment.node().nodeId()).size() > 1;
+      return sharedLog.isShared();
     }
 
     @Override
@@ -368,14 +448,32 @@ public final class RaftLog implements ReplicatedLog {
       return new SnapshotSender(
           environment,
           snapshots.openSource(),
-          environment.getReplicaIds().get(peer),
+          peers.getSpec(peer).id(),
           term,
-          options.catchUpBytesPerSecond());
+          options.catchUpBytesPerSecond(),
+          getPacer(peer));
     }
 
     @Override
-    public boolean isOnlyReplicaInSite() {
-      return environment.isOnlyReplicaInSite();
+    public BulkPacer getPacer(int peer) {
+      return getPeerNode(peer).getPacer();
+    }
+
+    @Override
+    public boolean isSlow() {
+      return health.isSlow();
+    }
+
+    @Override
+    public boolean isReachable(int peer) {
+      return getPeerNode(peer).isReachable();
+    }
+
+    private PeerNode getPeerNode(int peer) {
+      while (peerNodes.size() <= peer) {
+        peerNodes.add(health.getPeer(getNodeId(peerNodes.size())));
+      }
+      return peerNodes.get(peer);
     }
 
     @Override

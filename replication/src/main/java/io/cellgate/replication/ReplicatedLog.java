@@ -1,5 +1,9 @@
 package io.cellgate.replication;
 
+import io.cellgate.core.topology.ReplicaSpec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** One replica's handle on its shard's log. All calls are on the node's event loop. */
 public interface ReplicatedLog {
   /**
@@ -29,6 +33,13 @@ public interface ReplicatedLog {
    */
   ClosedPosition getClosedPosition();
 
+  /**
+   * Returns the entries above {@code appliedIndex} and at or below {@code position}, committed or
+   * not, provided that no other entry can ever commit there. Returns null if that is not certain,
+   * or if they are more than {@code maxCount}.
+   */
+  @Nullable List<LogEntry> findPendingEntries(long appliedIndex, long position, int maxCount);
+
   /** Returns whether this replica is primary and no other replica can be elected yet. */
   boolean hasLease();
 
@@ -37,8 +48,36 @@ public interface ReplicatedLog {
 
   long getTerm();
 
-  /** Returns the primary of {@link #getTerm} as an index into the shard's replicas, or -1. */
+  /**
+   * Returns the primary of {@link #getTerm} as an index into the members of {@link
+   * #getConfiguration}, or -1.
+   */
   int getPrimaryIndex();
+
+  /** Returns the primary of {@link #getTerm}, which need not be a member, or null. */
+  @Nullable ReplicaSpec findPrimary();
+
+  /** Returns the last configuration in this replica's log, committed or not. */
+  ShardConfiguration getConfiguration();
+
+  /**
+   * Returns the last configuration that is known here to be committed. A replica may delete its
+   * data once that of any replica omits it, at or above the version that was to add it.
+   */
+  ShardConfiguration getCommittedConfiguration();
+
+  /**
+   * Appends {@code next}, which a {@code with} method of {@link #getConfiguration} has returned,
+   * and returns null, or returns why it is refused. The primaries finish a move by themselves, or
+   * drop a learner that does not answer for 30 s. A learner's id must never have been used before.
+   */
+  @Nullable String changeConfiguration(ShardConfiguration next);
+
+  /**
+   * Returns whether this replica has a lease, or is connected to a primary that it has heard from
+   * within a lease length. A shard on which a majority lacks this has no working primary.
+   */
+  boolean hasPrimaryContact();
 
   /** Returns the last entry of this replica's log, committed or not. */
   EntryId getLastAppended();
@@ -46,15 +85,24 @@ public interface ReplicatedLog {
   /** Returns the last entry that is known to be committed and that this replica holds. */
   EntryId getCommitted();
 
-  /** Returns the entry {@code index}, which is committed and above the compacted prefix. */
+  /**
+   * Returns the entry {@code index}, which is committed and above the compacted prefix. The state
+   * machine must store the last {@link ShardConfiguration} entry, and otherwise ignore those.
+   */
   LogEntry getCommittedEntry(long index);
+
+  /**
+   * Returns whether {@link #getCommittedEntry} has the entry {@code index} in memory. Otherwise it
+   * is read in the background, and {@link Listener#onCommit} follows.
+   */
+  boolean prefetchEntry(long index);
 
   /** Reports that the state machine durably holds everything up to {@code entry}. */
   void compactThrough(EntryId entry);
 
   /**
-   * Starts handing the primary role to the replica {@code replicaIndex}, if this replica is
-   * primary. Entries appended before {@link Listener#onDeposed} are not lost by the transfer.
+   * Starts handing the primary role to the member {@code replicaIndex}, if this replica is primary.
+   * Entries appended before {@link Listener#onDeposed} are not lost by the transfer.
    */
   void transferPrimary(int replicaIndex);
 

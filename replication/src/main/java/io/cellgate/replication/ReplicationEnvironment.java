@@ -4,38 +4,20 @@ import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.topology.ReplicaSpec;
-import io.cellgate.core.topology.Topology;
 import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.transport.Network;
 import java.util.List;
 
-/** What one replica's log needs from its process, besides {@link NodeReplication}. */
+/**
+ * What one replica's log needs from its process, besides {@link NodeReplication}.
+ *
+ * @param knownVoters the configuration until the replica's data has one
+ */
 public record ReplicationEnvironment(
-    Topology topology,
-    ReplicaSpec node,
+    ReplicaSpec spec,
+    List<ReplicaSpec> knownVoters,
     EventLoop loop,
     Network network,
     PositionClock clock,
     ClosedPositionExchange closedPositions,
-    Counters counters) {
-  boolean isOnlyReplicaInSite() {
-    return topology.getReplicas(node.shard()).stream()
-            .filter(replica -> replica.site().equals(node.site()))
-            .count()
-        == 1;
-  }
-
-  /** Returns the ids of the shard's replicas, in order of preference as its primary. */
-  public List<String> getReplicaIds() {
-    return topology.getReplicas(node.shard()).stream().map(ReplicaSpec::id).toList();
-  }
-
-  /** Returns the node that hosts the shard's replica {@code replicaIndex}. */
-  public String getNodeId(int replicaIndex) {
-    return topology.getReplicas(node.shard()).get(replicaIndex).nodeId();
-  }
-
-  public int getReplicaIndex() {
-    return topology.getReplicas(node.shard()).indexOf(node);
-  }
-}
+    Counters counters) {}

@@ -34,7 +34,7 @@ public record ReplicationOptions(
         extraCount < 16 ? 4 << 20 : 8 << 20,
         Math.min(512 << 20, (128 << 20) + extraCount * (4 << 20)),
         Math.min(16 << 20, (4 << 20) + extraCount * (256 << 10)),
-        1 << 20,
+        256 << 10,
         16 << 20);
   }
 }

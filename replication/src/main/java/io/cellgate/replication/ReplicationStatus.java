@@ -5,6 +5,7 @@ package io.cellgate.replication;
  *
  * @param primaryIndex an index into the shard's replicas, or -1
  * @param problem why this replica or its shard cannot make progress; empty if nothing is wrong
+ * @param slowness why this replica's node leads no shard; empty unless it is slow
  */
 public record ReplicationStatus(
     long term,
@@ -13,4 +14,5 @@ public record ReplicationStatus(
     boolean draining,
     long committedIndex,
     long lastIndex,
-    String problem) {}
+    String problem,
+    String slowness) {}

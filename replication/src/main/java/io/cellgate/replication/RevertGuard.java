@@ -24,7 +24,6 @@ final class RevertGuard {
   private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(500);
 
   private final ClockMonitor monitor;
-  private final List<String> peerNodeIds;
   private final LocalReplica replica;
   private final Consensus consensus;
 
@@ -35,10 +34,8 @@ final class RevertGuard {
   private long pauseDeadline;
   private boolean wasVerified;
 
-  RevertGuard(
-      ClockMonitor monitor, List<String> peerNodeIds, LocalReplica replica, Consensus consensus) {
+  RevertGuard(ClockMonitor monitor, LocalReplica replica, Consensus consensus) {
     this.monitor = monitor;
-    this.peerNodeIds = peerNodeIds;
     this.replica = replica;
     this.consensus = consensus;
   }
@@ -88,7 +85,9 @@ final class RevertGuard {
 
   /** A majority includes a machine that was not reverted, by the assumption on old disks. */
   private boolean formsMajority(Predicate<String> includesPeer) {
-    return peerNodeIds.stream().filter(includesPeer).count() >= (peerNodeIds.size() + 1) / 2;
+    List<String> peerNodeIds = replica.listPeerNodeIds();
+    return peerNodeIds.stream().filter(includesPeer).count()
+        >= Math.max(1, (peerNodeIds.size() + 1) / 2);
   }
 
   private void demoteReplica() {

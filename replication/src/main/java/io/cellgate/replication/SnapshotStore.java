@@ -1,9 +1,17 @@
 package io.cellgate.replication;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The state machine's side of catch-up by snapshot. Callbacks run on the event loop. */
 public interface SnapshotStore {
+  /**
+   * Returns the payload of the last {@link ShardConfiguration} entry that the stored state
+   * reflects, or null. It is part of every image, and is asked for at a start and after an
+   * installation.
+   */
+  byte @Nullable [] readStoredConfiguration();
+
   /** Opens a consistent image of the state at or after the last compacted entry. */
   Source openSource();
 

@@ -32,6 +32,7 @@ public final class SeedRun {
   private static final int[] NODES_PER_SITE = {
     ONE_REPLICA_PER_NODE, ONE_REPLICA_PER_NODE, ONE_REPLICA_PER_NODE, 2, 2, 3
   };
+  private static final double[] CACHE_MISS_RATES = {0, 0, 0.05, 0.3, 1};
   private static final int[] SHARD_COUNTS = {1, 2, 2, 2, 2, 3, 3, 4};
   private static final int[] SHARD_COUNTS_ON_SHARED_NODES = {2, 2, 3, 3, 4, 4, 4, 7};
 
@@ -69,6 +70,12 @@ public final class SeedRun {
             random, chooseValue(shardCount, shardCounts, random), chosenNodesPerSite);
     scheduler.trace(config.toString());
     simulation = new Simulation(config, scheduler, random.split());
+    double missRate = CACHE_MISS_RATES[layoutRandom.nextInt(CACHE_MISS_RATES.length)];
+    scheduler.trace("cache miss rate " + missRate);
+    simulation
+        .getCluster()
+        .getNodes()
+        .forEach(node -> node.getMachine().setCacheMissRate(missRate));
     sessionsPerSecond = (10 << random.nextInt(4)) * Math.max(1, config.shardCount() / 32);
   }
 

@@ -20,6 +20,9 @@ public final class Warnings {
   /** MySQL's default {@code max_error_count}. Later warnings are only counted. */
   public static final int MAX_RETAINED_COUNT = 1024;
 
+  /** For a row of an UPDATE on several shards, none of which knows its rank among all rows. */
+  public static final long UNKNOWN_ROW_NUMBER = 0;
+
   private static final ScopedValue<Warnings> CURRENT = ScopedValue.newInstance();
 
   private List<Warning> retained = List.of();
@@ -51,9 +54,10 @@ public final class Warnings {
     return !CURRENT.isBound() || CURRENT.get().isStrict;
   }
 
-  /** Returns the row that a write is computing, for messages that end with "at row 1". */
-  public static long getRowNumber() {
-    return CURRENT.isBound() ? CURRENT.get().rowNumber : 1;
+  /** Returns the end of a message about the row that a write is computing, such as " at row 1". */
+  public static String describeRow() {
+    long number = CURRENT.isBound() ? CURRENT.get().rowNumber : 1;
+    return number == UNKNOWN_ROW_NUMBER ? "" : " at row " + number;
   }
 
   public static void setRowNumber(long rowNumber) {

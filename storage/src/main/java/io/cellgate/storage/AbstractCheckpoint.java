@@ -6,7 +6,7 @@ import io.cellgate.core.shard.KeyValueReader;
 import org.jspecify.annotations.Nullable;
 
 /** The reads and the description of a {@link Checkpoint}, whatever stores its keys. */
-abstract class AbstractCheckpoint<T extends KeyValueReader> implements Checkpoint {
+abstract class AbstractCheckpoint<T extends TieredReader> implements Checkpoint {
   final T state;
   private volatile byte[] description;
 
@@ -23,6 +23,11 @@ abstract class AbstractCheckpoint<T extends KeyValueReader> implements Checkpoin
   @Override
   public byte[] getDescription() {
     return description;
+  }
+
+  @Override
+  public KeyValueReader getMemoryTier() {
+    return state.getMemoryTier();
   }
 
   @Override

@@ -3,8 +3,10 @@ package io.cellgate.storage;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.shard.KeyRange;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.NavigableMap;
 import java.util.NoSuchElementException;
@@ -12,12 +14,17 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Version chains in key order, in sorted leaves under a tree. A bulk load keeps hundreds of
- * thousands in memory, where a search costs mostly cache misses. So consecutive keys reuse their
- * leaf, and a removal starts at the chain's leaf. See journal/query-execution.md.
+ * Version chains by key and in key order. The order is kept in sorted leaves under a tree, where a
+ * search costs mostly cache misses. So a new chain enters it only when a scan needs that,
+ * consecutive keys reuse their leaf, and a removal starts at the chain's leaf. See
+ * journal/query-execution.md and journal/node-cpu.md.
  */
 final class ChainIndex {
   private static final int LEAF_CAPACITY = 32;
+
+  /** Bounds the work of the next scan, to about 0.5 ms. */
+  private static final int MAX_UNSORTED_CHAINS = 1024;
+
   private static final byte[] LOWEST_KEY = new byte[0];
 
   /** The keys from {@code start} up to the next leaf's. Only the first leaf can be empty. */
@@ -63,14 +70,30 @@ final class ChainIndex {
   }
 
   private final NavigableMap<byte[], Leaf> leavesByStart = new TreeMap<>(KeyRange.KEY_ORDER);
+  private final ChainTable chainsByKey = new ChainTable();
+
+  /** The chains that have no leaf, oldest first. */
+  private final Deque<VersionChain> unsorted = new ArrayDeque<>();
+
   private final Leaf firstLeaf = new Leaf(LOWEST_KEY);
   private Leaf lastUsedLeaf = firstLeaf;
+
+  /** The chains that only the tree has, because {@link #chainsByKey} was full. */
+  private int unhashedCount;
 
   ChainIndex() {
     leavesByStart.put(LOWEST_KEY, firstLeaf);
   }
 
   @Nullable VersionChain findChain(byte[] key) {
+    return findChain(key, ChainTable.computeHash(key));
+  }
+
+  private @Nullable VersionChain findChain(byte[] key, int hash) {
+    VersionChain chain = chainsByKey.find(key, hash);
+    if (chain != null || unhashedCount == 0) {
+      return chain;
+    }
     Leaf leaf = findLeaf(key);
     int index = leaf.searchKey(key);
     return index < 0 ? null : leaf.chains[index];
@@ -78,23 +101,42 @@ final class ChainIndex {
 
   /** Appends {@code version} to the chain of its key, and returns that chain. */
   VersionChain addVersion(Version version) {
-    byte[] key = version.write().key();
-    Leaf leaf = findLeaf(key);
-    int index = leaf.searchKey(key);
-    if (index >= 0) {
-      leaf.chains[index].add(version);
-      return leaf.chains[index];
+    int hash = ChainTable.computeHash(version.write().key());
+    VersionChain chain = findChain(version.write().key(), hash);
+    if (chain != null) {
+      chain.add(version);
+      return chain;
     }
+    chain = new VersionChain(version, hash);
+    if (chainsByKey.tryAdd(chain)) {
+      unsorted.addLast(chain);
+      sortChains(MAX_UNSORTED_CHAINS);
+    } else {
+      unhashedCount++;
+      insertChain(chain);
+    }
+    return chain;
+  }
+
+  /** Sorts the oldest unsorted chains, until {@code remainingCount} are left. */
+  private void sortChains(int remainingCount) {
+    while (unsorted.size() > remainingCount) {
+      insertChain(unsorted.removeFirst());
+    }
+  }
+
+  private void insertChain(VersionChain chain) {
+    Leaf leaf = findLeaf(chain.key);
     if (leaf.size == LEAF_CAPACITY) {
       splitLeaf(leaf);
-      return addVersion(version);
+      leaf = findLeaf(chain.key);
     }
-    index = ~index;
+    int index = ~leaf.searchKey(chain.key);
     leaf.copyEntries(index, leaf, index + 1);
     leaf.size++;
-    leaf.keys[index] = key;
-    leaf.chains[index] = new VersionChain(version, leaf);
-    return leaf.chains[index];
+    leaf.keys[index] = chain.key;
+    leaf.chains[index] = chain;
+    chain.leaf = leaf;
   }
 
   /** Drops the oldest version of {@code chain}, and the chain with its last version. */
@@ -102,7 +144,16 @@ final class ChainIndex {
     if (chain.removeOldest()) {
       return;
     }
+    unhashedCount -= chainsByKey.remove(chain) ? 0 : 1;
     Leaf leaf = chain.leaf;
+    if (leaf == null) {
+      // Versions leave in log order, so the chains before it are the few with further versions.
+      while (!chain.equals(unsorted.getFirst())) {
+        sortChains(unsorted.size() - 1);
+      }
+      unsorted.removeFirst();
+      return;
+    }
     int index = Arrays.asList(leaf.chains).indexOf(chain);
     leaf.copyEntries(index + 1, leaf, index);
     leaf.truncateTo(leaf.size - 1);
@@ -118,12 +169,14 @@ final class ChainIndex {
     if (range.isEmpty()) {
       return Collections.emptyIterator();
     }
+    sortChains(0);
     Position start = findCeiling(range.start());
     Position end = findCeiling(range.end());
     return descending ? new ChainIterator(end, start, true) : new ChainIterator(start, end, false);
   }
 
   Iterator<VersionChain> iterateAllChains() {
+    sortChains(0);
     Leaf lastLeaf = leavesByStart.lastEntry().getValue();
     return new ChainIterator(
         new Position(firstLeaf, 0), new Position(lastLeaf, lastLeaf.size), false);

@@ -1,20 +1,22 @@
 package io.cellgate.storage;
 
 import io.cellgate.core.shard.KeyRange;
-import io.cellgate.core.shard.KeyValueReader;
 import java.util.List;
 
 /**
  * An ordered key-value store with one version of each key and no log of its own. After a crash it
  * holds some prefix of the batches written, at least those before the last completed {@link
- * #flush}. Unless a method says otherwise it runs on the event loop and does not wait for the disk
- * to sync. A read or write that finds corrupted data throws {@link EngineCorruptedException}. On a
- * full disk, the blocking methods throw {@link java.io.UncheckedIOException}: each can be retried.
+ * #flush}. Reads run on any thread, but the memory tier is valid only until the next {@link
+ * Import#activate}. Unless another method says otherwise it runs on the event loop and does not
+ * wait for the disk. A read or write that finds corrupted data throws {@link
+ * EngineCorruptedException}. On a full disk, the blocking methods throw {@link
+ * java.io.UncheckedIOException}: each can be retried.
  */
-public interface Engine extends KeyValueReader, AutoCloseable {
+public interface Engine extends TieredReader, AutoCloseable {
   /**
    * Applies {@code writes} in order and then deletes {@code deletedRanges}, atomically. A large
-   * batch may be written off the event loop, but not during another or an {@link Import#activate}.
+   * batch may be written off the event loop, but not during another or an {@link Import#activate},
+   * unless neither their order nor the state that receives it matters.
    *
    * @return false, having written nothing, if the engine would stall; the caller retries later
    */
@@ -43,6 +45,11 @@ public interface Engine extends KeyValueReader, AutoCloseable {
   /** Returns the space that is left on the engine's disk. It runs off the event loop. */
   long getFreeDiskBytes();
 
+  /** Returns an estimate of the bytes that {@code range} occupies on disk. It blocks. */
+  default long estimateBytes(KeyRange range) {
+    return 0;
+  }
+
   /** Starts building a replacement for the whole state. */
   Import startImport();
 
@@ -50,8 +57,8 @@ public interface Engine extends KeyValueReader, AutoCloseable {
   @Override
   void close();
 
-  /** An unchanging state of the engine. */
-  interface Snapshot extends KeyValueReader, AutoCloseable {
+  /** An unchanging state of the engine. No read may overlap its {@link #close}. */
+  interface Snapshot extends TieredReader, AutoCloseable {
     @Override
     void close();
   }

@@ -19,7 +19,10 @@ import org.rocksdb.RocksDB;
  * write buffers and file descriptors. See journal/engine-per-replica.md.
  */
 public final class EngineResources implements AutoCloseable {
-  private static final int CACHE_SHARD_BITS = 1;
+  /** Each shard of the cache has a lock, for which a hit on the event loop must seldom wait. */
+  private static final long MIN_CACHE_SHARD_BYTES = 16 << 20;
+
+  private static final int MAX_CACHE_SHARD_BITS = 6;
   private static final double CACHE_INDEX_RATIO = 0.5;
   private static final long CHECKPOINT_CACHE_BYTES = 8 << 20;
   private static final long MIN_WRITE_BUFFER_BYTES = 1 << 20;
@@ -38,6 +41,7 @@ public final class EngineResources implements AutoCloseable {
 
   private final long writeBufferBytes;
   private final int maxOpenFiles;
+  private final DiskDelay diskDelay;
 
   /** Closes and deletes databases off the event loop. It has a thread only while it is busy. */
   private final ExecutorService disposalExecutor =
@@ -56,13 +60,23 @@ public final class EngineResources implements AutoCloseable {
    *     much in all, but at least 1 MiB each; an engine has up to three while it flushes
    */
   public EngineResources(long cacheBytes, int engineCount) {
+    this(cacheBytes, engineCount, DiskDelay.NONE);
+  }
+
+  public EngineResources(long cacheBytes, int engineCount, DiskDelay diskDelay) {
+    this.diskDelay = diskDelay;
     if (cacheBytes <= 0 || engineCount <= 0) {
       throw new IllegalArgumentException(
           "cacheBytes and engineCount must be positive, but are %d and %d"
               .formatted(cacheBytes, engineCount));
     }
     RocksDB.loadLibrary();
-    this.cache = new LRUCache(cacheBytes, CACHE_SHARD_BITS, false, CACHE_INDEX_RATIO);
+    int shardBits =
+        Math.clamp(
+            63 - Long.numberOfLeadingZeros(cacheBytes / MIN_CACHE_SHARD_BYTES),
+            1,
+            MAX_CACHE_SHARD_BITS);
+    this.cache = new LRUCache(cacheBytes, shardBits, false, CACHE_INDEX_RATIO);
     this.checkpointCache = new LRUCache(CHECKPOINT_CACHE_BYTES * Math.min(engineCount, 4), 0);
     this.writeBufferBytes =
         Math.clamp(
@@ -92,6 +106,10 @@ public final class EngineResources implements AutoCloseable {
             MIN_WRITE_BUFFER_BYTES,
             Math.min(maxOpenFiles, MAX_OPEN_CHECKPOINT_FILES))
         .setDisableAutoCompactions(true);
+  }
+
+  DiskDelay getDiskDelay() {
+    return diskDelay;
   }
 
   long getWriteBufferBytes() {

@@ -127,7 +127,15 @@ final class RocksCheckpoints implements AutoCloseable {
     private final Path path;
 
     RocksCheckpoint(Path path, byte[] description, Options options) {
-      super(new RocksDatabase(path, options, disposalExecutor, handles), description);
+      super(
+          new RocksDatabase(
+              path,
+              options,
+              disposalExecutor,
+              handles,
+              resources.getDiskDelay(),
+              /* scansFillCache= */ false),
+          description);
       this.path = path;
       openCheckpoints.add(this);
     }

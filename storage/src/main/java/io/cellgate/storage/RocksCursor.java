@@ -8,7 +8,6 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.Status;
 
 /**
  * A RocksDB iterator with native bounds, so that it never skips tombstones outside its range, and
@@ -20,6 +19,12 @@ final class RocksCursor implements Cursor {
   /** Well above the steps for one key: RocksDB seeks past a key after 8 of its versions. */
   private static final int MAX_SKIPPED_ENTRIES = 64;
 
+  /** The only way to tell the skip limit from a block that is not in memory. */
+  private static final String SKIP_LIMIT_MESSAGE = "Too many internal keys skipped";
+
+  /** About one read-ahead of small rows. */
+  private static final int ENTRIES_PER_DELAYED_READ = 512;
+
   /** Allocating an array in native code costs about 50 ns more than copying through this one. */
   private final byte[] transferBuffer = new byte[TRANSFER_BYTES];
 
@@ -28,7 +33,10 @@ final class RocksCursor implements Cursor {
   private final Slice lowerBound;
   private final Slice upperBound;
   private final RocksIterator iterator;
+  private final KeyRange range;
   private final boolean descending;
+  private final DiskDelay diskDelay;
+  private int entryCount;
   private boolean started;
   private boolean finished;
   private boolean stopsAtTombstones;
@@ -37,7 +45,14 @@ final class RocksCursor implements Cursor {
   private byte @Nullable [] tombstoneKey;
 
   /** Takes ownership of {@code readOptions} and of one reference to {@code database}. */
-  RocksCursor(RocksDatabase database, ReadOptions readOptions, KeyRange range, boolean descending) {
+  RocksCursor(
+      RocksDatabase database,
+      ReadOptions readOptions,
+      KeyRange range,
+      boolean descending,
+      DiskDelay diskDelay) {
+    this.range = range;
+    this.diskDelay = diskDelay;
     this.database = database;
     this.readOptions = readOptions;
     this.descending = descending;
@@ -56,6 +71,9 @@ final class RocksCursor implements Cursor {
   public boolean advance() {
     if (finished) {
       return false;
+    }
+    if (entryCount % ENTRIES_PER_DELAYED_READ == 0) {
+      diskDelay.delayOperation();
     }
     if (tombstoneKey != null) {
       tombstoneKey = null;
@@ -80,6 +98,7 @@ final class RocksCursor implements Cursor {
         break;
       }
     }
+    entryCount++;
     return true;
   }
 
@@ -90,11 +109,14 @@ final class RocksCursor implements Cursor {
       iterator.status();
       return false;
     } catch (RocksDBException e) {
-      if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+      boolean isIncomplete = RocksDatabase.isIncomplete(e);
+      if (isIncomplete && String.valueOf(e.getMessage()).contains(SKIP_LIMIT_MESSAGE)) {
         return true;
       }
       finished = true;
-      throw database.translateReadError(e);
+      throw isIncomplete
+          ? new CacheMissException(new CacheMissException.Scan(range, descending, entryCount))
+          : database.translateReadError(e);
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Holder;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.Range;
@@ -28,7 +29,7 @@ import org.rocksdb.WriteOptions;
  * One generation of a {@link RocksEngine}. It is reference-counted, because snapshots, cursors and
  * a flush can outlive its replacement, and a call on a closed handle would crash the JVM.
  */
-final class RocksDatabase implements KeyValueReader {
+final class RocksDatabase implements TieredReader {
   private final Path path;
   private final Options options;
   private final RocksDB database;
@@ -38,10 +39,19 @@ final class RocksDatabase implements KeyValueReader {
   private final WriteOptions nonBlockingWrite =
       new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final DiskDelay diskDelay;
+  private final RocksReader reader;
   private volatile boolean obsolete;
 
   /** Opens the database with one reference, and takes ownership of {@code options}. */
-  RocksDatabase(Path path, Options options, Executor disposalExecutor, OpenHandles handles) {
+  RocksDatabase(
+      Path path,
+      Options options,
+      Executor disposalExecutor,
+      OpenHandles handles,
+      DiskDelay diskDelay,
+      boolean scansFillCache) {
+    this.diskDelay = diskDelay;
     this.handles = handles;
     this.path = path;
     this.options = options;
@@ -54,29 +64,65 @@ final class RocksDatabase implements KeyValueReader {
       options.close();
       throw translate(e);
     }
+    this.reader = new RocksReader(this, null, scansFillCache);
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
+    return reader.get(key);
+  }
+
+  @Override
+  public Cursor scan(KeyRange range, boolean descending) {
+    return reader.scan(range, descending);
+  }
+
+  @Override
+  public KeyValueReader getMemoryTier() {
+    return reader.getMemoryTier();
+  }
+
+  DiskDelay getDiskDelay() {
+    return diskDelay;
+  }
+
+  byte @Nullable [] get(ReadOptions readOptions, byte[] key) {
     try {
-      return database.get(key);
+      return database.get(readOptions, key);
     } catch (RocksDBException e) {
-      throw translateReadError(e);
+      throw isIncomplete(e)
+          ? new CacheMissException(new CacheMissException.Get(key))
+          : translateReadError(e);
     }
   }
 
-  /** Returns a cursor that owns {@code readOptions} and holds a reference. */
-  Cursor scan(ReadOptions readOptions, KeyRange range, boolean descending) {
-    retain();
-    Cursor cursor = new RocksCursor(this, readOptions, range, descending);
-    handles.addHandle(cursor, cursor::close);
-    return cursor;
+  /**
+   * Reports a miss without the native exception of {@link #get}, which costs as much as the search.
+   * Returns null if only {@code get} can tell: RocksDB reports an error here as an absent key, and
+   * some misses as an empty value.
+   */
+  byte @Nullable [] probeMemory(ReadOptions readOptions, byte[] key) {
+    Holder<byte[]> holder = new Holder<>();
+    if (!database.keyMayExist(readOptions, key, holder)) {
+      return null;
+    }
+    byte[] value = holder.getValue();
+    if (value == null) {
+      throw new CacheMissException(new CacheMissException.Get(key));
+    }
+    return value.length == 0 ? null : value;
   }
 
-  /** Adds no block to the cache. */
-  @Override
-  public Cursor scan(KeyRange range, boolean descending) {
-    return scan(new ReadOptions().setFillCache(false), range, descending);
+  static boolean isIncomplete(RocksDBException error) {
+    return error.getStatus() != null && error.getStatus().getCode() == Status.Code.Incomplete;
+  }
+
+  /** Returns a cursor that owns {@code readOptions} and holds a reference. */
+  Cursor scan(ReadOptions readOptions, KeyRange range, boolean descending, DiskDelay delay) {
+    retain();
+    Cursor cursor = new RocksCursor(this, readOptions, range, descending, delay);
+    handles.addHandle(cursor, cursor::close);
+    return cursor;
   }
 
   long estimateBytes(KeyRange range) {
@@ -150,6 +196,7 @@ final class RocksDatabase implements KeyValueReader {
   }
 
   void flush() {
+    diskDelay.delayOperation();
     try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
       database.flush(flushOptions);
     } catch (RocksDBException e) {
@@ -169,42 +216,33 @@ final class RocksDatabase implements KeyValueReader {
   Engine.Snapshot createSnapshot() {
     retain();
     org.rocksdb.Snapshot snapshot = database.getSnapshot();
-    ReadOptions readOptions = new ReadOptions().setSnapshot(snapshot);
+    RocksReader snapshotReader = new RocksReader(this, snapshot, /* scansFillCache= */ false);
     Engine.Snapshot handle =
         new Engine.Snapshot() {
           private boolean closed;
 
           @Override
-          public synchronized byte @Nullable [] get(byte[] key) {
-            requireOpen();
-            try {
-              return database.get(readOptions, key);
-            } catch (RocksDBException e) {
-              throw translateReadError(e);
-            }
+          public byte @Nullable [] get(byte[] key) {
+            return snapshotReader.get(key);
           }
 
           @Override
-          public synchronized Cursor scan(KeyRange range, boolean descending) {
-            requireOpen();
-            // Snapshots serve bulk scans, which must not evict the blocks of point reads.
-            return RocksDatabase.this.scan(
-                new ReadOptions().setSnapshot(snapshot).setFillCache(false), range, descending);
+          public Cursor scan(KeyRange range, boolean descending) {
+            return snapshotReader.scan(range, descending);
+          }
+
+          @Override
+          public KeyValueReader getMemoryTier() {
+            return snapshotReader.getMemoryTier();
           }
 
           @Override
           public synchronized void close() {
             if (!closed) {
               closed = true;
-              readOptions.close();
+              snapshotReader.close();
               database.releaseSnapshot(snapshot);
               releaseHandle(this);
-            }
-          }
-
-          private void requireOpen() {
-            if (closed) {
-              throw new IllegalStateException("The snapshot of " + path + " is closed");
             }
           }
         };
@@ -237,6 +275,7 @@ final class RocksDatabase implements KeyValueReader {
   }
 
   private void closeDatabase() {
+    reader.close();
     database.close();
     blockingWrite.close();
     nonBlockingWrite.close();

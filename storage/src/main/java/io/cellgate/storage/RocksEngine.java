@@ -2,6 +2,7 @@ package io.cellgate.storage;
 
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.KeyValueReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -11,7 +12,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.Phaser;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
-import org.rocksdb.ReadOptions;
 
 /**
  * An {@link Engine} on RocksDB, without its write-ahead log. Every block read from disk has its
@@ -93,7 +93,12 @@ public final class RocksEngine implements Engine {
 
   private RocksDatabase openGeneration(long generation, Options options) {
     return new RocksDatabase(
-        directory.getGenerationPath(generation), options, this::executeDisposal, handles);
+        directory.getGenerationPath(generation),
+        options,
+        this::executeDisposal,
+        handles,
+        resources.getDiskDelay(),
+        /* scansFillCache= */ true);
   }
 
   private void executeDisposal(Runnable task) {
@@ -119,12 +124,27 @@ public final class RocksEngine implements Engine {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return getActive().get(key);
+    RocksDatabase database = retainActive();
+    try {
+      return database.get(key);
+    } finally {
+      database.release();
+    }
   }
 
   @Override
   public Cursor scan(KeyRange range, boolean descending) {
-    return getActive().scan(new ReadOptions(), range, descending);
+    RocksDatabase database = retainActive();
+    try {
+      return database.scan(range, descending);
+    } finally {
+      database.release();
+    }
+  }
+
+  @Override
+  public KeyValueReader getMemoryTier() {
+    return getActive().getMemoryTier();
   }
 
   @Override
@@ -176,6 +196,16 @@ public final class RocksEngine implements Engine {
   @Override
   public long getFreeDiskBytes() {
     return directory.getFreeBytes();
+  }
+
+  @Override
+  public long estimateBytes(KeyRange range) {
+    RocksDatabase database = retainActive();
+    try {
+      return database.estimateBytes(range);
+    } finally {
+      database.release();
+    }
   }
 
   @Override

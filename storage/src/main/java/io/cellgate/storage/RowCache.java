@@ -3,6 +3,7 @@ package io.cellgate.storage;
 import io.cellgate.core.codec.ByteCache;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.KeyValueReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ public final class RowCache {
     }
 
     /** Returns the value of {@code key}, from {@code source} if it is not cached. */
-    byte @Nullable [] get(byte[] key, Engine source) {
+    byte @Nullable [] get(byte[] key, KeyValueReader source) {
       byte[] cacheKey = toCacheKey(key);
       ByteReader cached = cache.find(cacheKey);
       if (cached != null) {

@@ -2,6 +2,7 @@ package io.cellgate.storage;
 
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.KeyValueReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +29,17 @@ public final class SnapshotView implements Engine.Snapshot {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    Write write = overlay.findWrite(key);
-    return write == null ? base.get(key) : write.value();
+    return new OverlayReader(base, overlay).get(key);
   }
 
   @Override
   public Cursor scan(KeyRange range, boolean descending) {
-    return MergeCursor.merge(
-        base.scan(range, descending), overlay.selectWrites(range, descending), descending);
+    return new OverlayReader(base, overlay).scan(range, descending);
+  }
+
+  @Override
+  public KeyValueReader getMemoryTier() {
+    return new OverlayReader(base.getMemoryTier(), overlay);
   }
 
   @Override

@@ -5,16 +5,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The recent versions of one key, oldest first. A hot key has thousands, so reads bisect. */
 public final class VersionChain {
-  /** Where {@link ChainIndex} holds this chain. */
-  ChainIndex.Leaf leaf;
+  final byte[] key;
+  final int hash;
+
+  /** Where {@link ChainIndex} holds this chain, once it has sorted it. */
+  ChainIndex.@Nullable Leaf leaf;
 
   private Version[] versions;
   private int start;
   private int end = 1;
 
-  VersionChain(Version firstVersion, ChainIndex.Leaf leaf) {
+  VersionChain(Version firstVersion, int hash) {
+    this.key = firstVersion.write().key();
+    this.hash = hash;
     this.versions = new Version[] {firstVersion};
-    this.leaf = leaf;
   }
 
   void add(Version version) {

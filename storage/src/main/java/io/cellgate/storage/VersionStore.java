@@ -2,11 +2,15 @@ package io.cellgate.storage;
 
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.KeyValueReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -15,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads at any recent position. The engine holds the state as of one log entry some seconds ago,
  * and the changes of later entries wait in memory. So applying an entry reads nothing, the disk
- * holds no old versions, and replaying the log after a restart rebuilds the history. See
- * journal/version-store.md.
+ * holds no old versions, and replaying the log after a restart rebuilds the history. A read never
+ * waits for the disk: it throws {@link CacheMissException}. See journal/version-store.md and
+ * journal/disk-reads.md.
  */
 public final class VersionStore {
   private static final int MAX_WRITES_PER_EVICTION = 2048;
@@ -29,6 +34,7 @@ public final class VersionStore {
    *
    * @param position of the entry; at or above the commit position of all its versions
    * @param metadata unversioned writes, which only a restart or a state transfer reads
+   * @param versionBytes the memory of {@code versions}, which is too slow to sum for a large entry
    */
   public record Change(
       long term,
@@ -36,13 +42,27 @@ public final class VersionStore {
       long position,
       List<Version> versions,
       List<Write> metadata,
-      List<KeyRange> discardedRanges) {
+      List<KeyRange> discardedRanges,
+      long versionBytes) {
+    public Change(
+        long term,
+        long index,
+        long position,
+        List<Version> versions,
+        List<Write> metadata,
+        List<KeyRange> discardedRanges) {
+      this(
+          term,
+          index,
+          position,
+          versions,
+          metadata,
+          discardedRanges,
+          versions.stream().mapToLong(version -> version.write().getMemoryBytes()).sum());
+    }
+
     long getMemoryBytes() {
-      long byteCount = Write.sumMemoryBytes(metadata);
-      for (Version version : versions) {
-        byteCount += version.write().getMemoryBytes();
-      }
-      return byteCount;
+      return versionBytes + Write.sumMemoryBytes(metadata);
     }
   }
 
@@ -56,10 +76,17 @@ public final class VersionStore {
 
   private final Deque<Change> changes = new ArrayDeque<>();
   private final EmptyRanges emptyRanges = new EmptyRanges(chains);
+  private final EvictionLog evictionLog = new EvictionLog();
+  private final KeyValueReader memoryTier;
+
+  /** The engine's state as the running request can read it without the disk. */
+  private KeyValueReader storedRows;
+
   private RowCache.Partition cachedRows;
   private long floorPosition;
   private long floorIndex;
   private long memoryBytes;
+  private long evictedBytes;
   private int stagedCount;
   private boolean evicting;
 
@@ -72,6 +99,8 @@ public final class VersionStore {
   /** Creates a store over {@code engine}, which holds the state as of the given entry. */
   public VersionStore(Engine engine, long floorIndex, long floorPosition, RowCache rowCache) {
     this.engine = engine;
+    this.memoryTier = engine.getMemoryTier();
+    this.storedRows = memoryTier;
     this.rowCache = rowCache;
     this.cachedRows = rowCache.createPartition();
     this.floorIndex = floorIndex;
@@ -137,9 +166,55 @@ public final class VersionStore {
   }
 
   public byte @Nullable [] get(byte[] key, long position) {
+    return readValue(key, position, storedRows);
+  }
+
+  /**
+   * Returns whether {@code key}, which had {@code value} at {@code oldPosition}, has it at {@code
+   * newPosition} too. It waits for the disk if {@code oldPosition} has left the history and the key
+   * is in no cache.
+   */
+  public boolean hasKeptValue(byte[] key, byte[] value, long oldPosition, long newPosition) {
+    if (oldPosition < floorPosition) {
+      return Arrays.equals(readValue(key, newPosition, engine), value);
+    }
+    Version version = findVersion(key, newPosition);
+    return version == null || Arrays.equals(version.write().value(), value);
+  }
+
+  private byte @Nullable [] readValue(byte[] key, long position, KeyValueReader stored) {
+    Version version = findVersion(key, position);
+    return version == null ? cachedRows.get(key, stored) : version.write().value();
+  }
+
+  private @Nullable Version findVersion(byte[] key, long position) {
     VersionChain chain = chains.findChain(key);
-    Version version = chain == null ? null : chain.findAt(position);
-    return version == null ? cachedRows.get(key, engine) : version.write().value();
+    return chain == null ? null : chain.findAt(position);
+  }
+
+  /** Returns an empty set of rows, for a request that has missed memory. */
+  public LoadedRows createLoadedRows() {
+    return new LoadedRows(engine, evictionLog.createMark());
+  }
+
+  /**
+   * Lets reads use {@code rows} until {@link #dropLoadedRows}, within one task. Returns false if
+   * they are of no use any more, because they are too old or from a replaced state.
+   */
+  public boolean useLoadedRows(LoadedRows rows) {
+    List<SortedWrites> evictions = evictionLog.findEvictionsSince(rows.mark);
+    if (evictions == null) {
+      return false;
+    }
+    storedRows = rows.createReader(memoryTier);
+    for (SortedWrites writes : evictions) {
+      storedRows = new OverlayReader(storedRows, writes);
+    }
+    return true;
+  }
+
+  public void dropLoadedRows() {
+    storedRows = memoryTier;
   }
 
   /**
@@ -195,7 +270,7 @@ public final class VersionStore {
           }
           return null;
         };
-    return MergeCursor.merge(engine.scan(range, descending), overlay, descending);
+    return MergeCursor.merge(storedRows.scan(range, descending), overlay, descending);
   }
 
   /** Returns the index of the last entry at or below {@code position}. */
@@ -218,6 +293,28 @@ public final class VersionStore {
       }
     }
     return new SnapshotView(engine.createSnapshot(), new SortedWrites(overlay));
+  }
+
+  /** Like {@link #retain}, in time proportional to the changes through {@code lastIndex}. */
+  SnapshotView retainThrough(long position, long lastIndex) {
+    NavigableMap<byte[], Write> overlay = new TreeMap<>(KeyRange.KEY_ORDER);
+    for (Change change : changes) {
+      if (change.index() > lastIndex) {
+        break;
+      }
+      for (Version version : change.versions()) {
+        if (version.commitPosition() <= position) {
+          overlay.put(version.write().key(), version.write());
+        }
+      }
+    }
+    return new SnapshotView(
+        engine.createSnapshot(), new SortedWrites(List.copyOf(overlay.values())));
+  }
+
+  /** Returns the size of all keys and values that evictions have written. */
+  public long getEvictedBytes() {
+    return evictedBytes;
   }
 
   /**
@@ -249,9 +346,12 @@ public final class VersionStore {
   public void finishEviction(Eviction eviction, boolean written) {
     evicting = false;
     if (written) {
-      storedCount = eviction.changes().size();
-      if (eviction.changes().stream().anyMatch(change -> !change.discardedRanges().isEmpty())) {
+      storedCount = eviction.changes.size();
+      evictedBytes += eviction.getWrittenBytes();
+      evictionLog.addEviction(eviction.getSortedWrites());
+      if (eviction.changes.stream().anyMatch(change -> !change.discardedRanges().isEmpty())) {
         cachedRows = rowCache.createPartition();
+        evictionLog.expireMarks();
       }
     }
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +35,27 @@ class ChainIndexTest {
           removeOldestVersion();
         }
         checkReads(encodeKey(random.nextInt(keyCount)), encodeKey(random.nextInt(keyCount + 1)));
+      }
+      assertThat(index.iterateAllChains()).toIterable().isEqualTo(List.copyOf(expected.values()));
+    }
+    assertThat(index.iterateAllChains()).isExhausted();
+  }
+
+  @Test
+  void findsChainsThatAreUnsortedOrBeyondTheHashTable() {
+    int keyCount = 4 * ChainTable.MAX_SIZE;
+    int position = 0;
+    for (int addPercent : new int[] {90, 30, 70, 0, 0}) {
+      for (int step = 0; step < keyCount; step++) {
+        if (random.nextInt(100) < addPercent) {
+          position++;
+          int keyNumber = random.nextInt(random.nextInt(10) == 0 ? 10 : keyCount);
+          addVersion(new Version(new Write(encodeKey(keyNumber), null), position, position));
+        } else if (!versions.isEmpty()) {
+          removeOldestVersion();
+        }
+        byte[] key = encodeKey(random.nextInt(keyCount));
+        assertThat(index.findChain(key)).isSameAs(expected.get(key));
       }
       assertThat(index.iterateAllChains()).toIterable().isEqualTo(List.copyOf(expected.values()));
     }

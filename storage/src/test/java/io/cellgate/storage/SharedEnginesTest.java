@@ -20,15 +20,19 @@ final class SharedEnginesTest {
         Engine second = openEngine("second", resources, 2)) {
       VersionStore secondStore = new VersionStore(second, 0, 0, rowCache);
       try (Engine first = openEngine("first", resources, 1)) {
-        assertThat(new VersionStore(first, 0, 0, rowCache).get(KEY, 0)).containsExactly(1);
-        assertThat(secondStore.get(KEY, 0)).containsExactly(2);
+        assertThat(readKey(new VersionStore(first, 0, 0, rowCache))).containsExactly(1);
+        assertThat(readKey(secondStore)).containsExactly(2);
       }
       try (Engine reopened = openEngine("first", resources, 3)) {
-        assertThat(new VersionStore(reopened, 0, 0, rowCache).get(KEY, 0)).containsExactly(3);
+        assertThat(readKey(new VersionStore(reopened, 0, 0, rowCache))).containsExactly(3);
       }
-      assertThat(secondStore.get(KEY, 0)).containsExactly(2);
+      assertThat(readKey(secondStore)).containsExactly(2);
       assertThat(second.get(KEY)).containsExactly(2);
     }
+  }
+
+  private static byte[] readKey(VersionStore store) {
+    return BlockingReads.runRead(store, () -> store.get(KEY, 0));
   }
 
   private Engine openEngine(String name, EngineResources resources, int value) {

@@ -181,7 +181,8 @@ class TombstoneScanTest {
   }
 
   private Scan scanStore(KeyRange range, boolean descending, int cut) {
-    return readScan(store.scan(range, descending, cut, _ -> {}), descending);
+    return BlockingReads.runRead(
+        store, () -> readScan(store.scan(range, descending, cut, _ -> {}), descending));
   }
 
   private static Scan scanAll(KeyValueReader reader, boolean descending) {

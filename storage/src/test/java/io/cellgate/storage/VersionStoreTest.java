@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.KeyValueReader;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,16 +16,22 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
+import java.util.function.Supplier;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VersionStoreTest {
   private static final int KEY_COUNT = 12;
   private static final Write MARKER = new Write(new byte[] {(byte) 0xFF}, new byte[0]);
 
-  @Test
-  void matchesFullCopiesOfEveryPosition() {
-    Random random = new Random(1);
-    VersionStore store = new VersionStore(new MemoryEngine(), 0, 0, new RowCache(1 << 10));
+  private final Random random = new Random(1);
+  private final Deque<LoadedRows> loads = new ArrayDeque<>();
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.2, 1})
+  void matchesFullCopiesOfEveryPosition(double missRate) {
+    Engine engine = createEngine(missRate);
+    VersionStore store = new VersionStore(engine, 0, 0, new RowCache(1 << 10));
     List<NavigableMap<Integer, Integer>> statesByPosition =
         new ArrayList<>(List.of(new TreeMap<>()));
     Map<Integer, SnapshotView> snapshotsByPosition = new HashMap<>();
@@ -66,12 +76,11 @@ class VersionStoreTest {
       boolean descending = random.nextBoolean();
       NavigableMap<Integer, Integer> expected =
           statesByPosition.get(cut).subMap(start, true, end, false);
-      assertThat(
-              readAll(
-                  store.scan(new KeyRange(toBytes(start), toBytes(end)), descending, cut, _ -> {})))
+      KeyRange range = new KeyRange(toBytes(start), toBytes(end));
+      assertThat(readWithLoads(store, () -> readAll(store.scan(range, descending, cut, _ -> {}))))
           .containsExactlyEntriesOf(descending ? expected.descendingMap() : expected);
       Integer expectedValue = statesByPosition.get(cut).get(start);
-      assertThat(store.get(toBytes(start), cut))
+      assertThat(readWithLoads(store, () -> store.get(toBytes(start), cut)))
           .isEqualTo(expectedValue == null ? null : toBytes(expectedValue));
       assertThat(store.findLogIndex(cut)).isEqualTo(cut);
       if (position % 100 == 0) {
@@ -89,6 +98,63 @@ class VersionStoreTest {
     snapshotsByPosition.forEach((cut, view) ->
         assertThat(readAll(view.scan(new KeyRange(toBytes(0), toBytes(KEY_COUNT)), false)))
             .containsExactlyEntriesOf(statesByPosition.get(cut)));
+  }
+
+  /** Uses rows that were loaded for earlier reads, and so before later evictions. */
+  private <T> T readWithLoads(VersionStore store, Supplier<T> read) {
+    LoadedRows rows = loads.size() < 20 || random.nextInt(4) == 0 ? null : loads.removeFirst();
+    for (int loadCount = 0; loadCount < KEY_COUNT; loadCount++) {
+      if (rows == null || !store.useLoadedRows(rows)) {
+        rows = store.createLoadedRows();
+        store.useLoadedRows(rows);
+      }
+      try {
+        T result = read.get();
+        loads.addLast(rows);
+        return result;
+      } catch (CacheMissException miss) {
+        // As a dry run does, which can read other ranges than the real one.
+        KeyRange range =
+            new KeyRange(toBytes(random.nextInt(KEY_COUNT)), toBytes(random.nextInt(KEY_COUNT)));
+        try (Cursor cursor = rows.scan(range, random.nextBoolean())) {
+          cursor.advance();
+        }
+        rows.load(miss.getRead());
+      } finally {
+        store.dropLoadedRows();
+      }
+    }
+    throw new AssertionError("the read makes no progress");
+  }
+
+  private Engine createEngine(double missRate) {
+    Engine engine = new MemoryEngine();
+    KeyValueReader memoryTier =
+        new KeyValueReader() {
+          @Override
+          public byte[] get(byte[] key) {
+            if (random.nextDouble() < missRate) {
+              throw new CacheMissException(new CacheMissException.Get(key));
+            }
+            return engine.get(key);
+          }
+
+          @Override
+          public Cursor scan(KeyRange range, boolean descending) {
+            if (!range.isEmpty() && random.nextDouble() < missRate) {
+              throw new CacheMissException(new CacheMissException.Scan(range, descending, 0));
+            }
+            return engine.scan(range, descending);
+          }
+        };
+    return (Engine)
+        Proxy.newProxyInstance(
+            Engine.class.getClassLoader(),
+            new Class<?>[] {Engine.class},
+            (_, method, arguments) ->
+                method.getName().equals("getMemoryTier")
+                    ? memoryTier
+                    : method.invoke(engine, arguments));
   }
 
   private static Map<Integer, Integer> readAll(Cursor cursor) {

@@ -4,43 +4,49 @@ import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Secrets;
-import io.cellgate.workload.bench.Benchmark;
+import io.cellgate.sql.schema.ShardHash;
+import io.cellgate.sql.type.SqlType;
 import io.cellgate.workload.client.ConnectionFactory;
 import io.cellgate.workload.client.JdbcDriver;
 import io.cellgate.workload.client.RouterAddress;
 import io.cellgate.workload.client.Target;
+import io.cellgate.workload.protocol.ClientSettings;
 import io.cellgate.workload.report.ServerUsage;
-import java.lang.management.ManagementFactory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a cluster to the workload, which knows nothing of its configuration or status. */
 public final class BenchCluster {
-  /** Measured: one carrier thread sends about 22,000 reads/s of the mix. */
-  private static final int REQUESTS_PER_SECOND_PER_THREAD = 10_000;
-
   private BenchCluster() {}
 
   /** Creates a target for user root. {@code driverProperties} override the defaults. */
   public static Target createTarget(
       ClusterConfig config, JdbcDriver driver, Map<String, String> driverProperties) {
     Map<String, String> properties = new HashMap<>(driverProperties);
-    properties.putIfAbsent("user", "root");
-    properties.computeIfAbsent("password", _ -> config.getRootPassword());
-    if (config.getSettings().tls() && driver == JdbcDriver.MARIADB) {
+    String user = properties.computeIfAbsent("user", _ -> "root");
+    String password = properties.computeIfAbsent("password", _ -> config.getRootPassword());
+    Path authorityFile =
+        config.getSettings().tls()
+            ? config.getSecrets().getCertificateFile(Secrets.AUTHORITY_NAME)
+            : null;
+    if (authorityFile != null && driver == JdbcDriver.MARIADB) {
       properties.putIfAbsent("sslMode", "verify-full");
-      properties.putIfAbsent(
-          "serverSslCert",
-          config.getSecrets().getCertificateFile(Secrets.AUTHORITY_NAME).toString());
+      properties.putIfAbsent("serverSslCert", authorityFile.toString());
     }
+    int shardCount = config.getTopology().getShardCount();
     return new Target(
         new ConnectionFactory(driver, properties),
+        new ClientSettings(user, password, authorityFile),
         config.getRouters().stream()
             .map(router -> new RouterAddress(router.site(), router.host(), router.mysqlPort()))
             .toList(),
-        config.getTopology().getShardCount());
+        shardCount,
+        key -> ShardHash.getShard(SqlType.BIGINT, key, shardCount));
   }
 
   /** Returns the usage of each process that answered, by process id and pid. */
@@ -51,13 +57,33 @@ public final class BenchCluster {
     return usage;
   }
 
-  /** Limits this JVM's carrier threads to what the clients need, because idle ones spin. */
-  public static void limitClientThreads(Benchmark benchmark) {
-    ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
-        .setParallelism(
-            Math.min(
-                2 + (int) (benchmark.getPeakRequestRate() / REQUESTS_PER_SECOND_PER_THREAD),
-                Runtime.getRuntime().availableProcessors()));
+  /**
+   * Returns the CPU time and resident memory of the processes {@code pids}, from the operating
+   * system, so that the cluster can be of any release.
+   */
+  public static Map<String, ServerUsage> getLocalUsage(Collection<Long> pids) {
+    Map<String, ServerUsage> usage = new HashMap<>();
+    for (long pid : pids) {
+      ProcessHandle.of(pid)
+          .flatMap(process -> process.info().totalCpuDuration())
+          .ifPresent(cpuTime ->
+              usage.put(
+                  Long.toString(pid),
+                  new ServerUsage(readResidentBytes(pid), 0, cpuTime.toNanos(), 0, 0, 0, 0)));
+    }
+    return usage;
+  }
+
+  /** Returns 0 without Linux's /proc, or if the process has ended. */
+  private static long readResidentBytes(long pid) {
+    try {
+      return Files.readAllLines(Path.of("/proc", Long.toString(pid), "status")).stream()
+          .filter(line -> line.startsWith("VmRSS:"))
+          .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+          .sum();
+    } catch (IOException _) {
+      return 0;
+    }
   }
 
   private static void addUsage(

@@ -10,19 +10,18 @@ import io.cellgate.workload.bench.RunControl;
 import io.cellgate.workload.client.JdbcDriver;
 import io.cellgate.workload.client.RouterAddress;
 import io.cellgate.workload.client.SqlErrors;
+import io.cellgate.workload.client.Statements;
 import io.cellgate.workload.client.Target;
 import io.cellgate.workload.marketplace.Dataset;
 import io.cellgate.workload.marketplace.Loader;
-import io.cellgate.workload.marketplace.MarketplaceSession;
-import io.cellgate.workload.marketplace.VersionedTable;
 import io.cellgate.workload.report.BenchmarkResult;
 import io.cellgate.workload.report.Interval;
 import io.cellgate.workload.report.Percentiles;
-import io.cellgate.workload.report.RequestClass;
 import io.cellgate.workload.report.RequestSummary;
 import io.cellgate.workload.report.TextReport;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -74,7 +73,6 @@ public final class Demo {
     BenchmarkOptions options =
         BenchmarkOptions.createDefault(dataset, readRate, WARMUP, Duration.ofSeconds(END_SECOND));
     Benchmark benchmark = new Benchmark(target, options, this::cutOffSite);
-    BenchCluster.limitClientThreads(benchmark);
     BenchmarkResult result = benchmark.run(Map::of);
     printPhases(result);
     output.print(TextReport.formatChecks(result));
@@ -114,9 +112,10 @@ public final class Demo {
   }
 
   private String getRefusal(RouterAddress router) throws SQLException {
-    try (MarketplaceSession session =
-        new MarketplaceSession(target.connectionFactory().open(router, TIMEOUT), dataset)) {
-      session.readRows(VersionedTable.LISTINGS, 1);
+    try (Connection connection = target.connectionFactory().open(router, TIMEOUT)) {
+      Statements.execute(
+          connection,
+          "SELECT * FROM " + dataset.qualifyTable("listings") + " WHERE listing_id = 1");
     } catch (SQLException e) {
       if (SqlErrors.isRefusal(e)) {
         return "error " + e.getErrorCode();
@@ -142,11 +141,9 @@ public final class Demo {
         RequestSummary reads =
             result.summarizeRequests(inRow.and(key -> key.requestClass().isRead()));
         RequestSummary tokenlessReads =
-            result.summarizeRequests(
-                inRow.and(key ->
-                    key.requestClass().isRead() && key.requestClass() != RequestClass.TOKEN_READ));
+            result.summarizeRequests(inRow.and(key -> key.requestClass().isTokenlessRead()));
         RequestSummary writes =
-            result.summarizeRequests(inRow.and(key -> !key.requestClass().isRead()));
+            result.summarizeRequests(inRow.and(key -> key.requestClass().isWrite()));
         output.printf(
             rowFormat,
             phase.name(),

@@ -4,6 +4,7 @@ import io.cellgate.cli.ClusterLocator;
 import io.cellgate.cli.bench.BenchCluster;
 import io.cellgate.cli.bench.scenario.ScenarioOptions;
 import io.cellgate.cli.bench.scenario.ScenarioRun;
+import io.cellgate.cli.local.ProcessLauncher;
 import io.cellgate.cli.local.ShutdownGuard;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.ClusterAdmin;
@@ -116,6 +117,14 @@ final class BenchCommand implements Callable<Integer> {
 
   @Mixin private BenchScenarioOptions scenarioOptions;
 
+  @Mixin private BenchTrafficOptions trafficOptions;
+
+  @Option(
+      names = "--no-admin",
+      description =
+          "Send no admin request, so that the cluster can be of another release. Server CPU is then reported only if all its processes run on this machine.")
+  private boolean noAdmin;
+
   @Mixin private DriverOptions driverOptions;
 
   @Option(
@@ -162,11 +171,13 @@ final class BenchCommand implements Callable<Integer> {
 
   private void runBenchmark(ClusterConfig config, ClusterAdmin admin)
       throws SQLException, IOException, InterruptedException {
-    Dataset dataset = new Dataset(buyerCount, clientIndex, clientCount);
+    Dataset dataset =
+        new Dataset(buyerCount, clientIndex, clientCount, trafficOptions.getKeySkew());
     ScenarioOptions fault = scenarioOptions.createOptions(duration);
-    if (fault != null && (clientCount > 1 || sites != null || loadOnly || rateFile != null)) {
+    if (fault != null
+        && (clientCount > 1 || sites != null || loadOnly || rateFile != null || noAdmin)) {
       throw new CommandException(
-          "--scenario excludes --client-count, --site, --load-only and --rate-file");
+          "--scenario excludes --client-count, --site, --load-only, --rate-file and --no-admin");
     }
     Duration defaultDuration =
         fault == null ? DEFAULT_DURATION : Duration.ofSeconds(fault.endSecond());
@@ -181,7 +192,8 @@ final class BenchCommand implements Callable<Integer> {
             Objects.requireNonNullElse(
                 connectionFactor, fault == null ? 1 : SCENARIO_CONNECTION_FACTOR),
             routerLatency,
-            startTime);
+            startTime,
+            trafficOptions.createOptions());
     Target target = driverOptions.createTarget(config);
     ScenarioRun scenario =
         fault == null ? null : new ScenarioRun(fault, options, target, config, admin);
@@ -190,8 +202,11 @@ final class BenchCommand implements Callable<Integer> {
         rateFile == null
             ? Scenario.NONE
             : new RateFileScenario(rateFile, options, progress::println);
-    Benchmark benchmark = new Benchmark(target, options, scenario == null ? faultless : scenario);
-    if (clientIndex == 0) {
+    Benchmark benchmark =
+        scenario == null
+            ? new Benchmark(target, options, faultless)
+            : new Benchmark(scenario.getApplicationTarget(), options, scenario);
+    if (clientIndex == 0 && !noAdmin) {
       admin.waitUntilServing(SERVING_TIMEOUT);
     }
 
@@ -204,13 +219,12 @@ final class BenchCommand implements Callable<Integer> {
     }
     if (!loadOnly) {
       progress.println(
-          "Running for " + warmup.plus(options.duration()).toSeconds() + " s, then reconciling...");
-      // In a scenario, the logins of moving clients would occupy the few threads of all clients.
-      if (scenario == null) {
-        BenchCluster.limitClientThreads(benchmark);
-      }
-      Supplier<Map<String, ServerUsage>> usage =
-          () -> clientIndex == 0 ? BenchCluster.getUsage(admin.getStatus()) : Map.of();
+          "Running for "
+              + warmup.plus(options.duration()).toSeconds()
+              + " s on about "
+              + benchmark.getConnectionCount()
+              + " connections, then reconciling...");
+      Supplier<Map<String, ServerUsage>> usage = createUsageSampler(config, admin);
       BenchmarkResult result =
           scenario == null ? benchmark.run(usage) : runScenario(scenario, benchmark, usage);
       reportOptions.report(
@@ -220,13 +234,29 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
+  private Supplier<Map<String, ServerUsage>> createUsageSampler(
+      ClusterConfig config, ClusterAdmin admin) {
+    if (clientIndex != 0) {
+      return Map::of;
+    }
+    if (!noAdmin) {
+      return () -> BenchCluster.getUsage(admin.getStatus());
+    }
+    Map<String, Long> pids = new ProcessLauncher(config).findPids(config.getProcessIds());
+    return pids.size() < config.getProcessIds().size()
+        ? Map::of
+        : () -> BenchCluster.getLocalUsage(pids.values());
+  }
+
   private static BenchmarkResult runScenario(
       ScenarioRun scenario, Benchmark benchmark, Supplier<Map<String, ServerUsage>> usage)
       throws SQLException, InterruptedException {
     ShutdownGuard guard = new ShutdownGuard();
     try {
       scenario.prepare();
-      return benchmark.run(usage);
+      BenchmarkResult result = benchmark.run(usage);
+      scenario.dropApplicationAccount();
+      return result;
     } finally {
       guard.closeAfter(scenario::restoreCluster);
     }

@@ -23,6 +23,11 @@ final class CertificatesCommand extends ClusterSubcommand {
   private boolean renew;
 
   @Override
+  boolean needsPresentPlacement() {
+    return false;
+  }
+
+  @Override
   void execute(ClusterConfig config, PrintWriter output) {
     TopologyCommand.requireRange("--days", dayCount, 3650);
     List<String> names =

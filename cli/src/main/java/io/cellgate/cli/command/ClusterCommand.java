@@ -16,6 +16,12 @@ import picocli.CommandLine.Command;
       MaintenanceCommands.Undrain.class,
       MaintenanceCommands.MovePrimary.class,
       MaintenanceCommands.InDoubt.class,
+      AddCommands.AddNode.class,
+      RemoveCommands.RemoveNode.class,
+      AddCommands.AddRouter.class,
+      RemoveCommands.RemoveRouter.class,
+      MoveCommands.Moves.class,
+      MoveCommands.Repair.class,
       ReplaceNodeCommand.class,
       ForceRecoveryCommand.class
     })

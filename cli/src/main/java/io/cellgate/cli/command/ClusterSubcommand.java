@@ -14,11 +14,22 @@ abstract class ClusterSubcommand implements Runnable {
 
   abstract void execute(ClusterConfig config, PrintWriter output);
 
+  /**
+   * Returns false for a command that runs without the operator's certificate, or asks by itself.
+   */
+  boolean needsPresentPlacement() {
+    return true;
+  }
+
+  final boolean isLocalCluster() {
+    return locator.isLocal();
+  }
+
   @Override
   public final void run() {
     PrintWriter output = spec.commandLine().getOut();
     try {
-      execute(locator.loadConfig(), output);
+      execute(needsPresentPlacement() ? locator.loadConfig() : locator.loadStoredConfig(), output);
     } finally {
       output.flush();
     }

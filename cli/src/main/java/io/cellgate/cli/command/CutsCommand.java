@@ -5,6 +5,7 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.export.cut.NodeClient;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.transport.protocol.CutDirectory;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.io.PrintWriter;
@@ -16,15 +17,33 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands for the cuts that exports and long snapshots have retained. */
+/** The commands for named cuts, and for those that exports and long snapshots have retained. */
 @Command(
     name = "cuts",
-    description = "Lists and releases retained snapshots.",
-    subcommands = {CutsCommand.ListCuts.class, CutsCommand.ReleaseCut.class})
+    description = "Creates, lists and releases retained snapshots.",
+    subcommands = {
+      CutsCommand.CreateCut.class,
+      CutsCommand.ListCuts.class,
+      CutsCommand.ReleaseCut.class
+    })
 final class CutsCommand {
+  private static final Duration MIN_LEASE = Duration.ofSeconds(5);
+  private static final Duration MAX_LEASE = Duration.ofDays(366);
+
+  static void checkLease(Duration lease) {
+    if (lease.compareTo(MIN_LEASE) < 0) {
+      throw new CommandException("--lease must be at least " + MIN_LEASE.toSeconds() + "s");
+    } else if (lease.compareTo(MAX_LEASE) > 0) {
+      throw new CommandException("--lease must be at most " + MAX_LEASE.toHours() + "h");
+    }
+  }
+
   /** Returns each cut's status on every reachable replica that holds it, by hexadecimal id. */
   private static Map<String, List<RetainedSnapshotStatus>> findCuts(
       NodeClient client, PrintWriter output) {
@@ -39,8 +58,8 @@ final class CutsCommand {
               + unreachableCount
               + ". Their cuts last until the lease expires.");
     }
-    return lists.values().stream()
-        .flatMap(list -> list.cuts().stream())
+    return new CutDirectory(lists.values())
+        .getLiveCuts()
         .sorted(Comparator.comparingLong(RetainedSnapshotStatus::position))
         .collect(
             Collectors.groupingBy(
@@ -49,9 +68,34 @@ final class CutsCommand {
                 Collectors.toList()));
   }
 
-  /** The owner has user names and paths, which must not control the operator's terminal. */
-  static String formatOwner(RetainedSnapshotStatus cut) {
-    return cut.owner().replaceAll("\\p{Cntrl}", "?");
+  @Command(name = "create", description = "Retains a cut under a name, for exports and SQL.")
+  static final class CreateCut extends ClusterSubcommand {
+    @Parameters(paramLabel = "NAME", description = CutDirectory.NAME_RULE + ".")
+    private String name;
+
+    @Option(
+        names = "--at-token",
+        paramLabel = "TOKEN",
+        description = "Exactly this token's cut, which can be a few seconds old (default: now).")
+    private @Nullable String token;
+
+    @Option(
+        names = "--lease",
+        paramLabel = "DURATION",
+        description = "How long the cut lasts (default: 48h).")
+    private Duration lease = Duration.ofDays(2);
+
+    @Mixin private RetentionLimits limits;
+
+    @Override
+    void execute(ClusterConfig config, PrintWriter output) {
+      checkLease(lease);
+      String cutToken =
+          ClusterExports.createNamedCut(
+              config, name, token, lease, limits.diskBudgetBytes, limits.timeout);
+      output.println(
+          "Retained cut " + name + " at " + cutToken + " for " + lease.toSeconds() + " s.");
+    }
   }
 
   @Command(name = "list", description = "Lists the retained snapshots, oldest first.")
@@ -59,7 +103,8 @@ final class CutsCommand {
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
       TextTable table =
-          new TextTable("ID", "AGE", "COPIES", "DURABLE", "LEASE LEFT", "MAX RETAINED", "OWNER");
+          new TextTable(
+              "ID", "AGE", "COPIES", "DURABLE", "LEASE LEFT", "MAX RETAINED", "OWNER OR NAME");
       try (NodeClient client = ClusterExports.connectToNodes(config)) {
         findCuts(client, output).forEach((id, replicas) -> addRow(table, id, replicas, client));
       }
@@ -87,7 +132,7 @@ final class CutsCommand {
           replicas.stream().filter(RetainedSnapshotStatus::durable).count(),
           Duration.ofNanos(leaseNanos).toSeconds() + " s",
           String.format(Locale.ROOT, "%.1f MB", retainedBytes / 1e6),
-          formatOwner(first));
+          first.formatOwner());
     }
   }
 
@@ -95,20 +140,15 @@ final class CutsCommand {
       name = "release",
       description = "Releases a retained snapshot. The export or snapshot that uses it fails.")
   static final class ReleaseCut extends ClusterSubcommand {
-    @Parameters(paramLabel = "ID", description = "An id from 'cellgate cuts list'.")
-    private String id;
+    @Parameters(paramLabel = "NAME|ID", description = "A name or id from 'cellgate cuts list'.")
+    private String nameOrId;
 
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
-      try (NodeClient client = ClusterExports.connectToNodes(config)) {
-        List<RetainedSnapshotStatus> replicas =
-            findCuts(client, output).get(id.strip().toLowerCase(Locale.ROOT));
-        if (replicas == null) {
-          throw new CommandException("no reachable node holds a cut with id '" + id + "'");
-        }
-        client.releaseCut(replicas.getFirst().id());
-        output.println("Released the cut on " + replicas.size() + " replicas.");
-      }
+      output.println(
+          "Released the cut on "
+              + ClusterExports.releaseCut(config, nameOrId.strip())
+              + " replicas.");
     }
   }
 }

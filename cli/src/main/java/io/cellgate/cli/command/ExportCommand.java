@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
     name = "export",
     description = "Exports tables at one cut, from replicas, to Parquet or CSV files.")
 final class ExportCommand extends ClusterSubcommand {
-  private static final Duration MIN_LEASE = Duration.ofSeconds(5);
+
   private static final int MAX_WORKER_COUNT = 4096;
 
   @Mixin private ExportSelection selection;
@@ -71,18 +71,7 @@ final class ExportCommand extends ClusterSubcommand {
       description = "How long the cut outlives a stopped export (default: 1h).")
   private Duration lease = ExportOptions.DEFAULT.lease();
 
-  @Option(
-      names = "--disk-budget",
-      paramLabel = "SIZE",
-      converter = ByteSizes.class,
-      description = "The disk space that the cut may retain on each replica (default: 32GB).")
-  private long diskBudgetBytes = ExportOptions.DEFAULT.diskBudgetBytes();
-
-  @Option(
-      names = "--timeout",
-      paramLabel = "DURATION",
-      description = "Fail when a shard has no usable replica for this long (default: 2m).")
-  private Duration timeout = ExportOptions.DEFAULT.timeout();
+  @Mixin private RetentionLimits limits;
 
   @Override
   void execute(ClusterConfig config, PrintWriter output) {
@@ -111,9 +100,7 @@ final class ExportCommand extends ClusterSubcommand {
       throw new CommandException(
           "--worker-index is " + workerIndex + ", expected 0 to " + (workerCount - 1));
     }
-    if (lease.compareTo(MIN_LEASE) < 0) {
-      throw new CommandException("--lease must be at least " + MIN_LEASE.toSeconds() + "s");
-    }
+    CutsCommand.checkLease(lease);
     if (site != null) {
       var _ = config.getProcessIds(site);
     }
@@ -125,7 +112,7 @@ final class ExportCommand extends ClusterSubcommand {
         workerCount,
         fileBytes,
         lease,
-        diskBudgetBytes,
-        timeout);
+        limits.diskBudgetBytes,
+        limits.timeout);
   }
 }

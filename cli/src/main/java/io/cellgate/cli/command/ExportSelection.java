@@ -45,7 +45,22 @@ final class ExportSelection {
       description = "A position token that the cut must cover.")
   private @Nullable String token;
 
+  @Option(
+      names = "--cut",
+      paramLabel = "NAME",
+      description = "Export this named cut, and leave it retained.")
+  private @Nullable String cutName;
+
+  @Option(
+      names = "--since",
+      paramLabel = "OLD_NAME",
+      description = "With --cut: only the rows inserted, changed or deleted since this named cut.")
+  private @Nullable String sinceCutName;
+
   ExportDefinition createDefinition() {
+    if (sinceCutName != null && cutName == null) {
+      throw new CommandException("--since needs --cut, the later of the two named cuts");
+    }
     List<String> names = splitNames("--tables", tableLists);
     List<ExportDefinition.Table> tables = new ArrayList<>();
     for (String name : names) {
@@ -56,7 +71,7 @@ final class ExportSelection {
               splitNames("--columns", selectValues(columnLists, name, names)),
               filters.isEmpty() ? null : joinConditions(filters)));
     }
-    return new ExportDefinition(database.strip(), tables, format, token);
+    return new ExportDefinition(database.strip(), tables, format, token, cutName, sinceCutName);
   }
 
   private static String joinConditions(List<String> filters) {

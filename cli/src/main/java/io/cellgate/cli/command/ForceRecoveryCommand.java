@@ -13,6 +13,7 @@ import io.cellgate.server.config.Placement;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -64,7 +65,9 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
               .toList();
       List<String> errors =
           ClusterAdmin.formatErrors(
-              admin.sendRequest(nodeIds, new AdminRequest.AcceptDataLoss(Set.copyOf(shards))));
+              admin.sendRequest(
+                  nodeIds,
+                  new AdminRequest.AcceptDataLoss(Set.copyOf(shards), findHighestClock(status))));
       if (!errors.isEmpty()) {
         throw new CommandException("some nodes did not answer:" + Polling.formatProblems(errors));
       }
@@ -104,12 +107,22 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
     return List.of(shard);
   }
 
+  private static long findHighestClock(ClusterStatus status) {
+    return status.replicas().stream()
+        .map(ClusterStatus.Replica::state)
+        .filter(Objects::nonNull)
+        .mapToLong(state -> state.closedPosition() + state.lagNanos())
+        .max()
+        .orElseThrow();
+  }
+
   private static List<ClusterStatus.Replica> getRunningReplicas(int shard, ClusterStatus status) {
     return status.getReplicas(shard).stream().filter(replica -> replica.state() != null).toList();
   }
 
   private static void requireRunningQuorum(int shard, ClusterStatus status) {
-    int runningCount = getRunningReplicas(shard, status).size();
+    long runningCount =
+        status.getVoters(shard).stream().filter(replica -> replica.state() != null).count();
     if (runningCount < Placement.QUORUM_SIZE) {
       throw new CommandException(
           "only %d replicas of shard %d are running, and recovery takes %d; start more nodes, with empty data directories if need be, or use 'cluster replace-node'"

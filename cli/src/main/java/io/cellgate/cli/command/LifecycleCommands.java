@@ -12,9 +12,17 @@ import picocli.CommandLine.Mixin;
 final class LifecycleCommands {
   private LifecycleCommands() {}
 
+  abstract static class HostCommand extends ClusterSubcommand {
+    @Mixin ProcessSelector selector;
+
+    @Override
+    boolean needsPresentPlacement() {
+      return false;
+    }
+  }
+
   @Command(name = "start", description = "Starts this machine's processes that are not running.")
-  static final class Start extends ClusterSubcommand {
-    @Mixin private ProcessSelector selector;
+  static final class Start extends HostCommand {
 
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
@@ -26,8 +34,7 @@ final class LifecycleCommands {
   }
 
   @Command(name = "down", description = "Stops this machine's processes and keeps their data.")
-  static final class Down extends ClusterSubcommand {
-    @Mixin private ProcessSelector selector;
+  static final class Down extends HostCommand {
 
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
@@ -45,8 +52,7 @@ final class LifecycleCommands {
       name = "create",
       description =
           "Prepares this machine's nodes to form a new deployed cluster. Run it once on each host, before the first start.")
-  static final class Create extends ClusterSubcommand {
-    @Mixin private ProcessSelector selector;
+  static final class Create extends HostCommand {
 
     @Override
     void execute(ClusterConfig config, PrintWriter output) {

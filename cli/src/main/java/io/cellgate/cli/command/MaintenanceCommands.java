@@ -9,10 +9,9 @@ import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.Polling;
+import io.cellgate.server.admin.ProcessStatus;
+import io.cellgate.server.admin.StopCheck;
 import io.cellgate.server.config.ClusterConfig;
-import io.cellgate.server.config.Placement;
-import io.cellgate.transport.protocol.RetainedSnapshotStatus;
-import io.cellgate.transport.protocol.SnapshotKind;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +36,11 @@ final class MaintenanceCommands {
 
     @Mixin private ProcessSelector selector;
 
+    @Option(
+        names = "--dry-run",
+        description = "Only say whether the processes can be stopped now; exit status 1 if not.")
+    private boolean isDryRun;
+
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
       if (selector.isEmpty()) {
@@ -44,72 +48,54 @@ final class MaintenanceCommands {
       }
       List<String> ids = selector.selectIds(config);
       try (ClusterAdmin admin = new ClusterAdmin(config)) {
-        requireQuorumWithout(ids, admin.getStatus());
+        if (isDryRun) {
+          checkStop(ids, admin.getStatus(), output);
+          return;
+        }
+        List<String> lostQuorums = StopCheck.create(ids, admin.getStatus()).findLostQuorums();
+        if (!lostQuorums.isEmpty()) {
+          throw new CommandException("nothing was drained:" + Polling.formatProblems(lostQuorums));
+        }
         setDraining(admin, ids, true, output);
         admin.waitUntilDrained(ids);
         Polling.waitUntilResolved(
             "the processes are drained but must keep running; retry later, or use 'cuts release'."
                 + " Retained snapshots did not end or gain another holder",
             SNAPSHOT_TIMEOUT,
-            () -> findDependentSnapshots(ids, admin.getStatus()));
+            () -> StopCheck.create(ids, admin.getStatus()).findLostSnapshots());
       }
       output.println(
           "Drained. The processes can be stopped; 'cluster undrain' returns them to service.");
     }
 
-    private static void requireQuorumWithout(List<String> ids, ClusterStatus status) {
-      for (int shard = 0; shard < status.countShards(); shard++) {
-        List<ClusterStatus.Replica> replicas = status.getReplicas(shard);
-        long remainingCount =
-            replicas.stream()
-                .filter(replica -> !ids.contains(replica.node()) && isInService(replica))
-                .count();
-        if (replicas.stream().anyMatch(replica -> ids.contains(replica.node()))
-            && remainingCount < Placement.QUORUM_SIZE) {
-          throw new CommandException(
-              "draining would leave shard "
-                  + shard
-                  + " with "
-                  + remainingCount
-                  + " replicas in service, and a quorum takes "
-                  + Placement.QUORUM_SIZE);
-        }
+    private static void checkStop(List<String> ids, ClusterStatus status, PrintWriter output) {
+      List<String> problems = new ArrayList<>(StopCheck.create(ids, status).findProblems());
+      if (status.routers().stream().anyMatch(router -> ids.contains(router.id()))
+          && status.routers().stream()
+              .noneMatch(router -> !ids.contains(router.id()) && takesClients(router))) {
+        problems.add("no other router takes clients");
       }
-    }
-
-    /** Describes each snapshot that one of {@code ids} holds, and no undrained replica does. */
-    private static List<String> findDependentSnapshots(List<String> ids, ClusterStatus status) {
-      List<String> problems = new ArrayList<>();
-      for (ClusterStatus.Replica replica : status.replicas()) {
-        for (RetainedSnapshotStatus snapshot : getCompleteSnapshots(replica)) {
-          if (ids.contains(replica.node())
-              && status.getReplicas(replica.shard()).stream()
-                  .filter(other -> !other.draining())
-                  .flatMap(other -> getCompleteSnapshots(other).stream())
-                  .noneMatch(held -> held.id() == snapshot.id())) {
-            problems.add(
-                "%s holds cut %016x (%s), which no undrained replica of its shard has"
-                    .formatted(replica.id(), snapshot.id(), CutsCommand.formatOwner(snapshot)));
-          }
-        }
+      if (!problems.isEmpty()) {
+        throw new CommandException(
+            "the processes cannot be stopped now:" + Polling.formatProblems(problems));
       }
-      return problems;
+      int primaryCount =
+          status.nodes().stream()
+              .filter(node -> ids.contains(node.id()))
+              .mapToInt(ClusterStatus.Node::primaryCount)
+              .sum();
+      output.println(
+          "The processes can be stopped now. "
+              + (primaryCount == 0
+                  ? "They host no primary."
+                  : "Drain them first, or the writes of "
+                      + primaryCount
+                      + " shards wait for an election."));
     }
 
-    private static List<RetainedSnapshotStatus> getCompleteSnapshots(
-        ClusterStatus.Replica replica) {
-      NodeStatus state = replica.state();
-      return state == null
-          ? List.of()
-          : state.retainedSnapshots().stream()
-              .filter(snapshot -> snapshot.durable() || snapshot.kind() != SnapshotKind.EXPORT)
-              .toList();
-    }
-
-    private static boolean isInService(ClusterStatus.Replica replica) {
-      return replica.state() != null
-          && !replica.draining()
-          && replica.role() != ClusterStatus.Role.RECOVERING;
+    private static boolean takesClients(ClusterStatus.Router router) {
+      ProcessStatus process = router.process();
+      return process != null && !process.draining() && process.server().problem().isEmpty();
     }
   }
 

@@ -146,7 +146,7 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
     }
   }
 
-  private static void requireTlsBeyondLoopback(ClusterConfig config, ProcessConfig replacement) {
+  static void requireTlsBeyondLoopback(ClusterConfig config, ProcessConfig replacement) {
     boolean wasLoopback =
         config.getProcesses().stream().allMatch(process -> Hosts.isLoopback(process.host()));
     if (wasLoopback && !config.getSettings().tls() && !Hosts.isLoopback(replacement.host())) {

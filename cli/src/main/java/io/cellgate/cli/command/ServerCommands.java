@@ -1,7 +1,8 @@
 package io.cellgate.cli.command;
 
+import io.cellgate.cli.local.NodeProfile;
 import io.cellgate.server.config.ClusterConfig;
-import io.cellgate.server.config.TopologyFile;
+import io.cellgate.server.config.PlacementFile;
 import io.cellgate.server.process.NodeProcess;
 import io.cellgate.server.process.RouterProcess;
 import java.io.IOException;
@@ -32,17 +33,15 @@ abstract class ServerCommands implements Callable<Integer> {
   static final class Node extends ServerCommands {
     @Spec private CommandSpec spec;
 
-    /** For bin/cellgate, which sizes the JVM by the count. */
-    @Option(names = "--print-replica-count", hidden = true)
-    private boolean printReplicaCount;
+    /** For bin/cellgate, which sizes the JVM by the profile. */
+    @Option(names = "--print-profile", hidden = true)
+    private boolean printProfile;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      ClusterConfig config = TopologyFile.read(configFile);
-      if (printReplicaCount) {
-        spec.commandLine()
-            .getOut()
-            .println(config.getTopology().getHostedReplicas(config.getNode(id).id()).size());
+      ClusterConfig config = PlacementFile.readWithTopology(configFile);
+      if (printProfile) {
+        spec.commandLine().getOut().println(NodeProfile.selectProfile(config, id));
       } else {
         NodeProcess.run(config, id);
       }
@@ -54,7 +53,7 @@ abstract class ServerCommands implements Callable<Integer> {
   static final class Router extends ServerCommands {
     @Override
     public Integer call() throws IOException, InterruptedException {
-      RouterProcess.run(TopologyFile.read(configFile), id);
+      RouterProcess.run(PlacementFile.readWithTopology(configFile), id);
       return 0;
     }
   }

@@ -5,6 +5,7 @@ import io.cellgate.cli.local.LocalCluster;
 import io.cellgate.cli.local.ProcessLauncher;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.PlacementView;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
@@ -67,7 +68,8 @@ final class StartupCacheCommand implements Callable<Integer> {
     }
     ProcessConfig router = config.getRouters().getFirst();
     // As a router, since the operator would test the locks that this JVM holds.
-    try (ClusterAdmin admin = new ClusterAdmin(config, config.createCredentials(router.id()))) {
+    try (ClusterAdmin admin =
+        new ClusterAdmin(new PlacementView(config), config.createCredentials(router.id()))) {
       admin.waitUntilServing(Duration.ofSeconds(60));
     }
     String url =

@@ -11,6 +11,8 @@ import io.cellgate.server.config.Durations;
 import io.cellgate.server.config.Faults;
 import io.cellgate.server.config.Hosts;
 import io.cellgate.server.config.Json;
+import io.cellgate.server.config.Placement;
+import io.cellgate.server.config.PlacementMap;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Map;
@@ -34,10 +36,17 @@ final class StatusCommand extends ClusterSubcommand {
   private boolean json;
 
   @Override
-  void execute(ClusterConfig config, PrintWriter output) {
+  boolean needsPresentPlacement() {
+    return false;
+  }
+
+  @Override
+  void execute(ClusterConfig storedConfig, PrintWriter output) {
+    ClusterConfig config;
     ClusterStatus status;
-    try (ClusterAdmin admin = new ClusterAdmin(config)) {
+    try (ClusterAdmin admin = new ClusterAdmin(storedConfig)) {
       status = admin.getStatus();
+      config = admin.getConfig();
     }
     if (json) {
       output.print(Json.formatIndented(status));
@@ -46,7 +55,8 @@ final class StatusCommand extends ClusterSubcommand {
     printRouters(status, output);
     output.println();
     // With a node per replica, the two tables would repeat each other.
-    if (!config.getPlacement().hasNodePerReplica()) {
+    if (!config.getPlacement().hasNodePerReplica()
+        || !config.getPlacementMap().equals(PlacementMap.EMPTY)) {
       printNodes(status, output);
       output.println();
     }
@@ -60,10 +70,20 @@ final class StatusCommand extends ClusterSubcommand {
     output.printf(
         "%n%d of %d shards have a primary. %d of %d nodes are down.%n",
         servingCount, status.countShards(), downCount, status.nodes().size());
+    int moveCount = status.replicas().size() - status.countShards() * Placement.REPLICA_COUNT;
+    if (moveCount > 0) {
+      output.println(moveCount + " replicas are moving; 'cluster moves' shows the progress.");
+    }
     Faults faults = Faults.read(config);
     faults
         .partitionedSites()
         .forEach(site -> output.println("Injected fault: site " + site + " is partitioned."));
+    faults
+        .blockedLinks()
+        .forEach(link ->
+            output.printf(
+                "Injected fault: site %s cannot send to site %s.%n",
+                link.fromSite(), link.toSite()));
     faults
         .lagNanosById()
         .forEach((id, nanos) ->
@@ -99,13 +119,15 @@ final class StatusCommand extends ClusterSubcommand {
       table.addRow(
           node.id(),
           node.site(),
-          isUp ? "up" : "down",
+          (isUp ? "up" : "down") + (node.leaving() ? ", leaving" : ""),
           node.pid(),
           node.replicaCount(),
           isUp ? node.primaryCount() : null,
           formatMillis(node.lagMillis()),
           isUp ? node.readsServed() : null,
-          formatNote(isDraining(node.process()), node.problem()));
+          formatNote(
+              isDraining(node.process()),
+              node.problem().isEmpty() ? node.slowness() : node.problem()));
     }
     table.print(output);
   }
@@ -147,7 +169,7 @@ final class StatusCommand extends ClusterSubcommand {
             formatMillis(replica.lagMillis()),
             state == null ? null : replica.inDoubtCount(),
             state == null ? null : replica.readsServed(),
-            formatNote(replica.draining(), replica.problem()));
+            formatNote(replica.draining(), describeReplica(replica, nodesById)));
       }
     }
     if (!table.isEmpty()) {
@@ -157,6 +179,15 @@ final class StatusCommand extends ClusterSubcommand {
       output.println(
           "Only running replicas that lag or cannot serve are listed; --all-replicas lists all.");
     }
+  }
+
+  /** A node with one replica has no row of its own for its slowness. */
+  private static String describeReplica(
+      ClusterStatus.Replica replica, Map<String, ClusterStatus.Node> nodesById) {
+    ClusterStatus.Node node = requireNonNull(nodesById.get(replica.node()));
+    return replica.problem().isEmpty() && node.id().equals(replica.id())
+        ? node.slowness()
+        : replica.problem();
   }
 
   private static boolean needsAttention(ClusterStatus.Replica replica) {

@@ -41,7 +41,7 @@ final class UpCommand implements Runnable {
   @Option(
       names = "--nodes-per-site",
       paramLabel = "COUNT",
-      description = "The nodes that host each site's replicas, fixed at creation (default: 2).")
+      description = "The nodes that host each site's replicas at creation (default: 2).")
   private @Nullable Integer nodesPerSite;
 
   @Mixin private LayoutOptions layoutOptions;
@@ -64,6 +64,13 @@ final class UpCommand implements Runnable {
       description = "The root password (default: $CELLGATE_PASSWORD, or a generated one).")
   private @Nullable String password;
 
+  @Option(
+      names = "--replace-after",
+      paramLabel = "DURATION",
+      description =
+          "How long a node is down before its replicas are rebuilt elsewhere (default: 30m).")
+  private @Nullable Duration replaceAfter;
+
   @Override
   public void run() {
     if (shardCount != null) {
@@ -82,7 +89,8 @@ final class UpCommand implements Runnable {
     ClusterConfig config =
         LocalCluster.up(
             dataDirectory,
-            new LocalCluster.Options(shardCount, layout, port, linkRoundTrip, givenPassword));
+            new LocalCluster.Options(
+                shardCount, layout, port, linkRoundTrip, givenPassword, replaceAfter));
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
         "The cluster is serving: %d shards, %d processes, %s between sites.%n%n",

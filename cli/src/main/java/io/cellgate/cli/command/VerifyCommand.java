@@ -8,6 +8,7 @@ import io.cellgate.cli.local.ShutdownGuard;
 import io.cellgate.cli.verify.FaultKind;
 import io.cellgate.cli.verify.RandomFaults;
 import io.cellgate.cli.verify.RepeatedExports;
+import io.cellgate.cli.verify.RepeatedNamedCuts;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.config.ClusterConfig;
@@ -121,6 +122,7 @@ final class VerifyCommand implements Callable<Integer> {
     PrintWriter progress = spec.commandLine().getErr();
     List<Recording.Activity> activities = new ArrayList<>();
     activities.add(new RepeatedExports(config));
+    activities.add(new RepeatedNamedCuts(config, driverOptions.createTarget(config)));
     admin.waitUntilServing(SERVING_TIMEOUT);
     if (!kinds.isEmpty()) {
       requireAllRunning(config);

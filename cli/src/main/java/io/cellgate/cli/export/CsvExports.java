@@ -31,13 +31,22 @@ public final class CsvExports {
       List<ExportDefinition.Table> tables,
       long bytesPerSecond)
       throws IOException {
+    return exportLines(
+        config,
+        new ExportDefinition(database, tables, FileFormat.RAW_CSV, null, null, null),
+        bytesPerSecond);
+  }
+
+  /** Like the above, for a {@code definition} whose format is CSV. */
+  public static Map<String, List<String>> exportLines(
+      ClusterConfig config, ExportDefinition definition, long bytesPerSecond) throws IOException {
     Path directory = Files.createTempDirectory("cellgate-export-");
     try {
       Manifest manifest =
           ClusterExports.runExport(
                   config,
                   directory,
-                  new ExportDefinition(database, tables, FileFormat.RAW_CSV, null),
+                  definition,
                   ExportOptions.create(bytesPerSecond, LEASE),
                   new PrintWriter(Writer.nullWriter()))
               .orElseThrow();

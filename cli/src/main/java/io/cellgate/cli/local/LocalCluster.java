@@ -9,6 +9,7 @@ import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.Faults;
 import io.cellgate.server.config.NodeLayout;
 import io.cellgate.server.config.Placement;
+import io.cellgate.server.config.PlacementFile;
 import io.cellgate.server.config.PlacementPlanner;
 import io.cellgate.server.config.PortSource;
 import io.cellgate.server.config.ProcessConfig;
@@ -22,7 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Creates or restarts a three-site cluster on loopback. */
@@ -45,21 +46,22 @@ public final class LocalCluster {
       @Nullable NodeLayout layout,
       @Nullable Integer port,
       @Nullable Duration linkRoundTrip,
-      @Nullable String password) {
-    public static final Options DEFAULT = new Options(null, null, null, null, null);
+      @Nullable String password,
+      @Nullable Duration replaceAfter) {
+    public static final Options DEFAULT = new Options(null, null, null, null, null, null);
 
     private static final int FREE_PORT = 0;
 
     public Options withShardCount(int newShardCount) {
-      return new Options(newShardCount, layout, port, linkRoundTrip, password);
+      return new Options(newShardCount, layout, port, linkRoundTrip, password, replaceAfter);
     }
 
     public Options withLayout(NodeLayout newLayout) {
-      return new Options(shardCount, newLayout, port, linkRoundTrip, password);
+      return new Options(shardCount, newLayout, port, linkRoundTrip, password, replaceAfter);
     }
 
     public Options withPort(int newPort) {
-      return new Options(shardCount, layout, newPort, linkRoundTrip, password);
+      return new Options(shardCount, layout, newPort, linkRoundTrip, password, replaceAfter);
     }
 
     /** Uses ports that this JVM reserves. The cluster's processes stop when this JVM exits. */
@@ -68,11 +70,15 @@ public final class LocalCluster {
     }
 
     public Options withLinkRoundTrip(Duration newRoundTrip) {
-      return new Options(shardCount, layout, port, newRoundTrip, password);
+      return new Options(shardCount, layout, port, newRoundTrip, password, replaceAfter);
     }
 
     public Options withPassword(String newPassword) {
-      return new Options(shardCount, layout, port, linkRoundTrip, newPassword);
+      return new Options(shardCount, layout, port, linkRoundTrip, newPassword, replaceAfter);
+    }
+
+    public Options withReplaceAfter(Duration newReplaceAfter) {
+      return new Options(shardCount, layout, port, linkRoundTrip, password, newReplaceAfter);
     }
 
     private boolean usesFreePort() {
@@ -90,7 +96,7 @@ public final class LocalCluster {
     boolean directoryExisted = Files.exists(dataDirectory);
     Path file = dataDirectory.resolve(ClusterConfig.LOCAL_FILE_NAME);
     if (Files.exists(file)) {
-      return restartCluster(reconfigureCluster(TopologyFile.read(file), options));
+      return restartCluster(reconfigureCluster(PlacementFile.readWithTopology(file), options));
     }
     ClusterConfig config = planCluster(dataDirectory, options, false);
     CreationRollback rollback = new CreationRollback(config, directoryExisted);
@@ -164,7 +170,10 @@ public final class LocalCluster {
                 (memoryBytes >> 20) / 8 / nodeCount, 4, placement.computeDefaultCacheMebibytes()),
             Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4));
     return new ClusterConfig(
-        dataDirectory.resolve(ClusterConfig.LOCAL_FILE_NAME), settings, placement);
+        dataDirectory.resolve(ClusterConfig.LOCAL_FILE_NAME),
+        settings.withReplaceAfter(
+            Objects.requireNonNullElse(options.replaceAfter(), settings.replaceAfter())),
+        placement);
   }
 
   /** Applies the options that differ, and moves internal ports that something else has taken. */
@@ -177,18 +186,25 @@ public final class LocalCluster {
               + "; start its processes with 'cluster start'");
     }
     requireSamePlacement(config, options);
-    int port = config.getRouters().getFirst().mysqlPort();
+    int port = config.getInitialPlacement().processes().getFirst().mysqlPort();
     Duration roundTrip =
         Objects.requireNonNullElse(options.linkRoundTrip(), config.getSettings().linkRoundTrip());
     boolean portChanged = options.port() != null && options.port() != port;
-    boolean roundTripChanged = !roundTrip.equals(config.getSettings().linkRoundTrip());
+    ClusterSettings settings =
+        config
+            .getSettings()
+            .withLinkRoundTrip(roundTrip)
+            .withReplaceAfter(
+                Objects.requireNonNullElse(
+                    options.replaceAfter(), config.getSettings().replaceAfter()));
+    boolean settingsChanged = !settings.equals(config.getSettings());
     String password = options.password();
     if (!new ProcessLauncher(config).findPids(config.getProcessIds()).isEmpty()) {
       if (portChanged
-          || roundTripChanged
+          || settingsChanged
           || (password != null && !password.equals(config.getRootPassword()))) {
         throw new CommandException(
-            "the cluster is running with another port, round trip or password; run 'cluster down' first");
+            "the cluster is running with another port, round trip, --replace-after or password; run 'cluster down' first");
       }
       return config;
     }
@@ -201,12 +217,8 @@ public final class LocalCluster {
     if (portsChanged) {
       processes = reassignPorts(config, createPortSource(options, port));
     }
-    ClusterConfig newConfig =
-        new ClusterConfig(
-            config.getFile(),
-            config.getSettings().withLinkRoundTrip(roundTrip),
-            new Placement(processes, config.getTopology().getReplicas()));
-    if (portsChanged || roundTripChanged) {
+    ClusterConfig newConfig = config.withSettings(settings).withProcesses(processes);
+    if (portsChanged || settingsChanged) {
       TopologyFile.write(newConfig);
     }
     if (password != null) {
@@ -227,7 +239,10 @@ public final class LocalCluster {
     if (layout != null
         && !new PlacementPlanner(HOSTS_BY_SITE, shardCount, layout)
             .getNodeIds()
-            .equals(Set.copyOf(config.getTopology().getNodeIds()))) {
+            .equals(
+                config.getInitialPlacement().getNodes().stream()
+                    .map(ProcessConfig::id)
+                    .collect(Collectors.toSet()))) {
       throw new CommandException(
           "the cluster in %s has another layout, with %d replicas on %d nodes; omit --nodes-per-site and --replicas-per-node to restart it"
               .formatted(
@@ -238,14 +253,24 @@ public final class LocalCluster {
   }
 
   private static List<ProcessConfig> reassignPorts(ClusterConfig config, PortSource ports) {
-    List<String> sites = config.getTopology().getSites();
     return config.getProcesses().stream()
         .map(process ->
             process.withPorts(
                 ports.nextPort(HOST),
                 ports.nextPort(HOST),
-                process.isRouter() ? ports.getMysqlPort(sites.indexOf(process.site())) : 0))
+                chooseMysqlPort(config, process, ports)))
         .toList();
+  }
+
+  /** The first router of each site has the site's port. */
+  private static int chooseMysqlPort(
+      ClusterConfig config, ProcessConfig process, PortSource ports) {
+    if (!process.isRouter()) {
+      return 0;
+    }
+    return config.getProcessIds(process.site()).getFirst().equals(process.id())
+        ? ports.getMysqlPort(config.getTopology().getSites().indexOf(process.site()))
+        : ports.nextPort(HOST);
   }
 
   private static PortSource createPortSource(Options options, int defaultPort) {

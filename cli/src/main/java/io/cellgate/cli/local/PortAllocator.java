@@ -57,7 +57,7 @@ public final class PortAllocator implements PortSource {
     return new PortAllocator(block + 1, block + Placement.SITE_COUNT, true);
   }
 
-  static boolean isFree(int port) {
+  public static boolean isFree(int port) {
     try (ServerSocket _ = bindSocket(port)) {
       return true;
     } catch (IOException _) {

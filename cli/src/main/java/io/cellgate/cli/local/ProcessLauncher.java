@@ -3,6 +3,7 @@ package io.cellgate.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.router.session.ClientGate;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.Polling;
 import io.cellgate.server.config.ClusterConfig;
@@ -74,12 +75,24 @@ public final class ProcessLauncher {
     return stoppedIds;
   }
 
-  /** Sends SIGTERM, then SIGKILL to any process that has not stopped in time. */
+  /**
+   * Sends SIGTERM, then SIGKILL to any process that has not stopped in time. Routers go first and
+   * finish their clients' work, unless the whole cluster stops.
+   */
   public void stopProcesses(Collection<String> ids) {
+    if (!ids.containsAll(config.getProcessIds())) {
+      terminateProcesses(ids.stream().filter(id -> config.getProcess(id).isRouter()).toList());
+    }
+    terminateProcesses(ids);
+  }
+
+  private void terminateProcesses(Collection<String> ids) {
+    boolean hasRouter =
+        findPids(ids).keySet().stream().map(config::getProcess).anyMatch(ProcessConfig::isRouter);
     findHandles(ids).forEach(ProcessHandle::destroy);
     resumeProcesses(ids);
     try {
-      waitUntilStopped(ids);
+      waitUntilStopped(ids, hasRouter ? STOP_TIMEOUT.plus(ClientGate.STOP_TIMEOUT) : STOP_TIMEOUT);
     } catch (CommandException _) {
       killProcesses(ids);
     }
@@ -88,7 +101,7 @@ public final class ProcessLauncher {
   /** Sends SIGKILL to all of {@code ids} at once. */
   public void killProcesses(Collection<String> ids) {
     findHandles(ids).forEach(ProcessHandle::destroyForcibly);
-    waitUntilStopped(ids);
+    waitUntilStopped(ids, STOP_TIMEOUT);
   }
 
   public void pauseProcesses(Collection<String> ids) {
@@ -123,7 +136,9 @@ public final class ProcessLauncher {
   }
 
   private Process spawnProcess(ProcessConfig process) {
-    Path logFile = new DataDirectory(config, process.id()).getLogFile();
+    DataDirectory directory = new DataDirectory(config, process.id());
+    directory.clearListening();
+    Path logFile = directory.getLogFile();
     DurableFiles.createDirectories(requireNonNull(logFile.getParent()));
     ProcessBuilder builder =
         createCommand(
@@ -136,9 +151,7 @@ public final class ProcessLauncher {
       // bin/cellgate sizes the JVM by it, and would otherwise start another JVM to find it.
       builder
           .environment()
-          .put(
-              "CELLGATE_REPLICA_COUNT",
-              Integer.toString(config.getTopology().getHostedReplicas(process.id()).size()));
+          .put("CELLGATE_NODE_PROFILE", NodeProfile.selectProfile(config, process.id()).name());
     }
     try {
       return builder.start();
@@ -197,9 +210,9 @@ public final class ProcessLauncher {
     }
   }
 
-  private void waitUntilStopped(Collection<String> ids) {
+  private void waitUntilStopped(Collection<String> ids, Duration timeout) {
     Polling.waitUntilResolved(
-        "processes did not stop", STOP_TIMEOUT, () -> List.copyOf(findPids(ids).keySet()));
+        "processes did not stop", timeout, () -> List.copyOf(findPids(ids).keySet()));
   }
 
   private List<ProcessHandle> findHandles(Collection<String> ids) {

@@ -31,26 +31,32 @@ public record RepeatedExports(ClusterConfig config) implements Recording.Activit
   private static final long MIN_BYTES_PER_SECOND = 150_000;
 
   private static final Duration PAUSE = Duration.ofSeconds(2);
-  private static final ExportDefinition.Table TABLE =
-      new ExportDefinition.Table("lists", List.of("id", "elements"), null);
+  static final ExportDefinition.Table TABLE =
+      new ExportDefinition.Table("lists", List.of("slot", "id", "elements"), null);
 
   @Override
   public void run(Recording recording) throws IOException, InterruptedException {
     long listCount = 0;
     while (recording.getRemainingNanos() > PAUSE.toNanos()) {
       Thread.sleep(PAUSE);
-      long shardBytes = listCount * STORED_BYTES_PER_LIST / config.getTopology().getShardCount();
+
       try {
-        listCount =
-            recordExport(recording, Math.max(MIN_BYTES_PER_SECOND, shardBytes / EXPORT_SECONDS));
+        listCount = recordExport(recording, getBytesPerSecond(listCount));
       } catch (CommandException e) {
-        recording
-            .historyFile()
-            .appendClusterFailure(
-                new Event.ClusterFailure(
-                    "an export failed: " + e.getMessage(), recording.getElapsedNanos()));
+        recordFailure(recording, "an export failed: " + e.getMessage());
       }
     }
+  }
+
+  long getBytesPerSecond(long listCount) {
+    long shardBytes = listCount * STORED_BYTES_PER_LIST / config.getTopology().getShardCount();
+    return Math.max(MIN_BYTES_PER_SECOND, shardBytes / EXPORT_SECONDS);
+  }
+
+  static void recordFailure(Recording recording, String description) {
+    recording
+        .historyFile()
+        .appendClusterFailure(new Event.ClusterFailure(description, recording.getElapsedNanos()));
   }
 
   /** Returns the number of lists that were exported. */
@@ -61,6 +67,12 @@ public record RepeatedExports(ClusterConfig config) implements Recording.Activit
             CsvExports.exportLines(
                     config, recording.table().database(), List.of(TABLE), bytesPerSecond)
                 .get(TABLE.name()));
+    recordRead(recording, lines, startNanos, recording.getElapsedNanos());
+    return lines.size();
+  }
+
+  /** Records the CSV {@code lines} of a cut that was chosen between the two times. */
+  void recordRead(Recording recording, List<String> lines, long startNanos, long endNanos) {
     List<Step.Row> rows = new ArrayList<>(lines.stream().map(RepeatedExports::parseRow).toList());
     Set<Long> keys = rows.stream().map(Step.Row::key).collect(Collectors.toSet());
     LongStream.range(0, keys.stream().max(Long::compare).orElse(0L))
@@ -75,20 +87,20 @@ public record RepeatedExports(ClusterConfig config) implements Recording.Activit
                 config.getRouters().getFirst().site(),
                 "",
                 startNanos,
-                recording.getElapsedNanos(),
+                endNanos,
                 0,
                 List.of(),
                 List.of(new Step(Step.Type.READ, startNanos, rows)),
                 Operation.Outcome.SUCCEEDED,
                 List.of()));
-    return lines.size();
   }
 
-  /** Parses {@code id,"elements"}. */
+  /** Parses {@code slot,id,"elements"}. */
   private static Step.Row parseRow(String line) {
-    int separator = line.indexOf(',');
+    int idStart = line.indexOf(',') + 1;
+    int separator = line.indexOf(',', idStart);
     return new Step.Row(
-        Long.parseLong(line.substring(0, separator)),
+        Long.parseLong(line.substring(idStart, separator)),
         line.substring(separator + 2, line.length() - 1));
   }
 }

@@ -18,6 +18,7 @@ import io.cellgate.workload.report.BenchmarkResult;
 import io.cellgate.workload.report.JsonReport;
 import io.cellgate.workload.report.RequestClass;
 import io.cellgate.workload.report.Summary;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -34,7 +35,10 @@ class BenchIT {
 
   @Test
   void mergesTheCheckedRunsOfTwoClientMachines() throws Exception {
-    List<Tasks.Task> clients = List.of(() -> runClient(0, "mariadb"), () -> runClient(1, "mysql"));
+    List<Tasks.Task> clients =
+        List.of(
+            () -> runClient(0, "--driver=mariadb", "--no-admin", "--strong-read-share=0.2"),
+            () -> runClient(1, "--driver=mysql", "--pool=per-class", "--read-keys=owned"));
     Tasks.runAll(clients, List.of());
     Path mergedFile = directory.resolve("merged.json");
 
@@ -47,7 +51,10 @@ class BenchIT {
     Summary summary = Summary.compute(JsonReport.parse(Files.readString(mergedFile)));
     assertThat(summary.classes().get(RequestClass.READ_TRANSACTION).successCount()).isPositive();
     assertThat(summary.classes().get(RequestClass.TOKEN_READ).successCount()).isPositive();
-    assertThat(summary.server().localReplicaShare()).isPositive();
+    assertThat(summary.classes().get(RequestClass.STRONG_READ).successCount()).isPositive();
+    assertThat(summary.server().busyCoreCount()).isPositive();
+    assertThat(readSummary(0).classes()).containsKey(RequestClass.READ_AFTER_WRITE);
+    assertThat(readSummary(1).classes()).doesNotContainKey(RequestClass.READ_AFTER_WRITE);
   }
 
   @Test
@@ -87,7 +94,9 @@ class BenchIT {
                 "--warmup=0s",
                 "--duration=2s")
             .requireFailure();
-    assertThat(output).contains("WRONG_CONTENT", "WRONG_BALANCE");
+    assertThat(output)
+        .contains("WRONG_CONTENT", "WRONG_BALANCE")
+        .containsPattern("[1-9][0-9.]*% on a replica in the caller's site");
   }
 
   @Test
@@ -98,7 +107,8 @@ class BenchIT {
         .contains("client index");
   }
 
-  private void runClient(int clientIndex, String driver) {
+  private void runClient(
+      int clientIndex, String driverOption, String secondOption, String thirdOption) {
     cluster
         .runCommand(
             "bench",
@@ -108,9 +118,15 @@ class BenchIT {
             "--duration=4s",
             "--client-count=2",
             "--client-index=" + clientIndex,
-            "--driver=" + driver,
+            driverOption,
+            secondOption,
+            thirdOption,
             "--output=" + getOutputFile(clientIndex))
         .requireSuccess();
+  }
+
+  private Summary readSummary(int clientIndex) throws IOException {
+    return Summary.compute(JsonReport.parse(Files.readString(Path.of(getOutputFile(clientIndex)))));
   }
 
   private String getOutputFile(int clientIndex) {

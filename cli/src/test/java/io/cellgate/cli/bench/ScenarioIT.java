@@ -35,12 +35,17 @@ class ScenarioIT {
               .requireSuccess();
 
       assertThat(report)
-          .contains("every shard has saved a write", "Wrong answers: 0", "Scenario site-wipe:");
+          .contains(
+              "every shard has saved a write",
+              "Wrong answers: 0",
+              "Scenario site-wipe:",
+              "its clients move")
+          .containsPattern("\nlogin +[0-9]");
       assertThat(cluster.getStatus().nodes())
           .noneMatch(node -> node.role() == ClusterStatus.Role.DOWN);
     }
     JsonNode scenario = new ObjectMapper().readTree(jsonFile.toFile()).path("scenario");
-    assertThat(scenario.path("verdicts")).hasSize(8);
+    assertThat(scenario.path("verdicts")).hasSize(10);
     assertThat(scenario.path("health")).isNotEmpty();
     assertThat(
             DocumentBuilderFactory.newInstance()

@@ -22,7 +22,11 @@ class DumpIT {
         state ENUM('new', 'paid'), created TIMESTAMP(3) NULL,
         PRIMARY KEY (id, buyer_id), KEY (buyer_id)) PARTITION BY KEY (buyer_id);
       CREATE TABLE notes (text TEXT);
-      CREATE TABLE refunds (id INT AUTO_INCREMENT PRIMARY KEY);
+      CREATE TABLE refunds (
+        id INT AUTO_INCREMENT PRIMARY KEY, code INT UNIQUE, reason TEXT DEFAULT ('none'), day DATE,
+        KEY (day DESC) /*!987654 GLOBAL */);
+      CREATE VIEW totals (id, amount) AS SELECT id, total FROM orders WHERE state = 'paid';
+      INSERT INTO refunds (code) VALUES (7);
       SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO';
       INSERT INTO orders VALUES
         (0, 1, 12.5, 'it''s \\\\ 😀', '{"a": [1.0]}', x'00ff275c0a', 1, 1e-300, 'paid', '2024-02-29 01:02:03.456'),
@@ -37,6 +41,8 @@ class DumpIT {
       SHOW TABLES;
       SELECT id, buyer_id, total, note, details, HEX(receipt), paid + 0, ratio, state, created FROM orders ORDER BY id;
       SELECT * FROM notes;
+      SELECT reason FROM refunds WHERE code = 7;
+      SELECT column_name FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 'totals' AND ordinal_position = 2;
       INSERT INTO orders (buyer_id) VALUES (4);
       SELECT LAST_INSERT_ID();
       """;
@@ -46,10 +52,13 @@ class DumpIT {
       notes
       orders
       refunds
+      totals
       0\t1\t12.50\tit's \\\\ 😀\t{"a": [1.0]}\t00FF275C0A\t1\t1e-300\tpaid\t2024-02-29 01:02:03.456
       2\t2\tNULL\tNULL\tNULL\tNULL\tNULL\tNULL\tNULL\tNULL
       same
       same
+      none
+      amount
       10
       """;
 
@@ -59,10 +68,18 @@ class DumpIT {
 
   private record Server(int port, String password) {
     byte[] runProgram(ExternalProgram program, byte[] input, String arguments) throws Exception {
+      return program.run(addLogin(arguments), input);
+    }
+
+    ExternalProgram.Result tryDump(String arguments) throws Exception {
+      return ExternalProgram.MYSQL_DUMP_84.tryRun(addLogin(arguments), new byte[0]);
+    }
+
+    private List<String> addLogin(String arguments) {
       String common =
           "--no-defaults --default-character-set=utf8mb4 -h127.0.0.1 -uroot -P%d %s "
               .formatted(port, password.isEmpty() ? "--skip-password" : "--password=" + password);
-      return program.run(List.of((common + arguments).split(" +")), input);
+      return List.of((common + arguments).split(" +"));
     }
 
     String runScript(String script) throws Exception {
@@ -103,6 +120,7 @@ class DumpIT {
 
     byte[] dump = cellgate.createDump(options + " --databases " + database);
 
+    assertThat(new String(dump, UTF_8)).contains("GLOBAL */");
     cellgate.runScript("DROP DATABASE " + database);
     for (Server target : List.of(mysql, cellgate)) {
       target.restoreDump(dump);
@@ -121,12 +139,32 @@ class DumpIT {
         """
             + SCHEMA);
     byte[] dump = mysql.createDump("--databases from_mysql");
+    mysql.runScript(
+        "SET GLOBAL gtid_mode = ON_PERMISSIVE; SET GLOBAL gtid_mode = OFF_PERMISSIVE; SET GLOBAL gtid_mode = OFF");
     assertThat(new String(dump, UTF_8)).contains("GTID_PURGED");
 
     cellgate.restoreDump(dump);
 
     cellgate.checkAndDrop("from_mysql");
     mysql.checkAndDrop("from_mysql");
+  }
+
+  /** The client alone decides this outcome, from {@code gtid_mode}. */
+  @Test
+  void gtidOptionFailsAsOnMySqlWithoutGtids() throws Exception {
+    mysql.runScript("CREATE DATABASE without_gtids; CREATE TABLE without_gtids.t (id INT)");
+    cellgate.runScript("CREATE DATABASE without_gtids; CREATE TABLE without_gtids.t (id INT)");
+    String arguments = "--set-gtid-purged=ON --compact without_gtids";
+
+    ExternalProgram.Result expected = mysql.tryDump(arguments);
+    ExternalProgram.Result actual = cellgate.tryDump(arguments);
+
+    assertThat(actual.exitCode()).isEqualTo(expected.exitCode());
+    assertThat(actual.output()).isEqualTo(expected.output());
+    assertThat(List.of(actual.errors(), expected.errors()))
+        .allMatch(errors -> errors.contains("Server has GTIDs disabled"));
+    mysql.runScript("DROP DATABASE without_gtids");
+    cellgate.runScript("DROP DATABASE without_gtids");
   }
 
   /** Another router dumps at once, without a token. */

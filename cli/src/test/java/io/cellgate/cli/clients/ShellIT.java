@@ -83,9 +83,11 @@ class ShellIT {
   }
 
   private String runScript(ExternalProgram shell, String database, String script) throws Exception {
+    // In the C locale MariaDB's shell chooses utf8mb3, in which MySQL also refuses an emoji.
+    String characterSet = "--default-character-set=utf8mb4";
     return new String(
         shell.run(
-            createArguments("a", "--skip-column-names", "--loose-commands", database),
+            createArguments("a", "--skip-column-names", "--loose-commands", characterSet, database),
             script.getBytes(UTF_8)),
         UTF_8);
   }

@@ -26,7 +26,7 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
               + "|(?<![\\w.])(?<number>-?\\d+(?:\\.\\d+)?(?:e\\d+)?)\\b");
 
   private static final Pattern CONSTANT_AGGREGATE_START =
-      Pattern.compile("(?<=SUM|MIN|MAX)\\(|\\(DISTINCT ");
+      Pattern.compile("(?<=SUM|MIN|MAX|COUNT)\\(|\\(DISTINCT ");
 
   static ClientRequest ofText(String sql) {
     return new ClientRequest(sql, false, List.of());
@@ -43,6 +43,8 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
             .replaceAll(literal -> {
               if (literal.group("syntax") != null
                   || literal.group().contains("\\")
+                  || isScaleOfGroupedAverage(sql, literal.start())
+                  || isAddedToYearInGroupedAverage(sql, literal.start())
                   || isInConstantAggregate(sql, literal.start())
                   || isMisreadAsParameter(sql.substring(0, literal.start()), literal.group())
                   || random.nextBoolean()) {
@@ -60,8 +62,8 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
               boolean mayOverflow =
                   form.unsigned()
                       && sql.matches(".* (WHERE|LIMIT) .*")
-                      && (sql.substring(0, literal.start()).matches(".* [-+*] ")
-                          || sql.substring(literal.end()).matches(" [-+*] .*"));
+                      && (sql.substring(0, literal.start()).matches(".* ([-+*]|DIV) ")
+                          || sql.substring(literal.end()).matches(" ([-+*]|DIV) .*"));
               parameters.add(isInexactSum || mayOverflow ? forms.getFirst() : form);
               return "?";
             });
@@ -82,15 +84,33 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
     return prepared ? sql + " with " + parameters : sql;
   }
 
-  /** MySQL reads the TIME 100:00:00 as a date, and fails in JSON_VALID instead of returning 0. */
+  /**
+   * With a parameter as its scale, ROUND has more digits in its type than in its values. AVG uses
+   * the former unless an index orders the groups, and only cellgate's tables have indexes.
+   */
+  private static boolean isScaleOfGroupedAverage(String sql, int offset) {
+    return sql.substring(0, offset).matches(".*AVG\\(ROUND\\(.*")
+        && sql.substring(offset).matches("2\\)\\).* GROUP BY .*");
+  }
+
+  /** MySQL gives such a parameter four digits, and a grouped average then saturates. */
+  private static boolean isAddedToYearInGroupedAverage(String sql, int offset) {
+    return sql.substring(0, offset).matches(".*AVG\\(.*\\bYEAR\\(.* \\+ ")
+        && sql.contains(" GROUP BY ");
+  }
+
+  /**
+   * MySQL reads the times 100:00:00 and 1.005 as dates, and fails in JSON_VALID instead of
+   * returning 0.
+   */
   private static boolean isMisreadAsParameter(String prefix, String literal) {
-    return (literal.endsWith("'100:00:00'") && prefix.matches(".*(CAST|HOUR)\\("))
+    return (literal.matches(".*'(100:00:00|\\d+\\.\\d+)'") && prefix.matches(".*(CAST|HOUR)\\("))
         || (prefix.endsWith("JSON_VALID(") && !literal.matches("'[\\[{\"].*"));
   }
 
   /**
-   * For a parameter without columns, MySQL's COUNT(DISTINCT) counts NULL and its SUM, MIN and MAX
-   * can be NULL.
+   * For a parameter without columns, MySQL's SUM, MIN and MAX can be NULL. In a statement with a
+   * DISTINCT aggregate, its COUNT can be 0 or count NULL.
    */
   private static boolean isInConstantAggregate(String sql, int offset) {
     int start =
@@ -107,7 +127,9 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
     for (int depth = 1; depth > 0; end++) {
       depth += sql.charAt(end) == '(' ? 1 : sql.charAt(end) == ')' ? -1 : 0;
     }
-    return offset < end && !sql.substring(start, end).matches(".*\\b[kc]\\d.*");
+    boolean isCountCorrect =
+        sql.startsWith("COUNT(", start - "COUNT".length()) && !sql.contains("(DISTINCT ");
+    return offset < end && !isCountCorrect && !sql.substring(start, end).matches(".*\\b[kc]\\d.*");
   }
 
   private static List<WireParameter> listForms(MatchResult literal, boolean keepsText) {

@@ -58,8 +58,8 @@ final class ExpressionGenerator {
               ({integer} {not} IN ({integer}, {integer}, {decimal}))|({string} {not} IN ({string}, {string}))
               ({decimal} {not} BETWEEN {integer} AND {decimal})|({date} {not} BETWEEN {date} AND {date})
               ({string} {not} LIKE {pattern})|({integer} LIKE '1%')|({string} LIKE 'a!%' ESCAPE '!')
-              ((IFNULL({integer}, 0), IFNULL({string}, 'a')) {comparison} ({count}, {ascii}))
-              ((IFNULL({integer}, 0), IFNULL({integer}, 2)) {not} IN ((1, 2), ({count}, {count})))
+              (({integer}, {string}) {comparison} ({count}, {ascii}))
+              (({integer}, {integer}) {not} IN ((1, 2), ({count}, {count})))
               (JSON_UNQUOTE(JSON_EXTRACT({json}, {json_path})) = '1')
               """));
 

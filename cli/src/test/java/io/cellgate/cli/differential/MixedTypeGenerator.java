@@ -46,7 +46,7 @@ final class MixedTypeGenerator {
               if (template.matches(".*(COALESCE|IFNULL|NULLIF|CONCAT_WS).*")) {
                 operand = operand.replaceFirst("^(DATE|TIMESTAMP|TIME) ", "");
               }
-              if (!keepsDomain) {
+              if (!keepsDomain || operand.matches("([ab]\\.)?[kc]\\d+")) {
                 items.add(operand);
               }
               return Matcher.quoteReplacement(operand);

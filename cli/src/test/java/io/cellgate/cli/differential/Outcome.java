@@ -1,16 +1,23 @@
 package io.cellgate.cli.differential;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cellgate.cli.differential.GeneratedStatement.Kind;
 import io.cellgate.cli.harness.ProtocolClient;
 import io.cellgate.cli.harness.ProtocolClient.Response;
 import io.cellgate.mysql.ColumnDefinition;
+import io.cellgate.mysql.FieldType;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * What a server answered, in a form that is equal for equivalent answers.
@@ -18,13 +25,17 @@ import java.util.stream.Collectors;
  * @param errorCode 0 on success
  * @param rows for a write, the affected row count
  * @param warningCodes empty unless the statement is of {@link Kind#SINGLE_OPERATION}
+ * @param optionalWarningCodes those that MySQL may omit for this statement
+ * @param exceededColumns the indexes of the columns with a value longer than their described length
  */
 record Outcome(
     int errorCode,
     String message,
     List<String> columnTypes,
     List<String> rows,
-    List<String> warningCodes) {
+    List<String> warningCodes,
+    List<String> optionalWarningCodes,
+    List<Integer> exceededColumns) {
   private static final int UNSUPPORTED = 1235;
   private static final String DEPRECATED_DELIMITER = "4096";
 
@@ -32,8 +43,21 @@ record Outcome(
     Response response = request.send(client);
     if (response.errorCode() != 0 || response.columns().isEmpty()) {
       List<String> rowCount = List.of(Long.toString(response.affectedRows()));
-      return new Outcome(response.errorCode(), response.message(), List.of(), rowCount, List.of());
+      return new Outcome(
+          response.errorCode(),
+          response.message(),
+          List.of(),
+          rowCount,
+          List.of(),
+          List.of(),
+          List.of());
     }
+    List<String> warningCodes =
+        kind == Kind.SINGLE_OPERATION
+                && response.warningCount() > 0
+                && !hasSkippedLength(request, response)
+            ? readWarningCodes(client)
+            : List.of();
     List<String> rows = new ArrayList<>();
     response.rows().forEach(row -> rows.add(formatRow(row, kind)));
     if (kind != Kind.ORDERED_ROWS) {
@@ -42,26 +66,31 @@ record Outcome(
     return new Outcome(
         0,
         "",
-        response.columns().stream().map(column -> describeType(column, kind)).toList(),
+        response.columns().stream()
+            .map(column -> describeType(column, kind) + describeNullability(column))
+            .toList(),
         rows,
-        kind == Kind.SINGLE_OPERATION
-                && !request.isConvertedWhenPrepared()
-                && response.warningCount() > 0
-                && !hasNullOperand(request, response)
-                && !hasOnlyTwoByteValues(response)
-            ? readWarningCodes(client)
-            : List.of());
+        warningCodes,
+        request.isConvertedWhenPrepared()
+            ? warningCodes
+            : hasTwoUnparsedBytes(response) ? List.of("1292") : List.of(),
+        request.prepared() ? List.of() : findExceededColumns(response));
   }
 
   boolean isRefused() {
     return errorCode == UNSUPPORTED;
   }
 
+  /** This is cellgate's outcome, and {@code other} is MySQL's. */
   boolean agreesWith(Outcome other) {
     return errorCode == other.errorCode
         && columnTypes.equals(other.columnTypes)
         && rows.equals(other.rows)
-        && warningCodes.equals(other.warningCodes);
+        && other.exceededColumns.containsAll(exceededColumns)
+        && warningCodes.containsAll(other.warningCodes)
+        && warningCodes.stream()
+            .allMatch(
+                code -> other.warningCodes.contains(code) || optionalWarningCodes.contains(code));
   }
 
   /** Describes this outcome, leaving out the rows that {@code other} also has. */
@@ -70,24 +99,63 @@ record Outcome(
     other.rows.forEach(ownRows::remove);
     return errorCode != 0
         ? "error " + errorCode + " " + message
-        : "%s, warnings %s, %d rows, of which these differ: %s"
-            .formatted(columnTypes, warningCodes, rows.size(), ownRows.stream().limit(3).toList());
+        : "%s, exceeded lengths %s, warnings %s, %d rows, of which these differ: %s"
+            .formatted(
+                columnTypes,
+                exceededColumns,
+                warningCodes,
+                rows.size(),
+                ownRows.stream().limit(3).toList());
   }
 
-  /** Returns whether every row has a NULL operand, after which a server need evaluate no other. */
-  private static boolean hasNullOperand(ClientRequest request, Response response) {
-    return request.parameters().stream().anyMatch(parameter -> parameter.value() == null)
-        || response.rows().stream().allMatch(row -> row.stream().skip(1).anyMatch(Objects::isNull));
+  /** MySQL also converts a constant count to derive a length, even if no row then evaluates it. */
+  private static boolean hasSkippedLength(ClientRequest request, Response response) {
+    return response.rows().isEmpty()
+        || (request.sql().matches("SELECT (LEFT|RIGHT|SUBSTRING|[LR]PAD)\\(.*")
+            && response.rows().stream().allMatch(row -> row.getFirst() == null));
   }
 
-  /** MySQL warns about a VARBINARY that is not a number, unless it has exactly two bytes. */
-  private static boolean hasOnlyTwoByteValues(Response response) {
-    return response.rows().stream()
-            .flatMap(List::stream)
-            .anyMatch(value -> value != null && value.matches("0x\\w{4}"))
-        && response.rows().stream()
-            .flatMap(List::stream)
-            .noneMatch(value -> value != null && value.matches("0x(\\w{2}|\\w{6,})"));
+  /**
+   * MySQL reads a VARCHAR or VARBINARY column as a DOUBLE without a warning if exactly two bytes
+   * follow the number. Returns whether all malformed values of some such column are like that.
+   */
+  private static boolean hasTwoUnparsedBytes(Response response) {
+    return IntStream.range(1, response.columns().size())
+        .filter(index -> response.columns().get(index).type() == FieldType.VAR_STRING)
+        .filter(index -> !response.columns().get(index).originalTable().isEmpty())
+        .anyMatch(index ->
+            response.rows().stream()
+                .map(row -> row.get(index))
+                .filter(Objects::nonNull)
+                .map(Outcome::countUnparsedBytes)
+                .filter(byteCount -> byteCount > 0)
+                .collect(Collectors.toSet())
+                .equals(Set.of(2)));
+  }
+
+  private static int countUnparsedBytes(String value) {
+    return new String(decodeValue(value), ISO_8859_1)
+        .replaceFirst("^-?[\\d.]+(e\\d+)?", "")
+        .length();
+  }
+
+  private static List<Integer> findExceededColumns(Response response) {
+    return IntStream.range(0, response.columns().size())
+        .filter(index ->
+            response.rows().stream()
+                .map(row -> row.get(index))
+                .anyMatch(value ->
+                    value != null
+                        && decodeValue(value).length > response.columns().get(index).length()))
+        .boxed()
+        .toList();
+  }
+
+  /** The client shows binary values in hexadecimal. */
+  private static byte[] decodeValue(String value) {
+    return value.matches("0x(\\p{XDigit}{2})*+")
+        ? HexFormat.of().parseHex(value.substring(2))
+        : value.getBytes(UTF_8);
   }
 
   /** How often a server evaluates an expression, and so repeats a warning, depends on its plan. */
@@ -133,6 +201,10 @@ record Outcome(
             | ColumnDefinition.ENUM_FLAG;
     return "%s %s length %d flags %x"
         .formatted(type, column.type(), column.length(), column.flags() & comparedFlags);
+  }
+
+  private static String describeNullability(ColumnDefinition column) {
+    return (column.flags() & ColumnDefinition.NOT_NULL_FLAG) != 0 ? " NOT NULL" : "";
   }
 
   private static String formatRow(List<String> row, Kind kind) {

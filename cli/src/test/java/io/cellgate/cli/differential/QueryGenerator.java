@@ -17,6 +17,23 @@ final class QueryGenerator {
           "[kc]\\d+ [<=>]+ @|@ [<=>]+ [abkc]"
               .replace("@", Pattern.quote("CAST(TIME '23:59:59.555' AS TIME(1))")));
 
+  private static final Pattern OUTER_ROW_COMPARISON =
+      Pattern.compile(
+          " LEFT JOIN .* WHERE .*\\bb\\..*\\) +([<=>]+ \\(-?\\d+, '|(NOT )?IN \\(\\(1, 2)");
+
+  private static final Pattern MIXED_UNSIGNED_LIST =
+      Pattern.compile(" IN \\((?=[^()]*18446744073709551615)[^()]*[.kce']");
+
+  private static final Pattern JOIN_ON_KEY_FRACTION =
+      Pattern.compile("b\\.k0 AND (b\\.k\\d <?=>? -?\\d\\.5|-?\\d\\.5(e0)? <?=>? b\\.k)");
+
+  private static final Pattern STORED_LENGTHENING_REPLACE =
+      Pattern.compile(
+          "^(?=.*(DISTINCT|GROUP BY|JOIN .*ORDER BY)).*REPLACE\\(.*', '(bc|x,y|abcabc)'\\)");
+
+  private static final Pattern PROPAGATED_DATE_TEXT =
+      Pattern.compile("^(?=.* AND ).*(<=> @|@ <=>)".replace("@", "'(20240131|2024-2-29 0:0:0)'"));
+
   private final Random random;
   private final List<Table> tables;
 
@@ -26,11 +43,21 @@ final class QueryGenerator {
   }
 
   GeneratedStatement generateQuery() {
-    // MySQL takes FIELD for NULL on a NULL argument, and so turns such a join into an inner join.
+    // MySQL takes FIELD and row comparisons for NULL on a NULL operand, and so turns such a join
+    // into an inner join.
     return Stream.generate(this::generateCandidate)
         .filter(query -> !query.sql().matches(".* LEFT JOIN .* WHERE .*FIELD\\(.*\\bb\\..*"))
-        // MySQL's SHA2 of these can hash another operand than the one that they return.
-        .filter(query -> !query.sql().matches(".*SHA2\\((GREATEST|LEAST)\\(.*"))
+        .filter(query -> !OUTER_ROW_COMPARISON.matcher(query.sql()).find())
+        // MySQL finds -1 in a list that has both 2^64 - 1 and a value of another type.
+        .filter(query -> !MIXED_UNSIGNED_LIST.matcher(query.sql()).find())
+        // MySQL's key lookup rounds this fraction, and so joins -1 for -0.5.
+        .filter(query -> !JOIN_ON_KEY_FRACTION.matcher(query.sql()).find())
+        // MySQL derives too short a length for REPLACE, and a temporary table then cuts the value.
+        .filter(query -> !STORED_LENGTHENING_REPLACE.matcher(query.sql()).find())
+        // MySQL substitutes this text for the column in other conditions, and compares it as text.
+        .filter(query -> !PROPAGATED_DATE_TEXT.matcher(query.sql()).find())
+        // MySQL's digests of these can hash another operand than the one that they return.
+        .filter(query -> !query.sql().matches(".*(MD5|SHA1|SHA2)\\((GREATEST|LEAST)\\(.*"))
         // MySQL rounds this constant to the column's digits, and so finds 24:00:00 equal to it.
         .filter(query -> !ROUNDED_TIME_COMPARISON.matcher(query.sql()).find())
         .findFirst()
@@ -150,7 +177,8 @@ final class QueryGenerator {
 
   /** Servers may skip different operands of a condition, and with them their warnings. */
   private static GeneratedStatement createOperation(String selectList, Source source) {
-    boolean skipsOperands = selectList.matches(".*(IF\\(|IFNULL|CASE | IN |BETWEEN| AND | OR ).*");
+    boolean skipsOperands =
+        selectList.matches(".*(IF\\(|IFNULL|CASE | IN |BETWEEN| AND | OR |\\) [<=>]+ \\().*");
     return new GeneratedStatement(
         "SELECT " + selectList + " FROM " + source.sql(),
         skipsOperands ? Kind.UNORDERED_ROWS : Kind.SINGLE_OPERATION);

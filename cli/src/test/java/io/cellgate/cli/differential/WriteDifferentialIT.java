@@ -33,9 +33,6 @@ class WriteDifferentialIT {
   /** An unknown column and invalid JSON. */
   private static final Set<Integer> DIFFERENTLY_WORDED_ERRORS = Set.of(1054, 3140);
 
-  /** MySQL refuses to assign an id that the same upsert has reserved. cellgate allows it. */
-  private static final int UPDATE_CONFLICTS_WITH_GENERATED_ID = 1869;
-
   /** {@code mismatch} is empty if there is none. A seed ends at its first. */
   private record Report(int writeCount, int refusedCount, String mismatch) {}
 
@@ -92,9 +89,7 @@ class WriteDifferentialIT {
         }
         List<String> actual = observeWrite(cellgate, write, response, showsWarnings);
         Response expectedResponse = write.send(mysql);
-        if (expectedResponse.errorCode() == UPDATE_CONFLICTS_WITH_GENERATED_ID) {
-          break;
-        }
+
         List<String> expected = observeWrite(mysql, write, expectedResponse, showsWarnings);
         if (!actual.equals(expected)) {
           return new Report(

@@ -28,6 +28,7 @@ final class WriteGenerator {
               + " ON DUPLICATE KEY UPDATE %s = %s"
                   .formatted(
                       column.name(),
+                      // MySQL can count a row as affected when NULL replaces NULL.
                       column.nullable()
                           ? expressions.choose(column.getValidLiterals())
                           : "VALUES(" + column.name() + ")");
@@ -111,7 +112,6 @@ final class WriteGenerator {
         : value;
   }
 
-  /** MySQL does not read a CHAR column's digits as the index of an ENUM member. */
   private String generateMixedValue(Column column) {
     // A BINARY value can end with a space and NUL, which MySQL groups apart from an equal string.
     List<Column> sources =
@@ -119,7 +119,7 @@ final class WriteGenerator {
             .filter(
                 source -> column.domain() != Domain.STRING || !source.type().startsWith("BINARY"))
             .toList();
-    return column.domain() == Domain.JSON || column.isEnum()
+    return column.domain() == Domain.JSON
         ? generateValidLiteral(column)
         : new MixedTypeGenerator(random, sources).generateOperand();
   }

@@ -18,7 +18,9 @@ final class WriteScenario {
           "id INT NOT NULL AUTO_INCREMENT, k INT NOT NULL, u INT, PRIMARY KEY (k, id), KEY (id), UNIQUE KEY (k, u)",
           "id BIGINT NOT NULL AUTO_INCREMENT, k INT NOT NULL, u INT NOT NULL DEFAULT 0, PRIMARY KEY (k, u), KEY (id)",
           "id INT NOT NULL DEFAULT 0, k INT NOT NULL, u INT, PRIMARY KEY (k, id), UNIQUE KEY (k, u)",
-          "id INT NOT NULL DEFAULT 0, k INT NOT NULL, u INT, PRIMARY KEY (k, id)");
+          "id INT NOT NULL DEFAULT 0, k INT NOT NULL, u INT, PRIMARY KEY (k, id)",
+          "id INT NOT NULL AUTO_INCREMENT, k INT NOT NULL, u INT, UNIQUE KEY (k, u), PRIMARY KEY (id)",
+          "id INT NOT NULL AUTO_INCREMENT, k INT NOT NULL, u INT, PRIMARY KEY (k, id), UNIQUE KEY (id), UNIQUE KEY (u)");
   private static final String NUMBERS =
       "0|1|7|-3|100|300|70000|1.5|2.5|-0.6|12.345|99.999|2.5e0|1e10|'8'|' 9 '|'1.25'|'1e2'|'12abc'|'abc'|''|0x41";
   private static final String STRINGS =
@@ -90,7 +92,8 @@ final class WriteScenario {
               + " AS proposed ON DUPLICATE KEY UPDATE "
               + (random.nextBoolean()
                   ? generateAssignment()
-                  : choose("a = VALUES(a)|b = VALUES(b), a = t.a|b = proposed.b|id = t.id"));
+                  : choose(
+                      "a = VALUES(a)|b = VALUES(b), a = t.a|b = proposed.b|id = t.id|id = VALUES(id)|id = t.id + 1"));
       case 8, 9 -> {
         String assignment = generateAssignment();
         // If a later row fails, MySQL skips the ids that earlier ones got, and cellgate does not.

@@ -149,10 +149,17 @@ class CompatibilityIT {
     assertThat(queryRows(stored, "SELECT k = v FROM old_weights WHERE k = 'a'"))
         .containsExactly("0");
     assertThat(queryRows(stored, "SELECT k FROM new_weights WHERE k = 'a'")).isEmpty();
-    assertThatThrownBy(
-            () -> queryRows(stored, "SELECT 1 FROM old_weights JOIN new_weights USING (k)"))
-        .isInstanceOfSatisfying(
-            SQLException.class, e -> assertThat(e.getErrorCode()).isEqualTo(1235));
+    // Equal keys of the two tables hash differently, so this join cannot run inside each shard.
+    for (char letter = 'b'; letter <= 'z'; letter++) {
+      String key = accented.replace('a', letter);
+      execute(
+          stored,
+          "INSERT INTO old_weights (k) VALUES (" + key + ")",
+          "INSERT INTO new_weights VALUES (" + key + ")");
+    }
+    execute(stored, "INSERT INTO new_weights VALUES ('a')");
+    assertThat(queryRows(stored, "SELECT COUNT(*) FROM old_weights JOIN new_weights USING (k)"))
+        .containsExactly("26");
   }
 
   @Test

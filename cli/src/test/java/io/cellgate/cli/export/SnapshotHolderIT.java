@@ -40,9 +40,9 @@ class SnapshotHolderIT {
     try (Connection connection = cluster.connect("a", database)) {
       Queries.execute(
           connection,
-          "CREATE TABLE t (id INT PRIMARY KEY)",
+          "CREATE TABLE t (id INT PRIMARY KEY, version INT NOT NULL)",
           IntStream.range(0, 2000)
-              .mapToObj(id -> "(" + id + ")")
+              .mapToObj(id -> "(" + id + ", 0)")
               .collect(Collectors.joining(",", "INSERT INTO t VALUES ", "")));
     }
   }
@@ -75,7 +75,7 @@ class SnapshotHolderIT {
   }
 
   @Test
-  void unreadScansOfOneAccountLeaveRoomForOthers() throws Exception {
+  void unreadScansOutlastTheHistoryAndLeaveRoomForAnExport() throws Exception {
     List<Connection> connections = new ArrayList<>();
     try (Connection root = cluster.connect("c", database)) {
       Queries.execute(
@@ -86,18 +86,28 @@ class SnapshotHolderIT {
       }
       String connectionId =
           Queries.queryRows(connections.getFirst(), "SELECT CONNECTION_ID()").getFirst();
+      List<ResultSet> results = new ArrayList<>();
       for (Connection connection : connections) {
-        startScan(connection);
+        results.add(startScan(connection));
       }
-      Waiting.waitUntil("the account has its share", () -> countScansInSiteC() == 48);
+      Waiting.waitUntil("every scan is retained", () -> countScansInSiteC() == 70);
+      Queries.execute(root, "UPDATE t SET version = 1");
       assertThat(cluster.runCommand("cuts", "list").requireSuccess())
           .contains("slow scan of user 'analyst', connection " + connectionId + " in site c");
       assertThat(runExport("1m").requireSuccess()).contains("retained on 3 replicas");
-      assertThat(countScansInSiteC()).isEqualTo(48);
+      Waiting.waitUntil(
+          "the update has left the history",
+          () ->
+              cluster.getStatus().replicas().stream()
+                  .allMatch(replica -> replica.state().historyBytes() == 0));
 
-      connections.add(cluster.connect("c", database));
-      startScan(connections.getLast());
-      Waiting.waitUntil("another account's scan is retained", () -> countScansInSiteC() == 49);
+      for (ResultSet result : List.of(results.getFirst(), results.getLast())) {
+        int rowCount = 1;
+        for (; result.next(); rowCount++) {
+          assertThat(result.getInt("version")).isZero();
+        }
+        assertThat(rowCount).isEqualTo(2000);
+      }
     } finally {
       for (Connection connection : connections) {
         connection.abort(Runnable::run);
@@ -110,9 +120,13 @@ class SnapshotHolderIT {
   void drainDoesNotClearTheLastHolderOfASnapshotForStopping() throws Exception {
     try (Connection connection = cluster.connect("c", database)) {
       Queries.execute(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
-      Waiting.waitUntil("two replicas hold the snapshot", () -> findHolderIds().size() == 2);
+      Waiting.waitUntil("each site holds the snapshot", () -> findHolderIds().size() == 3);
       List<String> holderIds = findHolderIds();
-      cluster.kill(holderIds.getFirst());
+      // Killing two holders would leave no quorum to spare, which drain reports first.
+      cluster.wipe(holderIds.get(0));
+      cluster.startStopped();
+      cluster.waitUntilServing();
+      cluster.kill(holderIds.get(1));
 
       assertThat(
               cluster.runCommand("cluster", "drain", "--id", holderIds.getLast()).requireFailure())
@@ -127,11 +141,12 @@ class SnapshotHolderIT {
   }
 
   /** Reads one row of a result that is far larger than the socket buffers. */
-  private static void startScan(Connection connection) throws SQLException {
+  private static ResultSet startScan(Connection connection) throws SQLException {
     Statement statement = connection.createStatement();
     statement.setFetchSize(Integer.MIN_VALUE);
-    ResultSet result = statement.executeQuery("SELECT id, REPEAT('x', 20000 + id) FROM t");
+    ResultSet result = statement.executeQuery("SELECT id, version, REPEAT('x', 20000 + id) FROM t");
     assertThat(result.next()).isTrue();
+    return result;
   }
 
   private CommandResult runExport(String timeout) {

@@ -8,6 +8,7 @@ import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.NodeLayout;
+import io.cellgate.server.config.PlacementFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -45,15 +46,12 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  private final ClusterConfig config;
-  private final ProcessLauncher launcher;
   private final ClusterAdmin admin;
   private final Thread shutdownHook = new Thread(this::destroyCluster);
   private final AtomicBoolean destroyed = new AtomicBoolean();
 
   private TestCluster(ClusterConfig config) {
-    this.config = config;
-    this.launcher = new ProcessLauncher(config);
+
     this.admin = new ClusterAdmin(config);
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
@@ -96,8 +94,9 @@ public final class TestCluster implements AutoCloseable {
                 .withPassword(Objects.requireNonNullElse(options.password(), PASSWORD))));
   }
 
+  /** Returns the configuration as of the last status, or the last command that was run. */
   public ClusterConfig getConfig() {
-    return config;
+    return admin.getConfig();
   }
 
   public ClusterAdmin getAdmin() {
@@ -109,15 +108,15 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public Path getDataDirectory() {
-    return config.getDataRoot();
+    return getConfig().getDataRoot();
   }
 
   public String getPassword() {
-    return config.getRootPassword();
+    return getConfig().getRootPassword();
   }
 
   public int getPort(String site) {
-    return config.getProcess("router-" + site + "-0").mysqlPort();
+    return getConfig().getProcess("router-" + site + "-0").mysqlPort();
   }
 
   /** Returns a URL without credentials. {@code database} may be empty. */
@@ -153,19 +152,19 @@ public final class TestCluster implements AutoCloseable {
 
   /** Sends SIGKILL and waits for the exits. Here and below, a replica's id names its node. */
   public void kill(String... ids) {
-    launcher.killProcesses(getProcessIds(ids));
+    getLauncher().killProcesses(getProcessIds(ids));
   }
 
   public void killSite(String site) {
-    launcher.killProcesses(config.getProcessIds(site));
+    getLauncher().killProcesses(getConfig().getProcessIds(site));
   }
 
   public void pause(String... ids) {
-    launcher.pauseProcesses(getProcessIds(ids));
+    getLauncher().pauseProcesses(getProcessIds(ids));
   }
 
   public void resume(String... ids) {
-    launcher.resumeProcesses(getProcessIds(ids));
+    getLauncher().resumeProcesses(getProcessIds(ids));
   }
 
   /** Kills {@code id} and deletes its data directory. */
@@ -176,22 +175,22 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns the data directory of the process {@code id}, or of the replica's node. */
   public Path getProcessDirectory(String id) {
-    return new DataDirectory(config, config.getTopology().getProcessId(id)).getPath();
+    return new DataDirectory(getConfig(), getConfig().getTopology().getProcessId(id)).getPath();
   }
 
   public Path getEngineDirectory(String replicaId) {
-    boolean hasOwnNode = config.getTopology().getProcessId(replicaId).equals(replicaId);
+    boolean hasOwnNode = getConfig().getTopology().getProcessId(replicaId).equals(replicaId);
     return getProcessDirectory(replicaId)
         .resolve(hasOwnNode ? "state/engine" : "state/replicas/" + replicaId + "/engine");
   }
 
   public ProcessLauncher getLauncher() {
-    return launcher;
+    return new ProcessLauncher(getConfig());
   }
 
   /** Starts every process that is not running, and returns when they listen. */
   public void startStopped() {
-    launcher.startProcesses(config.getProcessIds());
+    getLauncher().startProcesses(getConfig().getProcessIds());
   }
 
   /** Waits until every shard has a primary and every running process serves. */
@@ -201,9 +200,21 @@ public final class TestCluster implements AutoCloseable {
 
   /** Runs {@code cellgate ARGUMENTS --data-dir DIR}. */
   public CommandResult runCommand(String... arguments) {
-    return CommandResult.runCellgate(
-        Stream.concat(Stream.of(arguments), Stream.of("--data-dir", getDataDirectory().toString()))
-            .toArray(String[]::new));
+    CommandResult result =
+        CommandResult.runCellgate(
+            Stream.concat(
+                    Stream.of(arguments), Stream.of("--data-dir", getDataDirectory().toString()))
+                .toArray(String[]::new));
+    reloadPlacement();
+    return result;
+  }
+
+  private void reloadPlacement() {
+    if (Files.exists(getConfig().getFile())) {
+      admin
+          .getView()
+          .merge(PlacementFile.readWithTopology(getConfig().getFile()).getPlacementMap());
+    }
   }
 
   @Override
@@ -213,22 +224,23 @@ public final class TestCluster implements AutoCloseable {
   }
 
   private List<String> getProcessIds(String... ids) {
-    return Stream.of(ids).map(config.getTopology()::getProcessId).distinct().toList();
+    return Stream.of(ids).map(getConfig().getTopology()::getProcessId).distinct().toList();
   }
 
   private void destroyCluster() {
     if (destroyed.getAndSet(true)) {
       return;
     }
-    launcher.killProcesses(config.getProcessIds());
-    launcher.releaseResources(config.getProcessIds());
+    getLauncher().killProcesses(getConfig().getProcessIds());
+    getLauncher().releaseResources(getConfig().getProcessIds());
     admin.close();
     Path logDirectory =
         Path.of("target", "cluster-logs", getDataDirectory().getFileName().toString());
     DurableFiles.createDirectories(logDirectory);
     try {
-      for (String id : config.getProcessIds()) {
-        Files.copy(new DataDirectory(config, id).getLogFile(), logDirectory.resolve(id + ".log"));
+      for (String id : getConfig().getProcessIds()) {
+        Files.copy(
+            new DataDirectory(getConfig(), id).getLogFile(), logDirectory.resolve(id + ".log"));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -13,6 +13,7 @@ import io.cellgate.server.config.TopologyFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -95,6 +96,11 @@ class DeploymentIT {
 
     Notes.Connector connector = () -> openConnection(HOSTS.getFirst(), "app?sslMode=verify-full");
     Notes.createTable(connector);
+    assertThat(
+            runAsOperator(
+                    "bench", "--buyers=1000", "--read-rate=200", "--warmup=0s", "--duration=1s")
+                .requireSuccess())
+        .containsPattern("point read +[1-9]");
     assertThatThrownBy(() -> openConnection(HOSTS.getFirst(), "app?sslMode=disable"))
         .isInstanceOf(SQLException.class);
     assertThat(runAsOperator("fault", "partition", "--site", "west").requireFailure())
@@ -117,6 +123,29 @@ class DeploymentIT {
     copyFilesToHost(NEW_HOST);
     runOnHost(NEW_HOST, "start").requireSuccess();
     waitUntilServing();
+
+    // The other hosts keep their old file.
+    assertThat(
+            runAsOperator(
+                    "cluster",
+                    "add-node",
+                    "--site",
+                    "west",
+                    "--host",
+                    NEW_HOST,
+                    "--port",
+                    "" + (mysqlPort + 40),
+                    "--http-port",
+                    "" + (mysqlPort + 41))
+                .requireSuccess())
+        .contains("cluster start --id node-west-1");
+    Files.copy(topologyFile, getHostFile(NEW_HOST), StandardCopyOption.REPLACE_EXISTING);
+    runOnHost(NEW_HOST, "start").requireSuccess();
+    assertThat(runAsOperator("cluster", "remove-node", "--id", "node-west-0").requireSuccess())
+        .contains("Done");
+    assertThat(runAsOperator("cluster", "status").requireSuccess())
+        .contains("@node-west-1")
+        .doesNotContain("node-west-0");
 
     // Only the replacement can now complete a quorum.
     runOnHost(HOSTS.get(2), "down").requireSuccess();

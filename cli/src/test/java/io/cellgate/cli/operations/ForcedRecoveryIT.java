@@ -5,19 +5,17 @@ import static io.cellgate.cli.harness.Queries.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.cli.harness.DataLoss;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Routers that outlive a forced recovery forget the rows, tables and ids that it discarded. */
 class ForcedRecoveryIT {
   private static final String POINT_READ = "SELECT balance FROM accounts WHERE id = 1";
-  private static final String[] SURVIVOR_IDS = {"shard-0-b-1", "shard-0-c-0"};
-  private static final String[] LOST_IDS = {"shard-0-a-0", "shard-0-a-1", "shard-0-b-0"};
 
   @Test
   void routersForgetWhatWasDiscarded() throws SQLException {
@@ -29,7 +27,7 @@ class ForcedRecoveryIT {
           "CREATE TABLE accounts (id INT PRIMARY KEY, balance INT)",
           "CREATE TABLE orders (id INT AUTO_INCREMENT PRIMARY KEY, note INT)",
           "INSERT INTO accounts VALUES (1, 100)");
-      stopSurvivors(cluster);
+      DataLoss dataLoss = DataLoss.stopSurvivors(cluster, "shard-0-b-1", "shard-0-c-0");
       execute(
           first,
           "UPDATE accounts SET balance = 200 WHERE id = 1",
@@ -45,13 +43,7 @@ class ForcedRecoveryIT {
             return countCacheHits(cluster) > 0;
           });
 
-      cluster.kill(LOST_IDS);
-      Arrays.stream(LOST_IDS).forEach(cluster::wipe);
-      cluster.startStopped();
-      cluster
-          .runCommand("cluster", "force-recovery", "--shard", "0", "--accept-data-loss")
-          .requireSuccess();
-      cluster.waitUntilServing();
+      dataLoss.discardLaterWrites();
 
       for (int count = 0; count < 2000; count++) {
         assertThat(queryRows(first, POINT_READ)).containsExactly("100");
@@ -66,16 +58,6 @@ class ForcedRecoveryIT {
       }
       assertThat(queryRows(first, "SELECT COUNT(DISTINCT id) FROM orders")).containsExactly("8");
     }
-  }
-
-  private static void stopSurvivors(TestCluster cluster) {
-    long committedIndex = cluster.getStatus().findPrimary(0).state().replication().committedIndex();
-    for (String id : SURVIVOR_IDS) {
-      Waiting.waitUntil(
-          id + " has synced every write",
-          () -> cluster.getStatus().getReplica(id).state().appliedIndex() > committedIndex);
-    }
-    cluster.kill(SURVIVOR_IDS);
   }
 
   private static long countCacheHits(TestCluster cluster) {

@@ -1,58 +1,48 @@
 package io.cellgate.cli.operations;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.cellgate.cli.harness.CommandResult;
-import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.harness.Layouts;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.cli.local.PortAllocator;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.admin.PlacementView;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.NodeLayout;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** The local cluster's commands, run as a user runs them. Each test leaves the cluster serving. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class LocalClusterIT {
-  private TestCluster cluster;
+/** The local cluster's commands, run as a user runs them. */
+@ParameterizedClass
+@MethodSource(Layouts.SOURCE)
+class LocalClusterIT extends AbstractCommandsIT {
+  @Parameter NodeLayout layout;
 
-  @BeforeAll
+  /** Nodes are shared only from two shards on. */
+  @BeforeParameterizedClassInvocation
   void startCluster() throws Exception {
-    cluster = TestCluster.start(1, NodeLayout.NODE_PER_REPLICA);
-    Notes.createTable(() -> cluster.connect("a"));
+    startCluster(hasSharedNodes() ? 2 : 1, layout);
   }
 
-  @AfterEach
-  void checkServing() {
-    cluster.waitUntilServing();
-    Notes.assertServing(() -> cluster.connect("c"));
-  }
-
-  @AfterAll
+  @AfterParameterizedClassInvocation
   void stopCluster() {
     cluster.close();
   }
@@ -60,15 +50,13 @@ class LocalClusterIT {
   @Test
   void statusDescribesEveryProcess() throws Exception {
     cluster.kill("shard-0-c-0");
-    JsonNode status =
-        new ObjectMapper()
-            .readTree(cluster.runCommand("cluster", "status", "--json").requireSuccess());
+    JsonNode status = readStatusJson();
     assertThat(status.at("/routers/0/id").asText()).isEqualTo("router-a-0");
     assertThat(status.at("/routers/1/port").asInt()).isEqualTo(cluster.getPort("a") + 1);
     assertThat(status.at("/routers/0/process/cpu_nanos").asLong()).isPositive();
     JsonNode node = status.at("/nodes/0");
     assertThat(node.get("data_dir").asText())
-        .isEqualTo(cluster.getDataDirectory().resolve("shard-0-a-0").toString());
+        .isEqualTo(cluster.getDataDirectory().resolve(getNodeId("shard-0-a-0")).toString());
     assertThat(node.get("reads_served").isNumber()).isTrue();
     assertThat(
             ProcessHandle.of(node.get("pid").asLong())
@@ -76,13 +64,13 @@ class LocalClusterIT {
                 .info()
                 .commandLine()
                 .orElseThrow())
-        .contains("shard-0-a-0")
+        .contains(getNodeId("shard-0-a-0"))
         .doesNotContain(cluster.getPassword());
     assertThat(status.at("/nodes/4/role").asText()).isEqualTo("down");
     assertThat(cluster.runCommand("cluster", "status").requireSuccess())
-        .contains("1 of 5 nodes are down");
+        .contains(hasSharedNodes() ? "1 of 6 nodes are down" : "1 of 5 nodes are down");
     assertThat(cluster.runCommand("cluster", "start", "--site", "c").requireSuccess())
-        .contains("started: 1. Already running: 1");
+        .contains("started: 1. Already running: " + (hasSharedNodes() ? 2 : 1));
   }
 
   @Test
@@ -98,8 +86,8 @@ class LocalClusterIT {
           .isDirectoryNotContaining(
               "glob:**" + cluster.getConfig().getSettings().formatClusterId() + "*");
     }
-    assertThat(cluster.runCommand("cluster", "up", "--shards", "2").requireFailure())
-        .contains("cannot change to 2");
+    assertThat(cluster.runCommand("cluster", "up", "--shards", "3").requireFailure())
+        .contains("cannot change to 3");
     try (ServerSocket _ =
         new ServerSocket(cluster.getPort("b"), 1, InetAddress.ofLiteral("127.0.0.1"))) {
       assertThat(cluster.runCommand("cluster", "up").requireFailure())
@@ -113,13 +101,14 @@ class LocalClusterIT {
   void dataDirectoryIsLockedAndTiedToItsNode() throws Exception {
     String configFile = cluster.getConfig().getFile().toString();
     assertThat(
-            CommandResult.runCellgate("node", "--config", configFile, "--id", "shard-0-a-1")
+            CommandResult.runCellgate(
+                    "node", "--config", configFile, "--id", getNodeId("shard-0-a-1"))
                 .requireFailure())
         .contains("in use by another process");
     cluster.wipe("shard-0-a-1");
-    Path directory = Files.createDirectory(cluster.getDataDirectory().resolve("shard-0-a-1"));
+    Path directory = Files.createDirectory(cluster.getProcessDirectory("shard-0-a-1"));
     Files.copy(
-        cluster.getDataDirectory().resolve("shard-0-b-1/identity.json"),
+        cluster.getProcessDirectory("shard-0-b-1").resolve("identity.json"),
         directory.resolve("identity.json"));
     assertThat(cluster.runCommand("cluster", "start").requireFailure())
         .contains("belongs to another cluster, placement or process");
@@ -131,9 +120,12 @@ class LocalClusterIT {
   @CsvSource({"engine, MANIFEST.*", "log, .*"})
   void corruptedDataIsSetAsideAndRebuilt(String part, String filePattern) throws Exception {
     cluster.kill("shard-0-b-0");
-    Path directory = cluster.getDataDirectory().resolve("shard-0-b-0");
+    Path directory = cluster.getProcessDirectory("shard-0-b-0");
+    Path engineDirectory = cluster.getEngineDirectory("shard-0-b-0");
+    boolean isEngine = part.equals("engine");
     try (Stream<Path> files =
-        Files.walk(directory.resolve("state").resolve(part)).filter(Files::isRegularFile)) {
+        Files.walk(isEngine ? engineDirectory : directory.resolve("state/log"))
+            .filter(Files::isRegularFile)) {
       for (Path path :
           files.filter(file -> file.getFileName().toString().matches(filePattern)).toList()) {
         byte[] bytes = Files.readAllBytes(path);
@@ -145,8 +137,13 @@ class LocalClusterIT {
     }
     cluster.startStopped();
     cluster.waitUntilServing();
-    assertThat(directory.resolve("damaged").resolve(part)).isDirectory();
-    assertThat(cluster.getStatus().getNode("shard-0-b-0").process().counters())
+    // On a shared node, a damaged engine is set aside alone.
+    assertThat(
+            isEngine && hasSharedNodes()
+                ? engineDirectory.resolveSibling("damaged")
+                : directory.resolve("damaged").resolve(part))
+        .isDirectory();
+    assertThat(cluster.getStatus().getNode(getNodeId("shard-0-b-0")).process().counters())
         .containsEntry("node_rebuilds_total", 1L);
   }
 
@@ -156,8 +153,8 @@ class LocalClusterIT {
     cluster.killSite("c");
     cluster.startStopped();
     Notes.assertServing(() -> cluster.connect("a"));
-    assertThat(fetchPage("shard-0-c-0", "ready").statusCode()).isEqualTo(503);
-    assertThat(fetchPage("shard-0-c-0", "health").statusCode()).isEqualTo(200);
+    assertThat(fetchPage(getNodeId("shard-0-c-0"), "ready").statusCode()).isEqualTo(503);
+    assertThat(fetchPage(getNodeId("shard-0-c-0"), "health").statusCode()).isEqualTo(200);
     assertThat(cluster.runCommand("fault", "partition", "--site", "x").requireFailure())
         .contains("the sites are a, b, c");
     cluster.runCommand("fault", "heal").requireSuccess();
@@ -167,15 +164,16 @@ class LocalClusterIT {
   void lagAppearsInStatus() {
     cluster.runCommand("fault", "lag", "--id", "shard-0-c-0", "--delay", "20s").requireSuccess();
     Waiting.waitUntil(
-        "lag exceeds 1 s", () -> cluster.getStatus().getNode("shard-0-c-0").lagMillis() > 1000);
+        "lag exceeds 1 s", () -> cluster.getStatus().getReplica("shard-0-c-0").lagMillis() > 1000);
     cluster.runCommand("fault", "heal").requireSuccess();
   }
 
   @Test
   void drainMovesPrimaryAndKeepsQuorum() throws Exception {
     cluster.runCommand("cluster", "drain", "--site", "a").requireSuccess();
-    assertThat(cluster.getStatus().nodes())
-        .noneMatch(node -> node.site().equals("a") && node.role() == ClusterStatus.Role.PRIMARY);
+    assertThat(cluster.getStatus().replicas())
+        .noneMatch(
+            replica -> replica.site().equals("a") && replica.role() == ClusterStatus.Role.PRIMARY);
     assertThat(fetchPage("router-a-0", "ready").body()).isEqualTo("drained\n");
     assertThat(cluster.runCommand("cluster", "drain", "--site", "c").requireFailure())
         .contains("with 2 replicas in service");
@@ -191,14 +189,17 @@ class LocalClusterIT {
 
   @Test
   void metricsAreInPrometheusFormat() throws Exception {
-    assertThat(fetchPage("shard-0-a-0", "metrics").body())
-        .contains("# TYPE cellgate_node_reads_served_total counter", "cellgate_node_term ");
+    assertThat(fetchPage(getNodeId("shard-0-a-0"), "metrics").body())
+        .contains(
+            "# TYPE cellgate_node_reads_served_total counter",
+            "\ncellgate_node_term" + (hasSharedNodes() ? "{" : " "));
     String metrics = fetchPage("router-a-0", "metrics").body();
     assertThat(metrics)
         .contains(
             "cellgate_info{id=\"router-a-0\",site=\"a\"} 1", "cellgate_router_cut_age_seconds ");
     assertThat(metrics.lines())
-        .allMatch(line -> line.matches("# TYPE \\w+ (counter|gauge)|\\w+(\\{.*})? [-+.\\w]+"));
+        .allMatch(
+            line -> line.matches("# TYPE \\w+ (counter|gauge|histogram)|\\w+(\\{.*})? [-+.\\w]+"));
     assertThat(fetchPage("router-a-0", "status.json", "root:" + cluster.getPassword()).body())
         .contains("\"id\":\"shard-0-c-0\"");
     for (String path : List.of("", "status.json")) {
@@ -213,9 +214,11 @@ class LocalClusterIT {
   @Test
   void clusterProcessCannotSendOperatorRequests() {
     ClusterConfig config = cluster.getConfig();
-    try (ClusterAdmin admin = new ClusterAdmin(config, config.createCredentials("router-a-0"))) {
+    try (ClusterAdmin admin =
+        new ClusterAdmin(new PlacementView(config), config.createCredentials("router-a-0"))) {
       assertThat(
-              admin.sendRequest(List.of("shard-0-a-0"), new AdminRequest.AcceptDataLoss(Set.of(0))))
+              admin.sendRequest(
+                  List.of(getNodeId("shard-0-a-0")), new AdminRequest.AcceptDataLoss(Set.of(0), 0)))
           .containsValue("only the operator may change a process");
     }
   }
@@ -231,6 +234,7 @@ class LocalClusterIT {
             "up",
             "--shards",
             "1",
+            hasSharedNodes() ? "--nodes-per-site=2" : "--replicas-per-node=1",
             "--port",
             Integer.toString(PortAllocator.reserveBlocks().getMysqlPort(0)),
             "--data-dir",
@@ -247,20 +251,11 @@ class LocalClusterIT {
             process -> process.info().commandLine().orElse("").contains(directory.toString()));
   }
 
-  private HttpResponse<String> fetchPage(String id, String path) throws Exception {
-    return fetchPage(id, path, null);
+  private boolean hasSharedNodes() {
+    return !layout.equals(NodeLayout.NODE_PER_REPLICA);
   }
 
-  /** {@code login} is "user:password", or null for none. */
-  private HttpResponse<String> fetchPage(String id, String path, String login) throws Exception {
-    URI uri = URI.create(cluster.getConfig().getHttpUrl(cluster.getConfig().getProcess(id)) + path);
-    HttpRequest.Builder request = HttpRequest.newBuilder(uri);
-    if (login != null) {
-      request.header(
-          "Authorization", "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)));
-    }
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
-    }
+  private String getNodeId(String replicaId) {
+    return cluster.getConfig().getTopology().getProcessId(replicaId);
   }
 }

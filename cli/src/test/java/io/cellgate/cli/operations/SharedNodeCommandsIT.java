@@ -3,40 +3,23 @@ package io.cellgate.cli.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.server.admin.ClusterStatus;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import io.cellgate.server.config.NodeLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 
-/** The operator's commands on nodes with several replicas. Each test leaves the cluster serving. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class SharedNodeCommandsIT {
-  private TestCluster cluster;
-
+/** The operator's commands on nodes with several replicas. */
+class SharedNodeCommandsIT extends AbstractCommandsIT {
   @BeforeAll
   void startCluster() throws Exception {
-    cluster = TestCluster.start(6);
-    Notes.createTable(() -> cluster.connect("a"));
-  }
-
-  @AfterEach
-  void checkServing() {
-    cluster.waitUntilServing();
-    Notes.assertServing(() -> cluster.connect("c"));
+    startCluster(6, NodeLayout.DEFAULT);
   }
 
   @AfterAll
@@ -48,9 +31,7 @@ class SharedNodeCommandsIT {
   void statusListsNodesAndReplicas() throws Exception {
     Notes.assertServing(() -> cluster.connect("a"));
     cluster.kill("node-c-1");
-    JsonNode status =
-        new ObjectMapper()
-            .readTree(cluster.runCommand("cluster", "status", "--json").requireSuccess());
+    JsonNode status = readStatusJson();
     assertThat(status.get("nodes")).hasSize(6).allMatch(node -> node.get("shard").isNull());
     assertThat(status.at("/nodes/0/data_dir").asText()).endsWith("/node-a-0");
     assertThat(status.at("/replicas/0/id").asText()).isEqualTo("shard-0-a-0");
@@ -103,18 +84,7 @@ class SharedNodeCommandsIT {
 
   @Test
   void metricsOfReplicasHaveAShardLabel() throws Exception {
-    URI uri =
-        URI.create(
-            cluster.getConfig().getHttpUrl(cluster.getConfig().getNode("node-a-0")) + "metrics");
-    List<String> lines;
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      lines =
-          client
-              .send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
-              .body()
-              .lines()
-              .toList();
-    }
+    List<String> lines = fetchPage("node-a-0", "metrics").body().lines().toList();
     List<String> expected = new ArrayList<>(List.of("# TYPE cellgate_node_term"));
     cluster
         .getConfig()

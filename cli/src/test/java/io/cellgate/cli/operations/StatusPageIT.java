@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.router.routing.RouterStatus;
 import io.cellgate.server.admin.AdminReply;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.ProcessStatus;
@@ -88,6 +89,12 @@ class StatusPageIT {
                     + "return grid.scrollWidth <= grid.clientWidth && grid.getBoundingClientRect().bottom <= innerHeight"))
         .isEqualTo(true);
     assertThat(getText("nodes")).contains("node-b-0 b b1.example down");
+    assertThat(getText("nodes")).contains("80.0 ms no: shard", "left with 2 replicas in service");
+    assertThat(getText("routers")).contains("140 ms 120 ms (shard 1) 7 9003 Refused: shard 1");
+    assertThat(getText("refusals")).contains("router-a-0 1 A strong read found no primary 7");
+    assertThat(getText("problems"))
+        .contains(
+            "node-c-1 is slow or warming up: it gets 25% of its reads; its disk is overloaded");
     assertThat(getText("exports")).contains("export of orders 90 s 256 / 256 853 3,600 s 12 MB");
     assertThat(getText("problems")).contains("and 426 more", HOSTILE_PROBLEM);
     assertThat(browser.findElements(By.tagName("img"))).isEmpty();
@@ -144,6 +151,20 @@ class StatusPageIT {
     return requireNonNull(program, name);
   }
 
+  private static ServerStatus.Router createRouterStatus() {
+    return new ServerStatus.Router(
+        1,
+        140_000_000,
+        0,
+        List.of(),
+        List.of(
+            new RouterStatus.Shard(true, 90_000_000, Map.of("overloaded", 0L)),
+            new RouterStatus.Shard(true, 120_000_000, Map.of("no_primary", 7L))),
+        Map.of("node-c-1", new RouterStatus.Node(80_000_000, 0.25, "its disk is overloaded")),
+        new RouterStatus.Staleness(List.of(), 0),
+        "9003 Refused: shard 1 has no reachable primary");
+  }
+
   private static ClusterStatus createStatus(ClusterConfig config) {
     Map<String, Map<String, NodeStatus>> statesByNode = new HashMap<>();
     Set<Integer> shardsWithPrimary = new HashSet<>();
@@ -152,7 +173,7 @@ class StatusPageIT {
         boolean lagging = replica.id().equals("shard-7-a-0");
         String state =
             """
-            {"role": "%s", "replication": {"term": 3, "problem": "%s"}, "closed_position": %d000000000,
+            {"role": "%s", "replication": {"term": 3, "problem": "%s", "slowness": ""}, "closed_position": %d000000000,
              "applied_index": 182734, "readable": true, "reads_served": 5000, "in_doubt": [],
              "frozen_cuts": [{"id": 7, "owner": "export of orders", "position": 5000000000,
                               "remaining_lease_nanos": 3600000000000, "retained_bytes": 12000000}]}
@@ -172,7 +193,7 @@ class StatusPageIT {
           new ServerStatus(
               "",
               statesByNode.getOrDefault(process.id(), Map.of()),
-              process.isRouter() ? new ServerStatus.Router(1, 140_000_000, 0, List.of()) : null);
+              process.isRouter() ? createRouterStatus() : null);
       Map<String, Long> counters = Map.of("sql_errors_total{code=\"9003\"}", 7L);
       replies.put(
           process.id(),

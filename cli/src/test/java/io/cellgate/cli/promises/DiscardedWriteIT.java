@@ -2,43 +2,26 @@ package io.cellgate.cli.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.cli.harness.DataLoss;
 import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
-import io.cellgate.cli.harness.Waiting;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 /** A router forgets what a forced recovery discards. */
 class DiscardedWriteIT {
-  private static final String SURVIVOR = "shard-0-c-0";
-  private static final String[] LOST_REPLICAS = {
-    "shard-0-a-0", "shard-0-a-1", "shard-0-b-0", "shard-0-b-1"
-  };
-
   @Test
   void cachedPointReadDoesNotOutliveAForcedRecovery() throws Exception {
     try (TestCluster cluster = TestCluster.start(1);
         Connection connection = cluster.connect("a", cluster.createDatabase())) {
       Queries.execute(connection, "CREATE TABLE items (id INT PRIMARY KEY, state VARCHAR(10))");
       Queries.execute(connection, "INSERT INTO items VALUES (1, 'kept')");
-      long committedIndex =
-          cluster.getStatus().findPrimary(0).state().replication().committedIndex();
-      Waiting.waitUntil(
-          "the survivor has the row",
-          () -> cluster.getStatus().getReplica(SURVIVOR).state().appliedIndex() >= committedIndex);
-      cluster.kill(SURVIVOR);
+      DataLoss dataLoss = DataLoss.stopSurvivors(cluster, "shard-0-c-0");
       Queries.execute(connection, "UPDATE items SET state = 'discarded' WHERE id = 1");
       assertPointReadsReturn(connection, "discarded");
 
-      cluster.kill(LOST_REPLICAS);
-      Arrays.stream(LOST_REPLICAS).forEach(cluster::wipe);
-      cluster.startStopped();
-      cluster
-          .runCommand("cluster", "force-recovery", "--shard", "0", "--accept-data-loss")
-          .requireSuccess();
-      cluster.waitUntilServing();
+      dataLoss.discardLaterWrites();
 
       // Another key, so that the router learns the shard's changes before the row is read again.
       for (int count = 0; count < 100; count++) {

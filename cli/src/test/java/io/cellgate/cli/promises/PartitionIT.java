@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.admin.Polling;
 import io.cellgate.workload.client.Statements;
 import io.cellgate.workload.client.Tasks;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -48,6 +51,27 @@ class PartitionIT extends AbstractFaultIT {
       cluster.getAdmin().healFaults();
       traffic.waitForProgress(SITES, RECOVERY_TIMEOUT);
       traffic.assertNoWriteLost(cutOffSite);
+    }
+  }
+
+  @Test
+  void everyRouterWritesWhileOneSiteCannotSendToAnother() throws Exception {
+    CounterTable table = CounterTable.create(cluster, TestCluster.Driver.values()[0]);
+    try (CounterTraffic traffic = new CounterTraffic(table)) {
+      traffic.waitForProgress(SITES, RECOVERY_TIMEOUT);
+
+      cluster.getAdmin().partitionBetween("a", "b", /* oneWay= */ true);
+      Polling.waitUntilResolved(
+          "the primaries did not move to site c",
+          FAILOVER_BOUND,
+          () ->
+              cluster.getStatus().replicas().stream()
+                  .filter(replica -> replica.role() == ClusterStatus.Role.PRIMARY)
+                  .filter(replica -> !replica.site().equals("c"))
+                  .map(ClusterStatus.Replica::id)
+                  .toList());
+      traffic.waitForProgress(SITES, FAILOVER_BOUND);
+      traffic.assertNoWriteLost("b");
     }
   }
 

@@ -68,6 +68,27 @@ class PagedStatementIT {
   }
 
   @Test
+  void insertOfManyRowsOnOneShardIsCountedAndUndoneWhole() throws SQLException {
+    String values =
+        IntStream.range(0, 1000)
+            .mapToObj(id -> "(-1, %d, 0, 1)".formatted(id % 700))
+            .collect(Collectors.joining(",", " INTO orders VALUES ", ""));
+    String totals =
+        "SELECT CONCAT(COUNT(*), ' ', IFNULL(SUM(total), 0)) FROM orders WHERE buyer_id = -1";
+    try (Statement statement = connection.createStatement()) {
+      assertThatThrownBy(() -> statement.execute("INSERT" + values))
+          .hasMessageContaining("Duplicate entry '-1-0'");
+      assertThat(queryRows(connection, totals)).containsExactly("0 0");
+
+      assertThat(statement.executeUpdate("INSERT IGNORE" + values)).isEqualTo(700);
+      assertThat(queryRows(connection, "SELECT @@warning_count")).containsExactly("300");
+      String upsert = "INSERT" + values + " ON DUPLICATE KEY UPDATE total = total + 1";
+      assertThat(statement.executeUpdate(upsert)).isEqualTo(2000);
+      assertThat(queryRows(connection, totals)).containsExactly("700 1700");
+    }
+  }
+
+  @Test
   void updateOfManyRowsOnOneShardIsCountedAndUndoneWhole() throws SQLException {
     String values =
         IntStream.range(0, 1000)

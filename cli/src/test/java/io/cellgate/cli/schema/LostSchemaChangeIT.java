@@ -4,27 +4,25 @@ import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Queries.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.cli.harness.DataLoss;
+import io.cellgate.cli.harness.Layouts;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.server.config.NodeLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** A forced recovery that loses DDL on one of two shards, which therefore share no node. */
+/** A forced recovery that loses DDL on one of two shards. */
 class LostSchemaChangeIT {
-  private static final String SURVIVOR = "shard-0-c-0";
-  private static final String[] LOST_REPLICAS = {
-    "shard-0-a-0", "shard-0-a-1", "shard-0-b-0", "shard-0-b-1"
-  };
-
-  @Test
-  void restoresCatalogAndIndexWithoutOperator() throws SQLException {
-    try (TestCluster cluster = TestCluster.start(2, NodeLayout.NODE_PER_REPLICA);
+  @ParameterizedTest
+  @MethodSource(Layouts.SOURCE)
+  void restoresCatalogAndIndexWithoutOperator(NodeLayout layout) throws SQLException {
+    try (TestCluster cluster = TestCluster.start(2, layout);
         Connection connection = cluster.connect("a")) {
       execute(
           connection,
@@ -35,25 +33,13 @@ class LostSchemaChangeIT {
       Waiting.waitUntil(
           "the insert is resolved",
           () -> cluster.runCommand("cluster", "in-doubt").output().contains("No transaction"));
-      long committedIndex =
-          cluster.getStatus().findPrimary(0).state().replication().committedIndex();
-      Waiting.waitUntil(
-          "the survivor has the rows",
-          () -> cluster.getStatus().getReplica(SURVIVOR).state().appliedIndex() >= committedIndex);
-      cluster.kill(SURVIVOR);
+      DataLoss dataLoss = DataLoss.stopSurvivors(cluster, "shard-0-c-0");
       execute(
           connection,
           "ALTER TABLE t ADD extra INT DEFAULT 2, ADD INDEX by_code (code)",
           "CREATE TABLE second (id INT PRIMARY KEY)");
       assertThat(queryRows(connection, "SELECT COUNT(*) FROM second")).containsExactly("0");
-      cluster.kill(LOST_REPLICAS);
-      Arrays.stream(LOST_REPLICAS).forEach(cluster::wipe);
-      cluster.startStopped();
-
-      cluster
-          .runCommand("cluster", "force-recovery", "--shard", "0", "--accept-data-loss")
-          .requireSuccess();
-      cluster.waitUntilServing();
+      dataLoss.discardLaterWrites();
 
       for (String site : List.of("a", "b", "c")) {
         try (Connection reader = cluster.connect(site)) {

@@ -126,7 +126,33 @@ class ConnectionIT {
       assertThat(utf8mb3.query("SELECT note FROM notes"))
           .startsWith(getRows(observer.query("SELECT 'é?€'")));
       assertThat(utf8mb3.query("UPDATE notes SET note = '😀'")).startsWith("ERROR 1235");
+      assertThat(utf8mb3.query("SELECT 1 FROM notes WHERE note = '😀'")).startsWith("ERROR 1235");
+      assertThat(utf8mb3.query("SET @text = '😀'")).startsWith("ERROR 1235");
+      utf8mb3.query("CREATE TABLE files (name TEXT, content BLOB)");
+      assertThat(utf8mb3.query("INSERT INTO files VALUES ('😀', '')")).startsWith("ERROR 1235");
+      assertThat(utf8mb3.query("INSERT INTO files VALUES ('', '😀')")).doesNotStartWith("ERROR");
       assertThat(utf8mb3.query("UPDATE notes SET note = '€'")).doesNotStartWith("ERROR");
+    }
+  }
+
+  @Test
+  void fourByteCharactersOfUtf8mb3ClientAreValidOnlyAsBytes() throws IOException {
+    observer.query("CREATE TABLE files (id INT PRIMARY KEY, name VARCHAR(8), content BLOB)");
+    try (CommandClient utf8mb3 = connect(33)) {
+      assertThat(utf8mb3.query("INSERT INTO files VALUES (1, 'a', '😀')"))
+          .doesNotStartWith("ERROR");
+      assertThat(utf8mb3.query("SELECT HEX(content) FROM files WHERE content = '😀'"))
+          .startsWith(getRows(observer.query("SELECT 'F09F9880'")));
+      for (String sql :
+          List.of(
+              "INSERT INTO files VALUES (2, '😀', 'a')",
+              "SELECT id FROM files WHERE name = '😀'",
+              "UPDATE files SET name = CONCAT('a', '😀')",
+              "INSERT INTO files VALUES (1, 'a', 'a') ON DUPLICATE KEY UPDATE name = '😀'",
+              "INSERT INTO files SELECT 3, '😀', content FROM files",
+              "SELECT CHAR_LENGTH('😀')")) {
+        assertThat(utf8mb3.query(sql)).as(sql).contains("ERROR 1235");
+      }
     }
   }
 

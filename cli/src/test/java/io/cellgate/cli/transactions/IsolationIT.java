@@ -15,6 +15,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What each isolation level lets a transaction see, on several shards and routers. */
 class IsolationIT extends AbstractTransactionIT {
   @ParameterizedTest
+  @ValueSource(strings = {READ_COMMITTED, REPEATABLE_READ})
+  void unlockedTableOfALockingReadHasThePreviousLockHoldersInsert(String level) throws Exception {
+    first.execute("CREATE TABLE refunds (id INT PRIMARY KEY, payment INT, amount INT)");
+    String sum = "SELECT (SELECT SUM(amount) FROM refunds WHERE payment = t.id) FROM t WHERE ";
+    String join = "SELECT amount FROM t LEFT JOIN refunds r ON %s WHERE t.id = 10 FOR UPDATE OF t";
+    for (String guard :
+        List.of(
+            sum + "id = 10 FOR UPDATE",
+            sum + "id BETWEEN 5 AND 15 FOR UPDATE",
+            join.formatted("r.id = t.id"),
+            join.formatted("r.payment = t.id"))) {
+      first.begin(level);
+      second.begin(level);
+      first.execute(guard);
+      Future<String> secondSum = second.startBlocked(guard);
+      first.execute("INSERT INTO refunds VALUES (10, 10, 80)", "COMMIT");
+
+      assertThat(await(secondSum)).as(guard).isEqualTo("80");
+      second.execute("DELETE FROM refunds", "COMMIT");
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE})
   void refundGuardSeesThePreviousLockHoldersInsert(String level) throws Exception {
     first.execute(

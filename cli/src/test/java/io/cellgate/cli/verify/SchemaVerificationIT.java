@@ -26,6 +26,10 @@ class SchemaVerificationIT {
 
     assertThat(output)
         .contains(
-            "ADD_COLUMN=1", "DUPLICATES_DURING_FAILING_BUILD=1", "ALTER_DURING_BUILD=1", "PASSED");
+            "ADD_COLUMN=1",
+            "DUPLICATES_DURING_FAILING_BUILD=1",
+            "ALTER_DURING_BUILD=1",
+            "GLOBAL_INDEXES=1",
+            "PASSED");
   }
 }

@@ -1,5 +1,6 @@
 package io.cellgate.core.shard;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,11 @@ public interface Cluster {
    * on every shard, so that it lasts until closed.
    */
   void openLongSnapshot(CutOptions options, Callback<ShardSession> callback);
+
+  /** Finds the cut {@code name}, or fails with an error that says why there is none. */
+  default void findNamedCut(String name, Callback<NamedCut> callback) {
+    callback.onFailure(ClusterError.SNAPSHOT_UNAVAILABLE.toException("Unknown cut '" + name + "'"));
+  }
 
   /** Begins a transaction on primaries. Sends nothing yet. */
   Transaction beginTransaction(TransactionOptions options);

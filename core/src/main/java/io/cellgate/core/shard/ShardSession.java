@@ -32,6 +32,11 @@ public interface ShardSession {
    */
   void close();
 
+  /** Returns whether a query is to return the rows of {@code shard}. */
+  default boolean includesShard(int shard) {
+    return true;
+  }
+
   /** Reports each page that a shard returns from now on. */
   default void setReadListener(ReadListener listener) {}
 

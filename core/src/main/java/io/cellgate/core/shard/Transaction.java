@@ -2,6 +2,7 @@ package io.cellgate.core.shard;
 
 import io.cellgate.core.runtime.Callback;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A read-write session on primaries, at an {@link IsolationLevel}. A snapshot has every write that
@@ -49,6 +50,11 @@ public interface Transaction extends ShardSession {
    * it had finished. It does not stop a commit.
    */
   default void cancelStatement() {}
+
+  /** Returns the state for the client's next transaction, or null unless a conflict ended this. */
+  default @Nullable RetryState getRetryState() {
+    return null;
+  }
 
   /** Returns false once the transaction has committed, was closed or was rolled back. */
   boolean isActive();

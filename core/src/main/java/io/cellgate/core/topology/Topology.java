@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas and routers of a cluster, in the same order on every process. Immutable. */
 public final class Topology {
@@ -14,6 +15,7 @@ public final class Topology {
   private final long clusterId;
   private final long initialPosition;
   private final List<ReplicaSpec> replicas;
+  private final Map<Integer, List<ReplicaSpec>> initialReplicasByShard;
   private final Map<String, List<ReplicaSpec>> replicasByNode;
   private final Map<String, String> nodeIdsByReplica;
   private final List<RouterSpec> routers;
@@ -27,6 +29,15 @@ public final class Topology {
    */
   public Topology(
       long clusterId, long initialPosition, List<ReplicaSpec> replicas, List<RouterSpec> routers) {
+    this(clusterId, initialPosition, replicas, routers, null);
+  }
+
+  private Topology(
+      long clusterId,
+      long initialPosition,
+      List<ReplicaSpec> replicas,
+      List<RouterSpec> routers,
+      @Nullable Topology previous) {
     this.clusterId = clusterId;
     this.initialPosition = initialPosition;
     this.replicas = List.copyOf(replicas);
@@ -36,12 +47,39 @@ public final class Topology {
                 Collectors.groupingBy(
                     ReplicaSpec::nodeId, LinkedHashMap::new, Collectors.toUnmodifiableList()));
     this.nodeIdsByReplica =
-        replicas.stream().collect(Collectors.toMap(ReplicaSpec::id, ReplicaSpec::nodeId));
+        previous != null
+            ? previous.nodeIdsByReplica
+            : replicas.stream().collect(Collectors.toMap(ReplicaSpec::id, ReplicaSpec::nodeId));
     this.routers = List.copyOf(routers);
     this.sites = replicas.stream().map(ReplicaSpec::site).distinct().sorted().toList();
     this.replicasByShard =
         replicas.stream()
             .collect(Collectors.groupingBy(ReplicaSpec::shard, Collectors.toUnmodifiableList()));
+    this.initialReplicasByShard =
+        previous != null ? previous.initialReplicasByShard : replicasByShard;
+  }
+
+  /**
+   * Returns this cluster after replicas or routers were added or removed.
+   *
+   * @param newReplicas by shard: its voters in order of preference, and then any incoming replica
+   */
+  public Topology withMembers(List<ReplicaSpec> newReplicas, List<RouterSpec> newRouters) {
+    return new Topology(clusterId, initialPosition, newReplicas, newRouters, this);
+  }
+
+  /** Returns the replicas with which {@code shard} was created. */
+  public List<ReplicaSpec> getInitialReplicas(int shard) {
+    return requireNonNull(initialReplicasByShard.get(shard), "shard");
+  }
+
+  /**
+   * Returns the number that names {@code replica} within its shard in reports. No move changes it.
+   */
+  public int getReplicaNumber(ReplicaSpec replica) {
+    List<ReplicaSpec> initialReplicas = getInitialReplicas(replica.shard());
+    int index = initialReplicas.indexOf(replica);
+    return index >= 0 ? index : Math.toIntExact(initialReplicas.size() + replica.getSerialNumber());
   }
 
   public long getClusterId() {
@@ -61,7 +99,10 @@ public final class Topology {
     return replicas;
   }
 
-  /** Returns the replicas of {@code shard} in order of preference as its primary. */
+  /**
+   * Returns the replicas of {@code shard} in order of preference as its primary; an incoming one is
+   * last.
+   */
   public List<ReplicaSpec> getReplicas(int shard) {
     return requireNonNull(replicasByShard.get(shard), "shard");
   }
@@ -71,12 +112,12 @@ public final class Topology {
   }
 
   public List<ReplicaSpec> getHostedReplicas(String nodeId) {
-    return requireNonNull(replicasByNode.get(nodeId), nodeId);
+    return replicasByNode.getOrDefault(nodeId, List.of());
   }
 
   /** Returns the node of the replica {@code id}. Any other id is that of a process already. */
   public String getProcessId(String id) {
-    return nodeIdsByReplica.getOrDefault(id, id);
+    return nodeIdsByReplica.getOrDefault(id, ReplicaSpec.parseProcessId(id));
   }
 
   public List<RouterSpec> getRouters() {

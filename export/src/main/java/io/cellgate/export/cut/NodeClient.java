@@ -1,6 +1,6 @@
 package io.cellgate.export.cut;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.topology.ReplicaSpec;
@@ -21,26 +21,40 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's connections to the nodes. It needs no router. Thread-safe. */
 public final class NodeClient implements AutoCloseable {
-  private final Topology topology;
+  private static final long REFRESH_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private final Supplier<Topology> loadTopology;
+  private final Network network;
   private final EventLoops loops = new EventLoops("export-network", 1, this::recordFailure);
   private final NettyEventLoop loop = loops.getLoops().getFirst();
   private final PositionClock clock;
   private final Map<String, NodeLink> links = new HashMap<>();
+  private volatile Topology topology;
+  private long nextRefreshNanoTime = System.nanoTime();
   private volatile @Nullable Throwable failure;
 
-  public NodeClient(Topology topology, Credentials credentials) {
+  /** {@code loadTopology} asks the cluster where its replicas are now, and may block. */
+  public NodeClient(Topology topology, Credentials credentials, Supplier<Topology> loadTopology) {
+    this.loadTopology = loadTopology;
     this.topology = topology;
     this.clock = new PositionClock(System::nanoTime, topology.getInitialPosition());
-    Network network =
+    this.network =
         new Multiplexer(loop, new NettyNetwork(loop, credentials), topology::getProcessId)
             .openEndpoint(credentials.localId());
-    for (ReplicaSpec node : topology.getReplicas()) {
-      links.put(node.id(), new NodeLink(node.id(), loop, network, clock, _ -> {}));
+  }
+
+  /** Returns the topology after any moves, as of at most a second ago. */
+  synchronized Topology refreshTopology() {
+    if (System.nanoTime() - nextRefreshNanoTime >= 0) {
+      topology = loadTopology.get();
+      nextRefreshNanoTime = System.nanoTime() + REFRESH_INTERVAL_NANOS;
     }
+    return topology;
   }
 
   public Topology getTopology() {
@@ -49,8 +63,17 @@ public final class NodeClient implements AutoCloseable {
 
   /** Returns the retained snapshots and the role of each node that answers, in topology order. */
   public Map<ReplicaSpec, Reply.SnapshotList> listRetainedSnapshots() {
+    List<ReplicaSpec> replicas = topology.getReplicas();
+    Map<ReplicaSpec, Reply.SnapshotList> lists = listSnapshotsOf(replicas);
+    // A replica that does not answer may have moved.
+    return lists.size() == replicas.size() || refreshTopology().getReplicas().equals(replicas)
+        ? lists
+        : listSnapshotsOf(topology.getReplicas());
+  }
+
+  private Map<ReplicaSpec, Reply.SnapshotList> listSnapshotsOf(List<ReplicaSpec> replicas) {
     Map<ReplicaSpec, Reply.SnapshotList> lists = new LinkedHashMap<>();
-    callAll(topology.getReplicas(), new Request.ListSnapshots())
+    callAll(replicas, new Request.ListSnapshots())
         .forEach((node, reply) -> {
           if (reply instanceof Reply.SnapshotList list) {
             lists.put(node, list);
@@ -68,6 +91,8 @@ public final class NodeClient implements AutoCloseable {
   public void renewLease(long snapshotId, Duration lease) {
     Request request = new Request.RenewSnapshot(snapshotId, lease.toNanos(), true);
     loop.execute(() -> topology.getReplicas().forEach(node -> getLink(node).send(request)));
+    // So that the next renewal reaches the holders that moves have added.
+    Thread.startVirtualThread(this::refreshTopology);
   }
 
   /** Returns a position at or above the clock of every node that has answered. */
@@ -100,7 +125,7 @@ public final class NodeClient implements AutoCloseable {
   }
 
   private NodeLink getLink(ReplicaSpec node) {
-    return requireNonNull(links.get(node.id()));
+    return links.computeIfAbsent(node.id(), id -> new NodeLink(id, loop, network, clock, _ -> {}));
   }
 
   private void recordFailure(Throwable cause) {

@@ -19,8 +19,10 @@ import io.cellgate.transport.protocol.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,17 +46,26 @@ public final class ShardReader {
 
   private final NodeClient client;
   private final long snapshotId;
+  private final @Nullable DurableCut sinceCut;
   private final int shard;
   private final Policy policy;
+
+  /** It only grows, as moves add replicas, so every index stays valid. */
   private final List<ReplicaSpec> replicas;
+
   private volatile int replicaIndex;
 
-  public ShardReader(NodeClient client, DurableCut cut, int shard, Policy policy) {
+  /**
+   * With a {@code sinceCut}, it reads the changes since then, from a replica that holds both cuts.
+   */
+  public ShardReader(
+      NodeClient client, DurableCut cut, @Nullable DurableCut sinceCut, int shard, Policy policy) {
+    this.sinceCut = sinceCut;
     this.client = client;
     this.snapshotId = cut.snapshotId();
     this.shard = shard;
     this.policy = policy;
-    this.replicas = cut.rankReplicas(client.getTopology(), shard);
+    this.replicas = new CopyOnWriteArrayList<>(cut.rankReplicas(client.getTopology(), shard));
     int localIndex = replicas.stream().map(ReplicaSpec::site).toList().indexOf(policy.site());
     this.replicaIndex = Math.max(localIndex, 0);
   }
@@ -77,6 +88,10 @@ public final class ShardReader {
       for (int attemptCount = 1; !(reply instanceof Reply.Rows); attemptCount++) {
         failures.put(replicas.get(replicaIndex).id(), reply);
         long elapsedNanos = System.nanoTime() - startNanoTime;
+        if (failures.size() == replicas.size()
+            && failures.values().stream().noneMatch(ShardReader::isOverloaded)) {
+          addMovedReplicas();
+        }
         requireRetryable(reply, failures, elapsedNanos);
         replicaIndex = (replicaIndex + 1) % replicas.size();
         if (attemptCount % replicas.size() == 0) {
@@ -93,16 +108,16 @@ public final class ShardReader {
     return new PendingPage(work);
   }
 
-  /** Returns the disk size of {@code range}, or 0 if no holder tells it. Thread-safe. */
-  public long estimateBytes(KeyRange range) {
+  /** Returns the disk size of {@code range}, unless no holder tells it. Thread-safe. */
+  public OptionalLong estimateBytes(KeyRange range) {
     for (int offset = 0; offset < replicas.size(); offset++) {
       ReplicaSpec replica = replicas.get((replicaIndex + offset) % replicas.size());
       if (client.call(replica, new Request.MeasureSnapshot(snapshotId, range)).join()
           instanceof Reply.Size(long byteCount)) {
-        return byteCount;
+        return OptionalLong.of(byteCount);
       }
     }
-    return 0;
+    return OptionalLong.empty();
   }
 
   /** Returns the catalog as of the cut. */
@@ -120,8 +135,10 @@ public final class ShardReader {
   }
 
   private CompletableFuture<Reply> sendRequest(ShardRequest work, boolean lowPriority) {
+    Request.ScanSnapshot scan = new Request.ScanSnapshot(snapshotId, lowPriority, work);
     return client.call(
-        replicas.get(replicaIndex), new Request.ScanSnapshot(snapshotId, lowPriority, work));
+        replicas.get(replicaIndex),
+        sinceCut == null ? scan : new Request.ScanChanges(sinceCut.snapshotId(), scan));
   }
 
   private void requireRetryable(Reply reply, Map<String, Reply> failures, long elapsedNanos) {
@@ -136,13 +153,27 @@ public final class ShardReader {
     }
     if (failures.values().stream().filter(ShardReader::isCutMissing).count() == replicas.size()) {
       throw new CutLostException(
-          "the retained snapshot of shard " + shard + " is gone. " + describeFailures(failures));
+          (sinceCut == null
+                  ? "the retained snapshot of shard " + shard + " is gone. "
+                  : "no replica of shard " + shard + " holds both cuts. ")
+              + describeFailures(failures));
     }
     if (failures.size() == replicas.size() && elapsedNanos >= policy.timeout().toNanos()) {
       throw new ExportException(
           "no replica has served shard %s for %s s. %s"
               .formatted(shard, policy.timeout().toSeconds(), describeFailures(failures)));
     }
+  }
+
+  private void addMovedReplicas() {
+    client.refreshTopology().getReplicas(shard).stream()
+        .filter(replica -> !replicas.contains(replica))
+        .forEach(replicas::add);
+  }
+
+  private static boolean isOverloaded(Reply reply) {
+    return reply instanceof Reply.Failed(DatabaseException error)
+        && error.hasCode(ClusterError.OVERLOADED);
   }
 
   private static boolean isCutMissing(Reply reply) {

@@ -3,20 +3,28 @@ package io.cellgate.export.cut;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.export.ExportException;
+import io.cellgate.transport.protocol.CutDirectory;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
+import io.cellgate.transport.protocol.SnapshotKind;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Retains a fresh cut on one replica in each site. After a site loss two holders are left, so one
@@ -24,17 +32,21 @@ import java.util.stream.IntStream;
  * current replicas of the others hold it.
  */
 public final class SnapshotRetainer {
-  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+  static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final long PIN_WAIT_NANOS = SECONDS.toNanos(4);
   private static final int REQUIRED_SITE_COUNT = 2;
 
   private final NodeClient client;
+  private final SnapshotKind kind;
   private final String owner;
   private final Duration lease;
   private final long diskBudgetBytes;
 
-  public SnapshotRetainer(NodeClient client, String owner, Duration lease, long diskBudgetBytes) {
+  /** {@code owner} is the name of a {@link SnapshotKind#NAMED} cut. */
+  public SnapshotRetainer(
+      NodeClient client, SnapshotKind kind, String owner, Duration lease, long diskBudgetBytes) {
     this.client = client;
+    this.kind = kind;
     this.owner = owner;
     this.lease = lease;
     this.diskBudgetBytes = diskBudgetBytes;
@@ -45,9 +57,39 @@ public final class SnapshotRetainer {
    */
   public DurableCut retainSnapshot(long minPosition, Duration timeout) throws InterruptedException {
     long startNanoTime = System.nanoTime();
+    return retainWithRetries(
+        timeout,
+        // Each holder proves that the cut has every write acknowledged before this call.
+        () ->
+            new Request.ReadOptions(
+                Math.max(minPosition, client.getPosition()),
+                Math.min(Cluster.MAX_STALENESS_NANOS, System.nanoTime() - startNanoTime),
+                PIN_WAIT_NANOS),
+        false);
+  }
+
+  /** Retains exactly the cut {@code position}, which must be in the replicas' history. */
+  public DurableCut retainPosition(long position, Duration timeout) throws InterruptedException {
+    return retainWithRetries(
+        timeout,
+        () -> {
+          if (position - client.getPosition() > PIN_WAIT_NANOS) {
+            throw ClusterError.INVALID_TOKEN.toException(
+                "The token is ahead of the cluster's clock");
+          }
+          return new Request.ReadOptions(position, Request.ReadOptions.UNCHECKED, PIN_WAIT_NANOS);
+        },
+        true);
+  }
+
+  /** An attempt is repeated after an {@link ExportException}, and not after a DatabaseException. */
+  private DurableCut retainWithRetries(
+      Duration timeout, Supplier<Request.ReadOptions> chooseCut, boolean isExact)
+      throws InterruptedException {
+    long startNanoTime = System.nanoTime();
     while (true) {
       try {
-        return attemptRetention(minPosition, startNanoTime);
+        return attemptRetention(chooseCut, isExact);
       } catch (ExportException e) {
         if (System.nanoTime() - startNanoTime >= timeout.toNanos()) {
           throw new ExportException("cannot retain a cut: " + e.getMessage(), e);
@@ -57,35 +99,50 @@ public final class SnapshotRetainer {
     }
   }
 
-  private DurableCut attemptRetention(long minPosition, long startNanoTime) {
+  private DurableCut attemptRetention(Supplier<Request.ReadOptions> chooseCut, boolean isExact) {
     Map<ReplicaSpec, Reply.SnapshotList> roles = client.listRetainedSnapshots();
+    boolean isNamed = kind == SnapshotKind.NAMED;
+    if (isNamed && new CutDirectory(roles.values()).findCut(owner).isPresent()) {
+      throw ClusterError.SNAPSHOT_UNAVAILABLE.toException(
+          "A cut named '" + owner + "' exists; release it, or choose another name");
+    }
     List<List<ReplicaSpec>> candidates =
         IntStream.range(0, client.getTopology().getShardCount())
             .mapToObj(shard -> chooseHolders(shard, roles))
             .toList();
     List<ReplicaSpec> nodes = candidates.stream().flatMap(List::stream).toList();
-    long snapshotId = new SecureRandom().nextLong();
-    long position = Math.max(minPosition, client.getPosition());
-    // Each holder proves that the cut has every write acknowledged before the export started.
-    long maxStalenessNanos =
-        Math.min(Cluster.MAX_STALENESS_NANOS, System.nanoTime() - startNanoTime);
+    long snapshotId = isNamed ? client.getPosition() : new SecureRandom().nextLong();
+    Request.ReadOptions options = chooseCut.get();
     Map<ReplicaSpec, Reply> replies =
         client.callAll(
             nodes,
             new Request.RetainSnapshot(
-                new Request.ReadOptions(position, maxStalenessNanos, PIN_WAIT_NANOS),
-                RetentionOptions.createForExport(
-                    snapshotId, owner, lease.toNanos(), diskBudgetBytes),
+                options,
+                new RetentionOptions(snapshotId, kind, "", owner, lease.toNanos(), diskBudgetBytes),
                 true));
     try {
       return new DurableCut(
           snapshotId,
-          position,
+          options.position(),
           candidates.stream().map(replicas -> confirmShard(replicas, replies)).toList());
     } catch (ExportException e) {
       client.releaseCut(snapshotId);
+      if (isExact && replies.values().stream().anyMatch(Reply.TooOld.class::isInstance)) {
+        throw ClusterError.SNAPSHOT_UNAVAILABLE.toException(
+            "The token's cut is too old: it is %d s behind, and replicas keep about 7 s of history"
+                .formatted(
+                    Duration.ofNanos(client.getPosition() - options.position()).toSeconds()));
+      }
       throw e;
     }
+  }
+
+  private static long findNewestNamedCutId(Reply.@Nullable SnapshotList list) {
+    return Stream.ofNullable(list)
+        .flatMap(present -> present.cuts().stream())
+        .filter(cut -> cut.kind() == SnapshotKind.NAMED)
+        .mapToLong(RetainedSnapshotStatus::id)
+        .reduce(0, Math::max);
   }
 
   private List<ReplicaSpec> chooseHolders(int shard, Map<ReplicaSpec, Reply.SnapshotList> roles) {
@@ -98,6 +155,8 @@ public final class SnapshotRetainer {
         (role.primary() ? primaries : replicas).add(replica);
       }
     }
+    // An incremental export needs a replica that holds both of its cuts.
+    replicas.sort(Comparator.comparingLong(replica -> -findNewestNamedCutId(roles.get(replica))));
     // The primary may be the only current replica of its site. It serves no reads.
     List<ReplicaSpec> holders = new ArrayList<>(replicas);
     holders.addAll(primaries);

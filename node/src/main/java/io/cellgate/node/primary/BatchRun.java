@@ -7,11 +7,11 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
-import io.cellgate.core.shard.SplittableProgram;
+import io.cellgate.node.service.BulkTransactions;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.service.RowLoader;
 import io.cellgate.node.state.Suspension;
-import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
@@ -22,9 +22,11 @@ import org.jspecify.annotations.Nullable;
 /** One Execute request on a primary: it runs the program, waiting and rerunning as needed. */
 final class BatchRun {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
-  private static final long FIRST_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(30);
-  private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
-  private static final int MAX_PROBE_HOPS = 32;
+
+  /** Repeated probes find the few cycles that no new wait or grant reveals. The delay doubles. */
+  private static final long MIN_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final long MAX_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(800);
 
   /** After so many lock waits a batch keeps every lock that it got, so that it makes progress. */
   private static final int MAX_WAITS_WITH_RELEASE = 8;
@@ -33,12 +35,17 @@ final class BatchRun {
   private final PrimaryTerm term;
   private final OpenTransaction transaction;
   private final ReadValidator validator;
+  private final RowLoader loader;
   private final Call call;
   private final Request.Execute request;
   private final long deadlineNanoTime;
   private long snapshot;
   private @Nullable LockRequest awaitedLock;
   private int lockWaitCount;
+
+  /** The probes that have passed the present wait. */
+  private final RecentProbes probes = new RecentProbes();
+
   private @Nullable SplitPage split;
   private Cancellable wakeup = Cancellable.NONE;
   private Cancellable timer = Cancellable.NONE;
@@ -53,6 +60,7 @@ final class BatchRun {
     this.term = term;
     this.transaction = transaction;
     this.validator = new ReadValidator(context, term.getCommits(), transaction);
+    this.loader = new RowLoader(context);
     this.call = call;
     this.request = request;
     this.deadlineNanoTime = context.loop().nanoTime() + request.waitNanos();
@@ -61,12 +69,11 @@ final class BatchRun {
 
   void start() {
     transaction.running = this;
-    transaction.setStatement(request.statement(), context.log().getCommitted().position());
+    transaction.setStatement(request.statement(), term.getCommits().getAcknowledgedLimit());
     transaction.discardReadsFrom(request.batch());
     transaction.discardWritesFrom(Math.min(request.batch(), request.firstDiscardedBatch()));
     if (request.works().size() == 1) {
-      SplittableProgram program = context.programs().findSplittable(request.works().getFirst());
-      split = program == null ? null : new SplitPage(program, request.works().getFirst());
+      split = SplitPage.tryCreate(context, request.works().getFirst());
     }
     runBatch();
   }
@@ -90,10 +97,16 @@ final class BatchRun {
 
   private void runBatch() {
     stopWaiting();
-    discardParts();
+    if (split != null && split.hasUnlockedReads()) {
+      discardParts();
+    }
     if (!call.connection().isWritable() && term.hasRecentLargeResult()) {
       scheduleRetry(
           ClusterError.OVERLOADED, "has more replies for this router than the network carries");
+      return;
+    }
+    if (!isAdmitted()) {
+      scheduleRetry(ClusterError.OVERLOADED, "has no memory until older transactions end");
       return;
     }
     try {
@@ -109,6 +122,7 @@ final class BatchRun {
         }
         case Suspension.OnLock onLock ->
             awaitLock(new LockRequest(onLock.getKey(), onLock.getMode(), onLock.isInsert()));
+        case Suspension.OnDisk miss -> loadRows(miss, this::runBatch);
         case Suspension.OnMemory _ ->
             scheduleRetry(
                 ClusterError.OVERLOADED, "is receiving more writes than its memory holds");
@@ -116,7 +130,37 @@ final class BatchRun {
     }
   }
 
+  private boolean isAdmitted() {
+    BulkTransactions bulk = context.loop().getBudgets().bulkTransactions();
+    long byteCount = transaction.getMemoryBytes();
+    return !bulk.isBulk(byteCount)
+        || request.works().isEmpty()
+        || bulk.tryRun(
+            transaction,
+            transaction.owner.id,
+            byteCount,
+            context.loop().nanoTime(),
+            context.loop().guardTask(() -> runIfCurrent(() -> term.abortForMemory(transaction))));
+  }
+
+  /** The transaction keeps its locks meanwhile. */
+  private void loadRows(Suspension.OnDisk miss, Runnable onLoaded) {
+    loader.load(
+        request.works(),
+        miss,
+        RowLoader.LONG_WAIT_NANOS,
+        () -> context.primaryQueue().submit(context.loop().guardTask(() -> runIfCurrent(onLoaded))),
+        refusal -> runIfCurrent(() -> term.abort(transaction, refusal)));
+  }
+
+  private void runIfCurrent(Runnable step) {
+    if (equals(transaction.running)) {
+      step.run();
+    }
+  }
+
   private void awaitLock(LockRequest lock) {
+    loader.discardRows();
     LockTable locks = term.getLocks();
     if (++lockWaitCount <= MAX_WAITS_WITH_RELEASE) {
       transaction.releaseUnclaimedKeys(locks);
@@ -133,10 +177,11 @@ final class BatchRun {
               }
               scheduleRun();
             });
-    timer =
-        context
-            .loop()
-            .schedule(Math.min(FIRST_PROBE_DELAY_NANOS, getRemainingNanos()), this::checkLockWait);
+    scheduleProbe(MIN_PROBE_DELAY_NANOS);
+    // The usual waiter for a hot row holds no lock on any shard, and so closes no cycle.
+    if (request.commitId() == null || transaction.hasLocks()) {
+      term.getDeadlockDetector().startProbe(transaction);
+    }
   }
 
   /** Returns true if the snapshot moved and the programs must run again. */
@@ -150,13 +195,7 @@ final class BatchRun {
     // A commit returns no rows, so it depends only on the transaction's locks.
     boolean onlyEnds = request.ends() && request.works().isEmpty();
     if (snapshot > transaction.snapshot && !onlyEnds && !validator.validate(snapshot)) {
-      term.abort(
-          transaction,
-          new Reply.Failed(
-              ClusterError.CONFLICT,
-              "Rolled back: a row or table that the transaction read on shard "
-                  + context.spec().shard()
-                  + " has changed since, or its snapshot expired; try restarting transaction"));
+      term.abort(transaction, validator.createConflictReply());
       return false;
     }
     transaction.snapshot = snapshot;
@@ -169,7 +208,7 @@ final class BatchRun {
     DatabaseException error = null;
     for (int index = 0; index < request.works().size() && error == null; index++) {
       ShardRequest work = split == null ? request.works().get(index) : split.getNextPart();
-      Reply result = context.programs().run(work, view);
+      Reply result = loader.run(work, view);
       term.recordResult(result);
       if (result instanceof Reply.Rows rows) {
         pages.add(rows.page());
@@ -179,6 +218,9 @@ final class BatchRun {
     }
     if (view.getRequiredSnapshot() > snapshot) {
       snapshot = view.getRequiredSnapshot();
+      return true;
+    }
+    if (error != null && discardParts()) {
       return true;
     }
     if (split != null && error == null) {
@@ -199,13 +241,25 @@ final class BatchRun {
     }
   }
 
-  /** On any obstacle the page starts again in one piece, so splitting changes no outcome. */
+  /**
+   * The earlier parts stay after a wait for the disk, and after another obstacle if locks protect
+   * all that they read. Otherwise, and after an error, the page starts again in one piece, so
+   * splitting changes no outcome.
+   */
   private void runNextPart(SplitPage parts) {
     if (!equals(transaction.running)) {
       return;
     }
     TransactionView view = new TransactionView(context, term, transaction);
-    Page part = tryRunPart(parts.getNextPart(), view);
+    Page part;
+    try {
+      part = tryRunPart(parts.getNextPart(), view);
+    } catch (Suspension.OnDisk miss) {
+      loadRows(miss, () -> runNextPart(parts));
+      return;
+    } catch (Suspension _) {
+      part = null;
+    }
     if (part == null) {
       runBatch();
     } else {
@@ -214,30 +268,29 @@ final class BatchRun {
   }
 
   private @Nullable Page tryRunPart(ShardRequest work, TransactionView view) {
-    try {
-      return snapshot >= context.state().getVersions().getFloorPosition()
-              && context.programs().run(work, view) instanceof Reply.Rows rows
-              && view.getRequiredSnapshot() <= snapshot
-          ? rows.page()
-          : null;
-    } catch (Suspension _) {
-      return null;
-    }
+    return snapshot >= context.state().getVersions().getFloorPosition()
+            && loader.run(work, view) instanceof Reply.Rows rows
+            && view.getRequiredSnapshot() <= snapshot
+        ? rows.page()
+        : null;
   }
 
-  private void discardParts() {
-    if (split != null && !split.getViews().isEmpty()) {
-      transaction.discardWritesFrom(request.batch());
-      split = null;
+  /** Returns whether there was a part to discard. */
+  private boolean discardParts() {
+    if (split == null || split.getViews().isEmpty()) {
+      return false;
     }
+    transaction.discardWritesFrom(request.batch());
+    split = null;
+    return true;
   }
 
   private void completeBatch(
       TransactionView view, List<Page> pages, @Nullable DatabaseException error) {
-    boolean ends =
-        request.ends()
-            && error == null
-            && pages.stream().allMatch(page -> page.continuation() == null);
+    boolean ends = request.ends() && error == null;
+    for (Page page : pages) {
+      ends &= page.continuation() == null;
+    }
     if (error == null) {
       view.keepWrites(request.batch());
     }
@@ -250,6 +303,7 @@ final class BatchRun {
       return;
     }
     if (!context.log().hasLease()) {
+      discardParts();
       transaction.discardWritesFrom(request.batch());
       pollForQuorum();
       return;
@@ -268,6 +322,9 @@ final class BatchRun {
             transaction.hasWrites());
     if (ends) {
       term.close(transaction);
+    } else if (lockWaitCount > 0) {
+      // The rest of the queue now waits for this transaction.
+      term.getDeadlockDetector().startRemoteProbe(transaction);
     }
     term.getCommits()
         .whenApplied(
@@ -291,32 +348,31 @@ final class BatchRun {
             transaction.hasWrites()));
   }
 
-  /** Passes a probe for {@code initiator} to the owners that this batch waits for. */
-  void sendProbe(TransactionId initiator, int hopCount) {
-    if (awaitedLock == null || hopCount >= MAX_PROBE_HOPS) {
-      return;
-    }
-    for (LockOwner blocker : term.getLocks().findBlockers(awaitedLock, transaction.owner)) {
-      // Only the youngest transaction of a cycle gets its probe back, so only that one is aborted.
-      if (blocker.connection != null && blocker.id.compareTo(initiator) <= 0) {
-        NodeLink.writeFrame(
-            blocker.connection,
-            NodeLink.ONE_WAY,
-            context.clock(),
-            new Request.DeadlockProbe(initiator, blocker.id, hopCount + 1));
-      }
-    }
+  boolean isWaitingForLock() {
+    return awaitedLock != null;
   }
 
-  private void checkLockWait() {
+  /** Returns the owners that this batch waits for, or none if {@code probeId} has asked before. */
+  List<LockOwner> findBlockersOnce(long probeId) {
+    if (awaitedLock == null || !probes.addProbe(probeId)) {
+      return List.of();
+    }
+    return term.getLocks().findBlockers(awaitedLock, transaction.owner);
+  }
+
+  private void scheduleProbe(long delayNanos) {
+    timer =
+        context
+            .loop()
+            .schedule(Math.min(delayNanos, getRemainingNanos()), () -> checkLockWait(delayNanos));
+  }
+
+  private void checkLockWait(long elapsedDelayNanos) {
     if (getRemainingNanos() == 0) {
       failLockWait();
     } else {
-      sendProbe(transaction.owner.id, 0);
-      timer =
-          context
-              .loop()
-              .schedule(Math.min(PROBE_INTERVAL_NANOS, getRemainingNanos()), this::checkLockWait);
+      scheduleProbe(Math.min(2 * elapsedDelayNanos, MAX_PROBE_DELAY_NANOS));
+      term.getDeadlockDetector().startProbe(transaction);
     }
   }
 
@@ -345,13 +401,7 @@ final class BatchRun {
   private void scheduleRun() {
     timer.cancel();
     awaitedLock = null;
-    context
-        .loop()
-        .execute(() -> {
-          if (equals(transaction.running)) {
-            runBatch();
-          }
-        });
+    context.loop().execute(() -> runIfCurrent(this::runBatch));
   }
 
   private void stopWaiting() {

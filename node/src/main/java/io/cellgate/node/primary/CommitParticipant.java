@@ -8,7 +8,6 @@ import io.cellgate.core.shard.LockMode;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.Command;
-import io.cellgate.node.state.Fragments;
 import io.cellgate.node.state.Intent;
 import io.cellgate.node.state.IntentIndex;
 import io.cellgate.node.state.ShardState;
@@ -19,13 +18,15 @@ import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
-import java.util.Arrays;
-import java.util.Comparator;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -40,21 +41,44 @@ final class CommitParticipant {
    */
   private static final long CLOSE_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
+  /** The same for PREPAREs in other sites, which follow by half of the usual round trip. */
+  private static final long REMOTE_CLOSE_DELAY_NANOS = MILLISECONDS.toNanos(25);
+
   /** Work that waits for the entry {@code index} to be applied. */
-  private record Continuation(long index, long sequence, Runnable onApplied, Runnable onDeposed) {}
+  private record Continuation(long index, long sequence, Runnable onApplied, Runnable onDeposed)
+      implements Comparable<Continuation> {
+    @Override
+    public int compareTo(Continuation other) {
+      int order = Long.compare(index, other.index);
+      return order != 0 ? order : Long.compare(sequence, other.sequence);
+    }
+  }
+
+  /**
+   * An entry that is appended and not applied.
+   *
+   * @param recordId the transaction whose commit, PREPARE or fence it is, if any
+   * @param intent its writes, if any, which take {@code byteCount}
+   */
+  private record UnappliedEntry(
+      long index, @Nullable TransactionId recordId, @Nullable Intent intent, long byteCount) {}
 
   /** An appended PREPARE with no appended RESOLVE. It holds its locks. */
-  private record Unresolved(LockOwner owner, List<Write> writes, long position) {}
+  private record Unresolved(LockOwner owner, Command.WriteSet writeSet, long position) {}
 
   private final NodeContext context;
   private final ShardState state;
   private final LockTable locks;
+  private final CommitEncoder encoder;
   private final IntentIndex unapplied = new IntentIndex();
   private final Map<TransactionId, Long> unappliedIndexes = new HashMap<>();
   private final Map<TransactionId, Unresolved> unresolved = new HashMap<>();
-  private final PriorityQueue<Continuation> continuations =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Continuation::index).thenComparingLong(Continuation::sequence));
+
+  /** Those of {@link #unresolved} that have an appended fence. */
+  private final Set<TransactionId> withdrawnIds = new HashSet<>();
+
+  private final PriorityQueue<Continuation> continuations = new PriorityQueue<>();
+  private final Deque<UnappliedEntry> unappliedEntries = new ArrayDeque<>();
   private final LongAdder singleShardCommits;
   private final LongAdder prepares;
   private long lastSequence;
@@ -71,6 +95,7 @@ final class CommitParticipant {
     this.context = context;
     this.state = context.state();
     this.locks = locks;
+    this.encoder = new CommitEncoder(context);
     this.appendedWatermark = state.getOutcomes().getWatermark();
     this.singleShardCommits = context.counters().getCounter("node_single_shard_commits_total");
     this.prepares = context.counters().getCounter("node_prepares_total");
@@ -81,15 +106,19 @@ final class CommitParticipant {
       writes.forEach(write -> locks.grant(write.key(), LockMode.EXCLUSIVE, owner));
       command.lockedKeys().forEach(key -> locks.grant(key, LockMode.EXCLUSIVE, owner));
       command.rangeLocks().forEach(lock -> locks.grant(lock, owner));
-      addUnresolved(command.id(), owner, writes, prepared.intent().getPosition());
+      addUnresolved(command.id(), owner, command.writeSet(), prepared.intent().getPosition());
+      if (state.isWithdrawn(command.id())) {
+        withdrawnIds.add(command.id());
+      }
     }
     this.releasePosition = state.getClosedPosition();
   }
 
-  private void addUnresolved(TransactionId id, LockOwner owner, List<Write> writes, long position) {
+  private void addUnresolved(
+      TransactionId id, LockOwner owner, Command.WriteSet writeSet, long position) {
     owner.connection = null;
-    owner.prepare = new Intent(writes, position, Intent.UNDECIDED, 0);
-    unresolved.put(id, new Unresolved(owner, writes, position));
+    owner.prepare = new Intent(writeSet.writes(), position, Intent.UNDECIDED, 0);
+    unresolved.put(id, new Unresolved(owner, writeSet, position));
   }
 
   long getReleasePosition() {
@@ -101,12 +130,24 @@ final class CommitParticipant {
   }
 
   long getUnappliedBytes() {
-    return unappliedBytes;
+    return unappliedBytes + encoder.getTransactionBytes();
+  }
+
+  boolean isEncoding() {
+    return encoder.getTransactionBytes() > 0;
   }
 
   /** The next primary starts above this bound, and this one appends above its clock. */
   boolean canServeSnapshot(long snapshot) {
     return snapshot <= getMaxSnapshot();
+  }
+
+  /**
+   * Returns a position at or above the record of every acknowledged write. The commit position
+   * would be too low: a router can learn of a commit from a follower before this primary does.
+   */
+  long getAcknowledgedLimit() {
+    return context.log().getLastAppended().position();
   }
 
   long getMaxSnapshot() {
@@ -131,6 +172,20 @@ final class CommitParticipant {
       TransactionId id,
       List<Integer> participants,
       byte[] output) {
+    encoder.encodeCommit(
+        transaction,
+        id,
+        participants,
+        output,
+        encoded -> appendCommit(call, transaction, id, encoded));
+  }
+
+  private void appendCommit(
+      Call call, OpenTransaction transaction, TransactionId id, CommitEncoder.Encoded encoded) {
+    if (deposed) {
+      call.reply(new Reply.Unavailable(false));
+      return;
+    }
     String abortReason = findAbortReason(transaction, id);
     if (abortReason != null) {
       locks.releaseAll(transaction.owner);
@@ -138,40 +193,29 @@ final class CommitParticipant {
           ClusterError.CONFLICT, "Rolled back: " + abortReason + "; try restarting transaction");
       return;
     }
-    Command.WriteSet writeSet = transaction.getWriteSet();
-    if (participants.size() == 1) {
-      LogEntry entry = appendRecord(id, new Command.Commit(id, writeSet, output));
+    Command.WriteSet writeSet = encoded.writeSet();
+    LogEntry entry = appendRecord(id, encoded.payloads());
+    state.getDecoder().recordAppend(entry.getId(), encoded.command());
+    if (encoded.command() instanceof Command.Commit) {
       addUnapplied(
           entry,
           new Intent(writeSet.writes(), entry.position(), entry.position(), entry.index()),
-          writeSet.writes());
+          writeSet);
       releasePosition = entry.position();
       locks.releaseAll(transaction.owner);
       singleShardCommits.increment();
     } else {
-      LogEntry entry =
-          appendRecord(id, transaction.createPrepare(id, writeSet, participants, locks));
       addUnapplied(
           entry,
           new Intent(writeSet.writes(), entry.position(), Intent.UNDECIDED, entry.index()),
-          writeSet.writes());
-      addUnresolved(id, transaction.owner, writeSet.writes(), entry.position());
+          writeSet);
+      addUnresolved(id, transaction.owner, writeSet, entry.position());
       prepares.increment();
       context.loop().schedule(CLOSE_DELAY_NANOS, this::requestRecentClosedPosition);
+      context.loop().schedule(REMOTE_CLOSE_DELAY_NANOS, this::requestRecentClosedPosition);
       whenApplied(entry.index(), this::requestRecentClosedPosition, () -> {});
     }
-    replyWithOutcome(call, id, computeKeyHashes(writeSet));
-  }
-
-  /** Returns what the router remembers of a write, so that its later reads see it. */
-  private static int @Nullable [] computeKeyHashes(Command.WriteSet writeSet) {
-    List<Write> writes = writeSet.writes();
-    if (writes.size() > Outcome.MAX_KEY_HASHES) {
-      return null;
-    }
-    int[] keyHashes = new int[writes.size()];
-    Arrays.setAll(keyHashes, index -> ByteKey.computeHash(writes.get(index).key()));
-    return keyHashes;
+    replyWithOutcome(call, id, writeSet.computeKeyHashes());
   }
 
   /**
@@ -190,11 +234,39 @@ final class CommitParticipant {
       byte[] key = guard.getKey().bytes();
       if (unapplied.findBlocking(key, Long.MAX_VALUE) != null
           || state.getInDoubt().findBlocking(key, Long.MAX_VALUE) != null
-          || !Arrays.equals(state.getVersions().get(key, Long.MAX_VALUE), guard.getValue())) {
+          || !state
+              .getVersions()
+              .hasKeptValue(key, guard.getValue(), transaction.guardSnapshot, Long.MAX_VALUE)) {
         return "a table definition changed during the transaction";
       }
     }
     return null;
+  }
+
+  /**
+   * Applies a router's decision, unless its votes may be older than a forced recovery: that of
+   * another participant, which made this shard withdraw its vote, or that of this shard, which
+   * raised the watermark. {@link InDoubtRecovery} then decides.
+   */
+  void resolveForRouter(Request.Resolve request) {
+    TransactionId id = request.commitId();
+    if (deposed || encoder.tryDefer(id, () -> resolveForRouter(request))) {
+      return;
+    }
+    if (!isWithdrawn(id) && id.position() >= appendedWatermark) {
+      resolve(id, request.commitPosition());
+    }
+  }
+
+  /** Logs a fence after the PREPARE of {@code id}, unless it has a RESOLVE. Idempotent. */
+  void withdrawVote(TransactionId id) {
+    if (isUnresolved(id) && withdrawnIds.add(id)) {
+      appendFence(id);
+    }
+  }
+
+  boolean isWithdrawn(TransactionId id) {
+    return withdrawnIds.contains(id);
   }
 
   /** Appends the RESOLVE of a decided transaction and passes its locks on. Idempotent. */
@@ -203,6 +275,7 @@ final class CommitParticipant {
     if (transaction == null) {
       return;
     }
+    withdrawnIds.remove(id);
     // The next writer of these rows must land above their commit position.
     context.clock().observe(commitPosition);
     LogEntry entry = context.log().append(new Command.Resolve(id, commitPosition).encode());
@@ -210,8 +283,8 @@ final class CommitParticipant {
       // The outcome is already final, so no reader depends on this entry.
       addUnapplied(
           entry,
-          new Intent(transaction.writes(), transaction.position(), commitPosition, 0),
-          transaction.writes());
+          new Intent(transaction.writeSet().writes(), transaction.position(), commitPosition, 0),
+          transaction.writeSet());
     }
     releasePosition = Math.max(releasePosition, commitPosition);
     locks.releaseAll(transaction.owner());
@@ -220,8 +293,15 @@ final class CommitParticipant {
 
   void queryStatus(Call call, Request.GetTransactionStatus request) {
     TransactionId id = request.commitId();
+    if (deposed) {
+      call.reply(new Reply.Unavailable(false));
+      return;
+    }
+    if (encoder.tryDefer(id, () -> queryStatus(call, request))) {
+      return;
+    }
     if (!hasRecord(id) && !state.getOutcomes().mayBeExpired(id, request.crossShard())) {
-      appendRecord(id, new Command.Fence(id));
+      appendFence(id);
       context.counters().getCounter("node_fences_total").increment();
     }
     replyWithOutcome(call, id);
@@ -264,6 +344,17 @@ final class CommitParticipant {
 
   /** Must be called after each applied entry. */
   void onApplied() {
+    while (!unappliedEntries.isEmpty()
+        && unappliedEntries.getFirst().index() <= state.getApplied().index()) {
+      UnappliedEntry entry = unappliedEntries.removeFirst();
+      if (entry.recordId() != null) {
+        unappliedIndexes.remove(entry.recordId(), entry.index());
+      }
+      if (entry.intent() != null) {
+        unapplied.remove(entry.intent());
+        unappliedBytes -= entry.byteCount();
+      }
+    }
     while (!continuations.isEmpty()
         && continuations.element().index() <= state.getApplied().index()) {
       continuations.remove().onApplied().run();
@@ -281,25 +372,24 @@ final class CommitParticipant {
     }
   }
 
-  private LogEntry appendRecord(TransactionId id, Command command) {
-    List<byte[]> payloads = Fragments.split(command, context.limits().maxEntryBytes());
-    payloads.subList(0, payloads.size() - 1).forEach(context.log()::append);
+  private void appendFence(TransactionId id) {
+    appendRecord(id, List.of(new Command.Fence(id).encode()));
+  }
+
+  private LogEntry appendRecord(TransactionId id, List<byte[]> payloads) {
+    for (int index = 0; index < payloads.size() - 1; index++) {
+      context.log().append(payloads.get(index));
+    }
     LogEntry entry = context.log().append(payloads.getLast());
     unappliedIndexes.put(id, entry.index());
-    whenApplied(entry.index(), () -> unappliedIndexes.remove(id), () -> {});
+    unappliedEntries.addLast(new UnappliedEntry(entry.index(), id, null, 0));
     return entry;
   }
 
-  private void addUnapplied(LogEntry entry, Intent intent, List<Write> writes) {
-    long byteCount = Write.sumMemoryBytes(writes);
+  private void addUnapplied(LogEntry entry, Intent intent, Command.WriteSet writeSet) {
+    long byteCount = writeSet.memoryBytes();
     unapplied.add(intent);
     unappliedBytes += byteCount;
-    whenApplied(
-        entry.index(),
-        () -> {
-          unapplied.remove(intent);
-          unappliedBytes -= byteCount;
-        },
-        () -> {});
+    unappliedEntries.addLast(new UnappliedEntry(entry.index(), null, intent, byteCount));
   }
 }

@@ -213,8 +213,10 @@ final class CurrentReader implements LockingReader {
     for (VersionChain chain : versions.findChainsAbove(range, transaction.snapshot)) {
       requireSnapshot(chain.getNewest().commitPosition());
     }
-    if (locksRanges) {
-      locks.grant(new RangeLock(range, locking.mode()), transaction.owner);
+    if (locksRanges
+        && locks.grant(new RangeLock(range, locking.mode()), transaction.owner)
+        && !isReadCommitted) {
+      coverPreviousHolders();
     }
   }
 
@@ -238,7 +240,7 @@ final class CurrentReader implements LockingReader {
 
   /** A previous holder may have written on other shards, which the statement must then see. */
   private void coverPreviousHolders() {
-    if (isReadCommitted && hasUnlockedReads) {
+    if ((isReadCommitted && hasUnlockedReads) || transaction.statement.followsLocks()) {
       requireSnapshot(commits.getReleasePosition());
     }
   }

@@ -4,16 +4,19 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.service.RowLoader;
 import io.cellgate.node.state.Suspension;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One ExecuteAndPrepare request, which runs a page per task and then logs its PREPARE. It never
- * waits: the other participants may be prepared already, and a PREPARE holds back every site's cut
- * and passes on no deadlock probe. On any obstacle it logs a fence, and the router starts again
- * with an ordinary Execute. See journal/commit-protocol.md.
+ * One ExecuteAndPrepare request, which runs a page, or a part of one, per task and then logs its
+ * PREPARE. It waits only for a disk that has no backlog: the other participants may be prepared
+ * already, and a PREPARE holds back every site's cut and passes on no deadlock probe. On any
+ * obstacle it logs a fence, and the router starts again with an ordinary Execute. See
+ * journal/commit-protocol.md.
  */
 final class DirectPrepare {
   private final NodeContext context;
@@ -23,6 +26,10 @@ final class DirectPrepare {
   private final Call call;
   private final Request.ExecuteAndPrepare request;
   private final OpenTransaction transaction;
+  private final RowLoader loader;
+
+  /** The page that is partly done, if any. */
+  private @Nullable SplitPage split;
 
   DirectPrepare(
       NodeContext context, PrimaryTerm term, Call call, Request.ExecuteAndPrepare request) {
@@ -30,6 +37,7 @@ final class DirectPrepare {
     this.term = term;
     this.commits = term.getCommits();
     this.locks = term.getLocks();
+    this.loader = new RowLoader(context);
     this.call = call;
     this.request = request;
     this.transaction =
@@ -37,18 +45,40 @@ final class DirectPrepare {
             call.connection(),
             request.commitId(),
             request.snapshot(),
-            context.log().getCommitted().position());
+            commits.getAcknowledgedLimit());
   }
 
   void runPagesFrom(int pageIndex) {
-    TransactionId id = request.commitId();
+    try {
+      runPage(pageIndex);
+    } catch (Suspension.OnDisk miss) {
+      loader.load(
+          request.works().subList(pageIndex, request.works().size()),
+          miss,
+          RowLoader.SHORT_WAIT_NANOS,
+          () -> runPagesFrom(pageIndex),
+          _ -> abortWithFence());
+    }
+  }
+
+  private void abortWithFence() {
     if (commits.isDeposed()) {
       call.reply(new Reply.Unavailable(false));
-    } else if (commits.hasRecord(id) || !tryExecute(request.works().get(pageIndex))) {
+    } else {
       locks.releaseAll(transaction.owner);
-      commits.queryStatus(call, new Request.GetTransactionStatus(id, true));
-    } else if (pageIndex + 1 < request.works().size()) {
-      context.loop().executeAfterIo(() -> runPagesFrom(pageIndex + 1));
+      commits.queryStatus(call, new Request.GetTransactionStatus(request.commitId(), true));
+    }
+  }
+
+  private void runPage(int pageIndex) {
+    TransactionId id = request.commitId();
+    if (commits.isDeposed()
+        || commits.hasRecord(id)
+        || !tryExecute(request.works().get(pageIndex))) {
+      abortWithFence();
+    } else if (split != null || pageIndex + 1 < request.works().size()) {
+      int nextIndex = split == null ? pageIndex + 1 : pageIndex;
+      context.primaryQueue().enqueue(context.loop().guardTask(() -> runPagesFrom(nextIndex)));
     } else {
       commits.commit(call, transaction, id, request.participants(), new byte[0]);
     }
@@ -63,13 +93,18 @@ final class DirectPrepare {
     context.clock().observe(snapshot);
     TransactionView view = new TransactionView(context, term, transaction);
     try {
-      if (context.programs().run(work, view) instanceof Reply.Rows(Page page, _)
-          && page.continuation() == null
-          && view.getRequiredSnapshot() == snapshot) {
-        view.keepWrites(0);
-        return true;
+      SplitPage parts = split == null ? SplitPage.tryCreate(context, work) : split;
+      ShardRequest part = parts == null ? work : parts.getNextPart();
+      if (!(loader.run(part, view) instanceof Reply.Rows(Page output, _))
+          || view.getRequiredSnapshot() != snapshot) {
+        return false;
       }
-      return false;
+      view.keepWrites(0);
+      Page page = parts == null ? output : parts.addPart(view, output);
+      split = parts == null || parts.isComplete() ? null : parts;
+      return split != null || page.continuation() == null;
+    } catch (Suspension.OnDisk miss) {
+      throw miss;
     } catch (Suspension _) {
       return false;
     }

@@ -18,8 +18,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Supplier;
 
-/** Decides the transactions whose RESOLVE is overdue by asking their other participants. */
+/**
+ * Decides the transactions whose RESOLVE is overdue by asking their other participants.
+ *
+ * <p>A participant that no longer knows a transaction may have lost its PREPARE in a forced
+ * recovery, after someone counted that vote. So the others first withdraw their votes, and abort
+ * only once all have: from then on none can be the first to commit. See journal/forced-recovery.md.
+ */
 final class InDoubtRecovery {
   private static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_NANOS = SECONDS.toNanos(1);
@@ -39,11 +46,15 @@ final class InDoubtRecovery {
    */
   private static final int EARLIER_TERM_TIMEOUT_DIVISOR = 3;
 
-  /** Older votes are asked for again before they decide: a forced recovery may have undone them. */
+  /** Older votes are asked for again, to avoid a commit of which a forced recovery lost a part. */
   private static final long MAX_VOTE_AGE_NANOS = SECONDS.toNanos(3);
 
   private static final class StatusQuery {
     final List<Integer> participants;
+
+    /** Whether this shard had withdrawn its vote before it sent any request of this query. */
+    final boolean isWithdrawn;
+
     PrepareVotes votes;
     long votesExpiryNanoTime;
 
@@ -56,7 +67,8 @@ final class InDoubtRecovery {
     /** The shards that the present attempt has yet to ask. */
     final Queue<Integer> unaskedShards = new ArrayDeque<>();
 
-    StatusQuery(List<Integer> participants, long nextAttemptNanoTime) {
+    StatusQuery(List<Integer> participants, boolean isWithdrawn, long nextAttemptNanoTime) {
+      this.isWithdrawn = isWithdrawn;
       this.participants = participants;
       this.votes = new PrepareVotes(participants);
       this.votesExpiryNanoTime = nextAttemptNanoTime + maxVoteAgeNanos;
@@ -81,7 +93,7 @@ final class InDoubtRecovery {
   }
 
   private final NodeContext context;
-  private final Topology topology;
+  private final Supplier<Topology> topology;
   private final Network network;
   private final CommitParticipant commits;
   private final long termStartPosition;
@@ -89,7 +101,10 @@ final class InDoubtRecovery {
   private final Map<String, NodeLink> links = new LinkedHashMap<>();
 
   InDoubtRecovery(
-      NodeContext context, Topology topology, Network network, CommitParticipant commits) {
+      NodeContext context,
+      Supplier<Topology> topology,
+      Network network,
+      CommitParticipant commits) {
     this.context = context;
     this.topology = topology;
     this.network = network;
@@ -133,8 +148,11 @@ final class InDoubtRecovery {
     List<Integer> participants = prepared.command().participants();
     List<Integer> deciders = participants.subList(0, Math.min(DECIDER_COUNT, participants.size()));
     long delayNanos = (participants.size() - deciders.size()) * DELAY_PER_EXTRA_PARTICIPANT_NANOS;
-    StatusQuery statusQuery =
-        statusQueries.computeIfAbsent(id, _ -> new StatusQuery(participants, now + delayNanos));
+    StatusQuery statusQuery = statusQueries.get(id);
+    if (statusQuery == null || statusQuery.isWithdrawn != commits.isWithdrawn(id)) {
+      statusQuery = new StatusQuery(participants, commits.isWithdrawn(id), now + delayNanos);
+      statusQueries.put(id, statusQuery);
+    }
     boolean isWide = participants.size() > deciders.size();
     if (statusQuery.unaskedShards.isEmpty()) {
       if (now - statusQuery.nextAttemptNanoTime < 0) {
@@ -142,8 +160,11 @@ final class InDoubtRecovery {
       }
       recordOutcome(
           id,
+          statusQuery,
           context.spec().shard(),
-          new Outcome(Outcome.State.PREPARED, prepared.intent().getPosition()));
+          new Outcome(
+              statusQuery.isWithdrawn ? Outcome.State.WITHDRAWN : Outcome.State.PREPARED,
+              prepared.intent().getPosition()));
       // After a failover the other decider usually has the decision, so it is asked alone at first.
       boolean asksAll =
           statusQuery.votes.hasExpiredVote()
@@ -155,9 +176,10 @@ final class InDoubtRecovery {
     while (!statusQuery.unaskedShards.isEmpty() && (!isWide || budget.hasCapacity())) {
       int shard = statusQuery.unaskedShards.remove();
       int oldLinkCount = links.size();
-      askShard(id, shard);
+      askShard(id, statusQuery, shard);
       if (isWide) {
-        budget.recordRequests(topology.getReplicas(shard).size(), links.size() - oldLinkCount);
+        budget.recordRequests(
+            topology.get().getReplicas(shard).size(), links.size() - oldLinkCount);
       }
     }
     statusQuery.nextAttemptNanoTime =
@@ -168,22 +190,35 @@ final class InDoubtRecovery {
    * Asks all replicas at once: only the primary answers, and an unresponsive former one delays
    * nothing.
    */
-  private void askShard(TransactionId id, int shard) {
-    for (ReplicaSpec replica : topology.getReplicas(shard)) {
+  private void askShard(TransactionId id, StatusQuery statusQuery, int shard) {
+    for (ReplicaSpec replica : topology.get().getReplicas(shard)) {
       getLink(replica.id())
           .call(
-              new Request.GetTransactionStatus(id, true),
+              statusQuery.isWithdrawn
+                  ? new Request.WithdrawVote(id)
+                  : new Request.GetTransactionStatus(id, true),
               reply -> {
                 if (reply instanceof Outcome outcome) {
-                  recordOutcome(id, shard, outcome);
+                  recordOutcome(id, statusQuery, shard, outcome);
                 }
               });
     }
   }
 
-  private void recordOutcome(TransactionId id, int shard, Outcome outcome) {
-    StatusQuery statusQuery = statusQueries.get(id);
-    if (statusQuery == null) {
+  private void recordOutcome(
+      TransactionId id, StatusQuery statusQuery, int shard, Outcome outcome) {
+    // An answer to a request from before the withdrawal may be older than the forced recovery.
+    if (!statusQueries.containsKey(id) || statusQuery.isWithdrawn != commits.isWithdrawn(id)) {
+      return;
+    }
+    if (statusQuery.isWithdrawn && outcome.state() == Outcome.State.PREPARED) {
+      // That shard has appended a RESOLVE, and answers with its outcome at the next attempt.
+      return;
+    }
+    if (!statusQuery.isWithdrawn
+        && (outcome.state() == Outcome.State.EXPIRED
+            || outcome.state() == Outcome.State.WITHDRAWN)) {
+      commits.withdrawVote(id);
       return;
     }
     statusQuery.votes.record(shard, outcome);

@@ -1,11 +1,14 @@
 package io.cellgate.node.primary;
 
+import io.cellgate.core.codec.ByteKey;
 import io.cellgate.node.state.Intent;
 import io.cellgate.node.state.RangeLock;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The holder of a set of locks: an open transaction, and later its PREPARE. */
@@ -14,6 +17,9 @@ final class LockOwner {
 
   /** In the order of acquisition, like {@link #ranges}. */
   final List<byte[]> keys = new ArrayList<>();
+
+  /** Those of {@link #keys} that are not locked exclusively, or null if there never was one. */
+  private @Nullable Set<ByteKey> sharedKeys;
 
   final List<RangeLock> ranges = new ArrayList<>(0);
 
@@ -29,8 +35,31 @@ final class LockOwner {
   /** Whether the owner has ended. Its locks block nobody, although their removal takes steps. */
   boolean isReleased;
 
+  /** Whether this is a {@link RowReservation}, which yields to the transaction of the same id. */
+  boolean isReservation;
+
   LockOwner(TransactionId id, @Nullable Connection connection) {
     this.id = id;
     this.connection = connection;
+  }
+
+  boolean isReservationOf(LockOwner other) {
+    return isReservation && id.equals(other.id);
+  }
+
+  boolean hasOnlySharedLock(byte[] key) {
+    return sharedKeys != null && sharedKeys.contains(new ByteKey(key));
+  }
+
+  void addSharedKey(byte[] key) {
+    if (sharedKeys == null) {
+      sharedKeys = new HashSet<>();
+    }
+    sharedKeys.add(new ByteKey(key));
+  }
+
+  /** Returns whether the owner had a shared lock on {@code key}. */
+  boolean removeSharedKey(byte[] key) {
+    return sharedKeys != null && sharedKeys.remove(new ByteKey(key));
   }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * journal/locking.md.
  */
 final class LockTable {
-  static final int MAX_RELEASES_PER_STEP = 1024;
+  static final int MAX_RELEASES_PER_STEP = 512;
 
   /** A waiter that already has a weaker lock on the key goes first, since the rest wait for it. */
   private record Waiter(
@@ -91,16 +91,18 @@ final class LockTable {
   }
 
   private static boolean isOtherActiveOwner(LockOwner holder, LockOwner owner) {
-    return !holder.equals(owner) && !holder.isReleased;
+    return !holder.equals(owner) && !holder.isReleased && !holder.isReservationOf(owner);
   }
 
   private boolean isHolder(byte[] key, LockOwner owner) {
-    return hasKeyLock(key, owner) || ranges.getHolders(key).containsKey(owner);
+    LockOwner exclusiveHolder = exclusiveHolders.get(key);
+    return hasKeyLock(key, owner)
+        || ranges.getHolders(key).containsKey(owner)
+        || (exclusiveHolder != null && exclusiveHolder.isReservationOf(owner));
   }
 
   boolean hasKeyLock(byte[] key, LockOwner owner) {
-    return hasExclusiveLock(key, owner)
-        || sharedHolders.getOrDefault(key, Set.of()).contains(owner);
+    return hasExclusiveLock(key, owner) || owner.hasOnlySharedLock(key);
   }
 
   boolean hasExclusiveLock(byte[] key, LockOwner owner) {
@@ -121,13 +123,14 @@ final class LockTable {
   boolean grant(byte[] key, LockMode mode, LockOwner owner) {
     boolean isNew;
     if (mode == LockMode.EXCLUSIVE) {
-      isNew =
-          !owner.equals(exclusiveHolders.put(key, owner))
-              && !sharedHolders.getOrDefault(key, Set.of()).contains(owner);
+      boolean isUpgrade = removeSharedLock(key, owner);
+      isNew = !owner.equals(exclusiveHolders.put(key, owner)) && !isUpgrade;
     } else {
-      isNew =
-          !hasExclusiveLock(key, owner)
-              && sharedHolders.computeIfAbsent(key, _ -> new LinkedHashSet<>(2)).add(owner);
+      isNew = !hasKeyLock(key, owner);
+      if (isNew) {
+        sharedHolders.computeIfAbsent(key, _ -> new LinkedHashSet<>(2)).add(owner);
+        owner.addSharedKey(key);
+      }
     }
     if (isNew) {
       owner.keys.add(key);
@@ -136,13 +139,17 @@ final class LockTable {
     return isNew;
   }
 
-  /** Gives {@code owner} a lock on a range in which nothing blocks it. */
-  void grant(RangeLock lock, LockOwner owner) {
-    if (!lock.range().isEmpty() && !ranges.isHeld(owner, lock)) {
+  /**
+   * Gives {@code owner} a lock on a range in which nothing blocks it. Returns whether it is new.
+   */
+  boolean grant(RangeLock lock, LockOwner owner) {
+    boolean isNew = !lock.range().isEmpty() && !ranges.isHeld(owner, lock);
+    if (isNew) {
       ranges.add(owner, lock);
       owner.ranges.add(lock);
       owner.keyBytes += lock.getKeyBytes();
     }
+    return isNew;
   }
 
   /**
@@ -161,7 +168,7 @@ final class LockTable {
     };
   }
 
-  /** Releases the locks of {@code owner}. Beyond the first few thousand, later tasks do so. */
+  /** Releases the locks of {@code owner}. Beyond the first few hundred, later tasks do so. */
   void releaseAll(LockOwner owner) {
     owner.isReleased = true;
     for (int count = 0; count < MAX_RELEASES_PER_STEP; count++) {
@@ -218,10 +225,19 @@ final class LockTable {
   }
 
   private void removeKeyLock(byte[] key, LockOwner owner) {
-    exclusiveHolders.remove(key, owner);
+    if (!removeSharedLock(key, owner)) {
+      exclusiveHolders.remove(key, owner);
+    }
+    grantWaiters(key);
+  }
+
+  private boolean removeSharedLock(byte[] key, LockOwner owner) {
+    if (!owner.removeSharedKey(key)) {
+      return false;
+    }
     sharedHolders.computeIfPresent(
         key, (_, holders) -> holders.remove(owner) && holders.isEmpty() ? null : holders);
-    grantWaiters(key);
+    return true;
   }
 
   private void grantWaiters(KeyRange range) {

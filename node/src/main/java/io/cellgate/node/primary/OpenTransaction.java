@@ -40,13 +40,13 @@ final class OpenTransaction {
   final LockOwner owner;
 
   /**
-   * The committed position at the snapshot's first request here, or 0 for a strong cut. A record at
-   * or below it may have been acknowledged before the snapshot was taken, so its version must be
-   * visible even if it is above the snapshot.
+   * The last appended position at the snapshot's first request here, or 0 for a strong cut. A
+   * record at or below it may have been acknowledged before the snapshot was taken, so its version
+   * must be visible even if it is above the snapshot.
    */
   long uncertaintyLimit;
 
-  /** The committed position at the statement's first request here. */
+  /** The last appended position at the statement's first request here. */
   long statementLimit;
 
   StatementOptions statement = StatementOptions.FIRST;
@@ -54,12 +54,19 @@ final class OpenTransaction {
   final NavigableMap<byte[], Write> writes = new TreeMap<>(KeyRange.KEY_ORDER);
   final List<Batched<KeyRange>> reads = new ArrayList<>();
   final Map<ByteKey, byte[]> guards = new LinkedHashMap<>();
+
+  /** The lowest snapshot at which one of the {@link #guards} was read. */
+  long guardSnapshot = Long.MAX_VALUE;
+
   private final List<Batched<Undo>> undoLog = new ArrayList<>();
   private final List<Batched<KeyRange>> discardedRanges = new ArrayList<>();
   private final List<ScanLock> scanLocks = new ArrayList<>(0);
 
   /** Locks that the running batch got by waiting, and has not asked for again. */
   private final Set<ByteKey> unclaimedKeys = new LinkedHashSet<>(0);
+
+  /** The probes sent to its router. Many waiters can lead one probe to this transaction. */
+  final RecentProbes forwardedProbes = new RecentProbes();
 
   private int statementRangeIndex;
   private long writeBytes;
@@ -82,14 +89,14 @@ final class OpenTransaction {
   }
 
   /** Takes the options of the next batch, which can start a statement and a snapshot. */
-  void setStatement(StatementOptions next, long committedPosition) {
+  void setStatement(StatementOptions next, long appendedPosition) {
     if (next.firstBatch() != statement.firstBatch()) {
-      statementLimit = committedPosition;
+      statementLimit = appendedPosition;
       statementRangeIndex = owner.ranges.size();
       scanLocks.clear();
     }
     if (next.snapshotBatch() != statement.snapshotBatch()) {
-      uncertaintyLimit = committedPosition;
+      uncertaintyLimit = appendedPosition;
     }
     if (next.isStrongCut()) {
       uncertaintyLimit = 0;
@@ -133,8 +140,10 @@ final class OpenTransaction {
 
   /** Releases the locks on rows that turned out to be deleted, or not to match. */
   void releaseUnclaimedKeys(LockTable locks) {
-    locks.releaseKeys(owner, unclaimedKeys);
-    unclaimedKeys.clear();
+    if (hasUnclaimedKeys()) {
+      locks.releaseKeys(owner, unclaimedKeys);
+      unclaimedKeys.clear();
+    }
   }
 
   boolean hasLocks() {
@@ -189,13 +198,13 @@ final class OpenTransaction {
 
   /** Returns the PREPARE of this transaction, with all its locks. */
   Command.Prepare createPrepare(
-      TransactionId id, Command.WriteSet writeSet, List<Integer> participants, LockTable locks) {
+      TransactionId id, Command.WriteSet writeSet, List<Integer> participants) {
     List<byte[]> exclusiveKeys = new ArrayList<>(0);
     List<RangeLock> rangeLocks = new ArrayList<>(owner.ranges);
     // Every written key is locked, so equal counts spare a large transaction the search.
     if (owner.keys.size() != writes.size()) {
       for (byte[] key : owner.keys) {
-        if (!locks.hasExclusiveLock(key, owner)) {
+        if (owner.hasOnlySharedLock(key)) {
           rangeLocks.add(new RangeLock(KeyRange.ofKey(key), LockMode.SHARED));
         } else if (!writes.containsKey(key)) {
           exclusiveKeys.add(key);
@@ -206,8 +215,11 @@ final class OpenTransaction {
   }
 
   Command.WriteSet getWriteSet() {
-    return new Command.WriteSet(
-        List.copyOf(writes.values()), discardedRanges.stream().map(Batched::value).toList());
+    List<KeyRange> ranges =
+        discardedRanges.isEmpty()
+            ? List.of()
+            : discardedRanges.stream().map(Batched::value).toList();
+    return new Command.WriteSet(new ArrayList<>(writes.values()), ranges);
   }
 
   private static <T> void removeFrom(List<Batched<T>> entries, int batch, Consumer<T> onRemoved) {

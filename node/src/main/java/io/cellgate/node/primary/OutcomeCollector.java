@@ -46,6 +46,9 @@ final class OutcomeCollector {
       if (!outcome.isBelow(watermark) || ids.size() == MAX_IDS_PER_ENTRY) {
         break;
       }
+      if (context.state().isWithdrawn(outcome.id())) {
+        continue;
+      }
       if (!outcome.isCommitted() || checkResolves(outcome, unconfirmedShards)) {
         ids.add(outcome.id());
       }

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,20 +41,20 @@ public final class PrimaryTerm {
   private final ResolveReports resolveReports;
   private final OutcomeCollector outcomeCollector;
   private final TransferGate transferGate;
-  private final HistoryLeases historyLeases;
+  private final DeadlockDetector deadlockDetector;
   private final Map<TransactionKey, OpenTransaction> transactions = new LinkedHashMap<>();
   private long largeResultExpiryNanoTime;
 
-  public PrimaryTerm(NodeContext context, Topology topology, Network network) {
+  public PrimaryTerm(NodeContext context, Supplier<Topology> topology, Network network) {
     this.context = context;
     this.largeResultExpiryNanoTime = context.loop().nanoTime();
     this.locks = new LockTable(context.loop()::executeAfterIo);
     this.commits = new CommitParticipant(context, locks);
     this.recovery = new InDoubtRecovery(context, topology, network, commits);
-    this.historyLeases = new HistoryLeases(context.loop());
+    this.deadlockDetector = new DeadlockDetector(context, this);
     this.resolveReports = new ResolveReports(context, topology, network);
     this.outcomeCollector =
-        new OutcomeCollector(context, topology.getShardCount(), commits, resolveReports);
+        new OutcomeCollector(context, topology.get().getShardCount(), commits, resolveReports);
     this.transferGate = new TransferGate(context);
   }
 
@@ -63,7 +64,11 @@ public final class PrimaryTerm {
       case Request.ExecuteAndPrepare prepare ->
           new DirectPrepare(context, this, call, prepare).runPagesFrom(0);
       case Request.Commit commit -> commit(call, commit);
-      case Request.Resolve resolve -> commits.resolve(resolve.commitId(), resolve.commitPosition());
+      case Request.Resolve resolve -> commits.resolveForRouter(resolve);
+      case Request.WithdrawVote(TransactionId id) -> {
+        commits.withdrawVote(id);
+        commits.queryStatus(call, new Request.GetTransactionStatus(id, true));
+      }
       case Request.GetTransactionStatus queryStatus -> commits.queryStatus(call, queryStatus);
       case Request.GetResolveReports _ -> call.reply(resolveReports.createReply());
       case Request.Rollback rollback -> {
@@ -80,17 +85,18 @@ public final class PrimaryTerm {
           transaction.running.cancel();
         }
       }
+      case Request.ReserveRow reserve ->
+          new RowReservation(context.loop(), locks, call, reserve).start();
       case Request.UnlockRanges unlock -> {
         OpenTransaction transaction = findTransaction(call, unlock.owner());
         if (transaction != null) {
           locks.releaseRanges(transaction.owner, 0, KeyRange.ALL_KEYS);
         }
       }
-      case Request.RetainHistory retain -> historyLeases.add(retain.snapshot());
       case Request.DeadlockProbe probe -> {
         OpenTransaction holder = findTransaction(call, probe.holder());
-        if (holder != null && holder.running != null) {
-          holder.running.sendProbe(probe.initiator(), probe.hopCount());
+        if (holder != null) {
+          deadlockDetector.followEdges(holder, probe);
         }
       }
     }
@@ -122,7 +128,13 @@ public final class PrimaryTerm {
               call.connection(),
               request.owner(),
               request.snapshot(),
-              context.log().getCommitted().position());
+              commits.getAcknowledgedLimit());
+      if (request.earlierReads() instanceof Request.EarlierReads(int firstBatch, long position)) {
+        // Their keys are unknown here, so the snapshot can move only past an unchanged shard.
+        transaction.snapshot = position;
+        transaction.setStatement(request.statement(), transaction.uncertaintyLimit);
+        transaction.addRead(firstBatch, KeyRange.ALL_KEYS);
+      }
       transactions.put(new TransactionKey(call.connection(), request.owner()), transaction);
     }
     new BatchRun(context, this, transaction, call, request).start();
@@ -179,7 +191,7 @@ public final class PrimaryTerm {
 
   /** Holds new transactions back, and returns whether the role may now move to another replica. */
   public boolean prepareTransfer() {
-    return transferGate.close() || transactions.isEmpty();
+    return transferGate.close() || (transactions.isEmpty() && !commits.isEncoding());
   }
 
   public void onDeposed() {
@@ -193,7 +205,6 @@ public final class PrimaryTerm {
     recovery.queryOverdueTransactions(recoveryBudget.createShare());
     outcomeCollector.collectOutcomes();
     resolveReports.requestMissingReport();
-    abortLargestTransactions(getTransactionBytes() - 2 * context.limits().maxTransactionBytes());
   }
 
   /** Returns the memory of the open transactions. */
@@ -220,25 +231,21 @@ public final class PrimaryTerm {
     while (excessBytes > 0 && !bySize.isEmpty()) {
       OpenTransaction largest = bySize.removeLast();
       excessBytes -= largest.getMemoryBytes();
-      abort(
-          largest,
-          new Reply.Failed(
-              ClusterError.OVERLOADED,
-              "Rolled back: open transactions exceed the memory of shard "
-                  + context.spec().shard()));
+      abortForMemory(largest);
     }
   }
 
-  /**
-   * Returns the lowest snapshot of an open transaction that is at or above {@code lowestPosition}.
-   */
-  public long findOldestSnapshot(long lowestPosition) {
-    return LongStream.concat(
-            transactions.values().stream().mapToLong(transaction -> transaction.snapshot),
-            historyLeases.getSnapshots())
-        .filter(snapshot -> snapshot >= lowestPosition)
-        .min()
-        .orElse(Long.MAX_VALUE);
+  void abortForMemory(OpenTransaction transaction) {
+    abort(
+        transaction,
+        new Reply.Failed(
+            ClusterError.OVERLOADED,
+            "Rolled back: open transactions exceed the memory of the node of shard "
+                + context.spec().shard()));
+  }
+
+  public LongStream getOpenSnapshots() {
+    return transactions.values().stream().mapToLong(transaction -> transaction.snapshot);
   }
 
   public int getOpenTransactionCount() {
@@ -271,6 +278,17 @@ public final class PrimaryTerm {
     return commits;
   }
 
+  DeadlockDetector getDeadlockDetector() {
+    return deadlockDetector;
+  }
+
+  /** Returns the open transaction of {@code owner}, or null if it has prepared or ended. */
+  @Nullable OpenTransaction findTransaction(LockOwner owner) {
+    return owner.connection == null
+        ? null
+        : transactions.get(new TransactionKey(owner.connection, owner.id));
+  }
+
   private void abortAll(Predicate<OpenTransaction> filter, Reply reply) {
     transactions.values().stream()
         .filter(filter)
@@ -284,6 +302,7 @@ public final class PrimaryTerm {
 
   private void removeTransaction(OpenTransaction transaction) {
     transactions.remove(new TransactionKey(transaction.connection, transaction.owner.id));
+    context.loop().getBudgets().bulkTransactions().remove(transaction);
   }
 
   private void failAsLost(Call call) {

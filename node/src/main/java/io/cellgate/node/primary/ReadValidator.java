@@ -1,6 +1,8 @@
 package io.cellgate.node.primary;
 
 import io.cellgate.core.codec.ByteKey;
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.service.NodeContext;
@@ -8,16 +10,31 @@ import io.cellgate.node.state.Suspension;
 import io.cellgate.storage.Version;
 import io.cellgate.storage.VersionChain;
 import io.cellgate.storage.VersionStore;
-import java.util.Arrays;
+import io.cellgate.transport.protocol.Reply;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether what a transaction has read on this shard also holds at a later cut. */
-record ReadValidator(NodeContext context, CommitParticipant commits, OpenTransaction transaction) {
+final class ReadValidator {
+  private final NodeContext context;
+  private final CommitParticipant commits;
+  private final OpenTransaction transaction;
+
+  /** The row that failed the last validation, if one did. */
+  private byte @Nullable [] changedKey;
+
+  ReadValidator(NodeContext context, CommitParticipant commits, OpenTransaction transaction) {
+    this.context = context;
+    this.commits = commits;
+    this.transaction = transaction;
+  }
+
   /**
    * Returns whether no row that was read without a lock, and no table version, changed from the
    * transaction's snapshot to {@code position}. Throws {@link Suspension} if that is undecided.
    */
   boolean validate(long position) {
+    changedKey = null;
     VersionStore versions = context.state().getVersions();
     for (OpenTransaction.Batched<KeyRange> read : transaction.reads) {
       if (transaction.snapshot < versions.getFloorPosition()) {
@@ -26,6 +43,7 @@ record ReadValidator(NodeContext context, CommitParticipant commits, OpenTransac
       for (VersionChain chain : versions.findChainsAbove(read.value(), transaction.snapshot)) {
         Version next = chain.findAbove(transaction.snapshot);
         if (next != null && next.commitPosition() <= position) {
+          changedKey = next.write().key();
           return false;
         }
       }
@@ -36,12 +54,25 @@ record ReadValidator(NodeContext context, CommitParticipant commits, OpenTransac
         || validateGuards(position);
   }
 
+  /** Returns the reply for a transaction that {@link #validate} has rejected. */
+  Reply createConflictReply() {
+    DatabaseException error =
+        ClusterError.CONFLICT.toException(
+            "Rolled back: a row or table that the transaction read on shard "
+                + context.spec().shard()
+                + " has changed since, or its snapshot expired; try restarting transaction");
+    return changedKey == null ? new Reply.Failed(error) : new Reply.RowChanged(error, changedKey);
+  }
+
   private boolean validateGuards(long position) {
     for (Map.Entry<ByteKey, byte[]> guard : transaction.guards.entrySet()) {
       byte[] key = guard.getKey().bytes();
       context.state().getInDoubt().check(key, position);
       commits.getUnapplied().check(key, position);
-      if (!Arrays.equals(context.state().getVersions().get(key, position), guard.getValue())) {
+      if (!context
+          .state()
+          .getVersions()
+          .hasKeptValue(key, guard.getValue(), transaction.guardSnapshot, position)) {
         return false;
       }
     }

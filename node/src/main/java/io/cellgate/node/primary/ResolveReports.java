@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * The newest {@link ResolveReport} that a primary has of each other shard. One report confirms any
@@ -36,7 +37,7 @@ final class ResolveReports {
   private static final int REPORT_DELAY_DIVISOR = 4;
 
   private final NodeContext context;
-  private final Topology topology;
+  private final Supplier<Topology> topology;
   private final Network network;
   private final Map<Integer, ResolveReport> reports = new TreeMap<>();
   private final Map<Integer, NodeLink> openLinks = new TreeMap<>();
@@ -46,7 +47,7 @@ final class ResolveReports {
 
   private final BitSet missingShards = new BitSet();
 
-  ResolveReports(NodeContext context, Topology topology, Network network) {
+  ResolveReports(NodeContext context, Supplier<Topology> topology, Network network) {
     this.context = context;
     this.topology = topology;
     this.network = network;
@@ -69,7 +70,7 @@ final class ResolveReports {
       return;
     }
     int shard = shards[context.loop().getRandom().nextInt(shards.length)];
-    List<ReplicaSpec> replicas = topology.getReplicas(shard);
+    List<ReplicaSpec> replicas = topology.get().getReplicas(shard);
     ReplicaSpec replica = replicas.get(refusalCounts.getOrDefault(shard, 0) % replicas.size());
     NodeLink link = new NodeLink(replica.id(), context.loop(), network, context.clock(), _ -> {});
     openLinks.put(shard, link);

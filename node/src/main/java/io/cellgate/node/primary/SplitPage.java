@@ -3,12 +3,13 @@ package io.cellgate.node.primary;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.SplittableProgram;
+import io.cellgate.node.service.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A page that is computed in parts. A whole page of an UPDATE would occupy the event loop for about
+ * A page that is computed in parts. A whole page of a write would occupy the event loop for about
  * 10 ms, and smaller pages would each cost a round trip. See journal/node-budgets.md.
  */
 final class SplitPage {
@@ -20,7 +21,13 @@ final class SplitPage {
   private final List<TransactionView> views = new ArrayList<>(1);
   private @Nullable Page merged;
 
-  SplitPage(SplittableProgram program, ShardRequest work) {
+  /** Returns null if the program of {@code work} cannot be split. */
+  static @Nullable SplitPage tryCreate(NodeContext context, ShardRequest work) {
+    SplittableProgram program = context.programs().findSplittable(work);
+    return program == null ? null : new SplitPage(program, work);
+  }
+
+  private SplitPage(SplittableProgram program, ShardRequest work) {
     this.program = program;
     this.work = work;
     this.partArguments = program.getPartArguments(work.arguments(), PART_COUNT);
@@ -44,6 +51,10 @@ final class SplitPage {
   /** Returns the views of the parts so far. */
   List<TransactionView> getViews() {
     return views;
+  }
+
+  boolean hasUnlockedReads() {
+    return views.stream().anyMatch(TransactionView::hasUnlockedReads);
   }
 
   /** An empty continuation also ends the program. */

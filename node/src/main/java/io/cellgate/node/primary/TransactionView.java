@@ -80,7 +80,11 @@ final class TransactionView implements ShardView {
   /** Keeps the guards too, which the commit of these writes depends on. */
   void keepWrites(int batch) {
     writes.addToTransaction(batch);
-    guards.forEach(transaction.guards::putIfAbsent);
+    guards.forEach((key, value) -> {
+      if (transaction.guards.putIfAbsent(key, value) == null) {
+        transaction.guardSnapshot = Math.min(transaction.guardSnapshot, snapshot);
+      }
+    });
   }
 
   @Override

@@ -22,7 +22,7 @@ final class ChangeLists {
    * changes even if they commit at or below this list's end.
    */
   static Reply.Changes listChanges(
-      ShardState state, long knownPosition, long freshnessFloor, long recoveryEpoch) {
+      ShardState state, long knownPosition, int maxCount, long freshnessFloor, long recoveryEpoch) {
     long end = state.getClosedPosition();
     List<KeyChange> inDoubt = new ArrayList<>();
     for (ShardState.Prepared prepared : state.getPrepared()) {
@@ -35,8 +35,10 @@ final class ChangeLists {
       writes.forEach(write -> inDoubt.add(createChange(write, position)));
     }
     List<Version> versions =
-        state.getVersions().findVersionsAbove(knownPosition, MAX_LISTED_CHANGES);
-    if (versions == null) {
+        state
+            .getVersions()
+            .findVersionsAbove(knownPosition, Math.min(maxCount, MAX_LISTED_CHANGES));
+    if (versions == null || knownPosition < state.getLastWithdrawalPosition()) {
       return new Reply.Changes(end, end, freshnessFloor, recoveryEpoch, List.of(), inDoubt);
     }
     List<KeyChange> changes = new ArrayList<>(versions.size());

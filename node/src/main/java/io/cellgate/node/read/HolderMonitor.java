@@ -16,30 +16,34 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one holder of each replicated cut in every site. Each holder lists the cuts of its peers
- * once a second, and offers its cut to a site that lacks it. Holders do not coordinate: they rank
- * the candidates alike, and an offer is idempotent. See journal/lost-holders.md.
+ * every few seconds, and offers its cut to a site that lacks it. Holders do not coordinate: they
+ * rank the candidates alike, and an offer is idempotent. See journal/lost-holders.md.
  */
 final class HolderMonitor {
-  private static final long ROUND_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** A peer that has not answered by then counts as unreachable in this round. */
   private static final long ROUND_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   private final NodeContext context;
   private final RetainedSnapshots cuts;
-  private final List<ReplicaSpec> replicas;
+
   private final PeerLinks links;
 
   /** The replies of the running round, or null between rounds. */
   private @Nullable Map<ReplicaSpec, Reply> replies;
 
+  /**
+   * The voters that the round asks. A removed replica is none of them, so its cuts get a new
+   * holder.
+   */
+  private List<ReplicaSpec> replicas = List.of();
+
   private long roundStartNanoTime;
 
-  HolderMonitor(
-      NodeContext context, RetainedSnapshots cuts, List<ReplicaSpec> replicas, PeerLinks links) {
+  HolderMonitor(NodeContext context, RetainedSnapshots cuts, PeerLinks links) {
     this.context = context;
     this.cuts = cuts;
-    this.replicas = replicas;
+
     this.links = links;
     this.roundStartNanoTime = context.loop().nanoTime();
   }
@@ -49,12 +53,17 @@ final class HolderMonitor {
     long elapsedNanos = context.loop().nanoTime() - roundStartNanoTime;
     Map<ReplicaSpec, Reply> current = replies;
     if (current == null) {
-      if (elapsedNanos >= ROUND_INTERVAL_NANOS && !cuts.getReplicatedCuts().isEmpty()) {
+      List<RetainedSnapshot> monitored = cuts.getMonitoredCuts();
+      if (!monitored.isEmpty()
+          && elapsedNanos >= RetainedSnapshot.getCheckIntervalNanos(monitored)) {
         startRound();
       }
-    } else if (current.size() == replicas.size() - 1 || elapsedNanos >= ROUND_TIMEOUT_NANOS) {
+    } else if (hasAllReplies(current) || elapsedNanos >= ROUND_TIMEOUT_NANOS) {
       replies = null;
       current.put(context.spec(), getOwnList.get());
+      if (hasMajorityOfLists(current)) {
+        cuts.replicateNamedCuts();
+      }
       for (RetainedSnapshot cut : cuts.getReplicatedCuts()) {
         new HolderPlacement(cut.getId(), replicas, current)
             .findCandidatesBySite(context.spec())
@@ -63,14 +72,31 @@ final class HolderMonitor {
     }
   }
 
+  private boolean hasAllReplies(Map<ReplicaSpec, Reply> current) {
+    return current.size() == replicas.size() - (replicas.contains(context.spec()) ? 1 : 0);
+  }
+
+  private boolean hasMajorityOfLists(Map<ReplicaSpec, Reply> current) {
+    return replicas.stream().map(current::get).filter(Reply.SnapshotList.class::isInstance).count()
+        > replicas.size() / 2;
+  }
+
   private void startRound() {
+    replicas = context.log().getCommittedConfiguration().voters();
     Map<ReplicaSpec, Reply> current = new HashMap<>();
     replies = current;
     roundStartNanoTime = context.loop().nanoTime();
     for (ReplicaSpec replica : replicas) {
       if (!replica.equals(context.spec())) {
         links.callPeer(
-            replica.id(), new Request.ListSnapshots(), reply -> current.put(replica, reply));
+            replica.id(),
+            new Request.ListSnapshots(),
+            reply -> {
+              current.put(replica, reply);
+              if (reply instanceof Reply.SnapshotList list) {
+                cuts.reconcileNamedCuts(list);
+              }
+            });
       }
     }
   }

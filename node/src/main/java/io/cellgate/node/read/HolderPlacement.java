@@ -2,7 +2,9 @@ package io.cellgate.node.read;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
+import io.cellgate.transport.protocol.SnapshotKind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -23,9 +25,16 @@ final class HolderPlacement {
    * A reachable replica.
    *
    * @param started whether it holds the cut, or is retaining or receiving it
+   * @param holdsNamedCut such a replica is preferred, since an incremental export reads two cuts on
+   *     one
    */
   private record Replica(
-      ReplicaSpec spec, boolean primary, boolean readable, boolean started, boolean durable) {}
+      ReplicaSpec spec,
+      boolean primary,
+      boolean readable,
+      boolean started,
+      boolean durable,
+      boolean holdsNamedCut) {}
 
   private final List<ReplicaSpec> allReplicas;
 
@@ -44,7 +53,8 @@ final class HolderPlacement {
                 list.primary(),
                 list.readable(),
                 status.isPresent(),
-                status.filter(RetainedSnapshotStatus::durable).isPresent()));
+                status.filter(RetainedSnapshotStatus::durable).isPresent(),
+                list.cuts().stream().anyMatch(cut -> cut.kind() == SnapshotKind.NAMED)));
       }
     }
   }
@@ -67,7 +77,8 @@ final class HolderPlacement {
             replica -> !sites.contains(replica.spec().site()) && isCandidate(replica, sites.size()))
         .sorted(
             Comparator.comparing((Replica replica) -> !replica.started())
-                .thenComparing(Replica::primary))
+                .thenComparing(Replica::primary)
+                .thenComparing(replica -> !replica.holdsNamedCut()))
         .map(Replica::spec)
         .collect(Collectors.groupingBy(ReplicaSpec::site, TreeMap::new, Collectors.toList()))
         .values();

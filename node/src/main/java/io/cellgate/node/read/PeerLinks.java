@@ -1,8 +1,5 @@
 package io.cellgate.node.read;
 
-import static java.util.Objects.requireNonNull;
-
-import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.NodeLink;
@@ -17,22 +14,27 @@ import java.util.function.Consumer;
 final class PeerLinks {
   private final Map<String, NodeLink> linksById = new LinkedHashMap<>();
 
-  PeerLinks(NodeContext context, List<ReplicaSpec> replicas, Network network) {
-    for (ReplicaSpec replica : replicas) {
-      if (!replica.equals(context.spec())) {
-        linksById.put(
-            replica.id(),
-            new NodeLink(replica.id(), context.loop(), network, context.clock(), _ -> {}));
-      }
-    }
+  private final NodeContext context;
+  private final Network network;
+
+  PeerLinks(NodeContext context, Network network) {
+    this.context = context;
+    this.network = network;
   }
 
   void callPeer(String replicaId, Request request, Consumer<Reply> callback) {
-    requireNonNull(linksById.get(replicaId)).call(request, callback);
+    linksById
+        .computeIfAbsent(
+            replicaId, id -> new NodeLink(id, context.loop(), network, context.clock(), _ -> {}))
+        .call(request, callback);
   }
 
   /** An open connection costs heartbeats. */
   void closeConnections() {
-    linksById.values().forEach(NodeLink::close);
+    if (!linksById.isEmpty()) {
+      List<NodeLink> links = List.copyOf(linksById.values());
+      linksById.clear();
+      links.forEach(NodeLink::close);
+    }
   }
 }

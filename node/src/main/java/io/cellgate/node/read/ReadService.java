@@ -9,6 +9,7 @@ import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.service.RowLoader;
 import io.cellgate.node.state.FreshnessProofs;
 import io.cellgate.node.state.Intent;
 import io.cellgate.node.state.ShardState;
@@ -25,12 +26,14 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves requests pinned to a cut. Whatever a router believes, a replica answers at cut C only if
  *
  * <ol>
- *   <li>C is at most its closed position, and within its history;
+ *   <li>C is within its history, and either at most its closed position, or above it only by {@link
+ *       PendingEntries} that write no key that the program reads;
  *   <li>it holds a young enough freshness proof whose floor is at most C;
  *   <li>no key that the program reads has a PREPARE at or below C whose outcome it does not know;
  *   <li>if more pages follow, which are not checked again, nothing is in doubt at or below the
@@ -39,7 +42,8 @@ import java.util.concurrent.atomic.LongAdder;
  *       program reads has a record at or below it that commits above C.
  * </ol>
  *
- * <p>The checks and the program run in one event loop task, so no apply falls between them.
+ * <p>The checks and the program run in one event loop task, so no apply falls between them. After a
+ * wait, also for the disk, both run again.
  */
 public final class ReadService {
   /** Monotonic clocks may differ in rate by one part in this many. */
@@ -65,6 +69,9 @@ public final class ReadService {
     final long sequence;
     long awaitedPosition;
     Cancellable intentWait = Cancellable.NONE;
+
+    /** Null until the read has missed memory. */
+    @Nullable RowLoader loader;
 
     PendingRead(Call call, Request.AtCut request, long arrivalNanoTime, long sequence) {
       this.call = call;
@@ -166,11 +173,15 @@ public final class ReadService {
       refuseRead(read, "has not proved within 5 s that it is current");
       return;
     }
-    long requiredPosition = findRequiredPosition(read);
+    long requiredPosition = findRequiredPosition(read.request.options(), read.arrivalNanoTime);
     long awaitedPosition = getBlockingPosition(read.request.options());
-    if (awaitedPosition > state.getClosedPosition()) {
-      context.log().requestClosedPosition(awaitedPosition);
-      suspendRead(read, awaitedPosition);
+    boolean isClosed = awaitedPosition <= state.getClosedPosition();
+    PendingEntries pending =
+        isClosed || !(read.request instanceof Request.Read) || position < requiredPosition
+            ? null
+            : PendingEntries.find(context, awaitedPosition);
+    if (!isClosed && pending == null) {
+      awaitClosedPosition(read, awaitedPosition);
     } else if (requiredPosition == FreshnessProofs.NO_PROOF) {
       context.log().requestEntry();
       suspendRead(read, state.getClosedPosition() + 1);
@@ -184,9 +195,13 @@ public final class ReadService {
       read.call.reply(new Reply.TooOld(Math.max(requiredPosition, suggestion)));
     } else {
       try {
-        executeRequest(read.call, read.request, requiredPosition);
+        executeRequest(read.call, read.request, requiredPosition, read.loader, pending);
+      } catch (Suspension.OnDisk miss) {
+        loadRows(read, ((Request.Read) read.request).work(), miss);
       } catch (Suspension.OnIntent suspension) {
-        if (suspendRead(read, Long.MAX_VALUE)) {
+        if (pending != null) {
+          awaitClosedPosition(read, awaitedPosition);
+        } else if (suspendRead(read, Long.MAX_VALUE)) {
           read.intentWait =
               suspension
                   .getIntent()
@@ -198,6 +213,28 @@ public final class ReadService {
         }
       }
     }
+  }
+
+  private void awaitClosedPosition(PendingRead read, long position) {
+    context.log().requestClosedPosition(position);
+    suspendRead(read, position);
+  }
+
+  private void loadRows(PendingRead read, ShardRequest work, Suspension.OnDisk miss) {
+    if (read.loader == null) {
+      read.loader = new RowLoader(context);
+    } else if (context.loop().nanoTime() - read.arrivalNanoTime
+        >= read.request.options().waitNanos()) {
+      read.call.reply(RowLoader.createRefusal(context));
+      return;
+    }
+    boolean isPointRead = work.continuation() == null && read.loader.isSingleKeyLoad(miss);
+    read.loader.load(
+        List.of(work),
+        miss,
+        isPointRead ? RowLoader.SHORT_WAIT_NANOS : RowLoader.LONG_WAIT_NANOS,
+        () -> enqueueRead(read),
+        read.call::reply);
   }
 
   /**
@@ -228,10 +265,10 @@ public final class ReadService {
     }
   }
 
-  /** Returns the lowest cut that {@code read} may use, or NO_PROOF if it needs a newer proof. */
-  private long findRequiredPosition(PendingRead read) {
+  /** Returns the lowest cut that {@code options} allow, or NO_PROOF if it needs a newer proof. */
+  private long findRequiredPosition(ReadOptions options, long arrivalNanoTime) {
     long historyFloor = state.getVersions().getFloorPosition();
-    long maxStalenessNanos = read.request.options().maxStalenessNanos();
+    long maxStalenessNanos = options.maxStalenessNanos();
     if (maxStalenessNanos == ReadOptions.UNCHECKED) {
       return historyFloor;
     }
@@ -240,18 +277,24 @@ public final class ReadService {
     long maxAgeNanos =
         Math.min(
             removeDrift(Cluster.MAX_STALENESS_NANOS),
-            now - read.arrivalNanoTime + removeDrift(maxStalenessNanos));
-    long statementAgeNanos = removeDrift(read.request.options().statementAgeNanos());
+            now - arrivalNanoTime + removeDrift(maxStalenessNanos));
+    long statementAgeNanos = removeDrift(options.statementAgeNanos());
     long proofFloor = state.getProofs().findFloor(now - maxAgeNanos - statementAgeNanos);
     return proofFloor == FreshnessProofs.NO_PROOF ? proofFloor : Math.max(proofFloor, historyFloor);
   }
 
-  private void executeRequest(Call call, Request.AtCut request, long floor) {
+  private void executeRequest(
+      Call call,
+      Request.AtCut request,
+      long floor,
+      @Nullable RowLoader loader,
+      @Nullable PendingEntries pending) {
     long position = request.options().position();
     switch (request) {
       case Request.Read read -> {
         CutReader reader = new CutReader(state, position, read.options().uncertaintyLimit());
-        Reply reply = runProgram(read.work(), reader);
+        Reply reply =
+            runProgram(read.work(), pending == null ? reader : pending.guardReader(reader), loader);
         if (reader.getRequiredPosition() > position) {
           reply = new Reply.TooOld(reader.getRequiredPosition());
         } else if (reply instanceof Reply.Rows rows && rows.page().continuation() == null) {
@@ -265,9 +308,6 @@ public final class ReadService {
         }
         sendRows(call, reply);
       }
-      case Request.GetChanges changes ->
-          call.reply(
-              ChangeLists.listChanges(state, changes.knownPosition(), floor, getRecoveryEpoch()));
       case Request.GetOutcome lookup ->
           call.reply(
               Objects.requireNonNullElse(
@@ -281,6 +321,18 @@ public final class ReadService {
     }
   }
 
+  /** Lists at most {@code maxCount} changes, if a read with {@code options} would not wait. */
+  Reply.Changes listChanges(
+      ReadOptions options, long arrivalNanoTime, long knownPosition, int maxCount) {
+    long floor =
+        isReadable() && options.position() <= state.getClosedPosition()
+            ? findRequiredPosition(options, arrivalNanoTime)
+            : FreshnessProofs.NO_PROOF;
+    return floor == FreshnessProofs.NO_PROOF
+        ? Reply.Changes.UNAVAILABLE
+        : ChangeLists.listChanges(state, knownPosition, maxCount, floor, getRecoveryEpoch());
+  }
+
   private long getRecoveryEpoch() {
     return RecoveryEpoch.fromTerm(state.getApplied().term());
   }
@@ -291,8 +343,9 @@ public final class ReadService {
     }
   }
 
-  private Reply runProgram(ShardRequest work, KeyValueReader reader) {
-    return context.programs().run(work, new ReadOnlyView(reader));
+  private Reply runProgram(ShardRequest work, KeyValueReader reader, @Nullable RowLoader loader) {
+    ReadOnlyView view = new ReadOnlyView(reader);
+    return loader == null ? context.programs().run(work, view) : loader.run(work, view);
   }
 
   void sendRows(Call call, Reply reply) {

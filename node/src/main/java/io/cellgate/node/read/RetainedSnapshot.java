@@ -1,28 +1,36 @@
 package io.cellgate.node.read;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.service.Call;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
+import io.cellgate.storage.HistoryView;
+import io.cellgate.storage.SnapshotView;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
+import io.cellgate.transport.protocol.SnapshotKind;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One retained snapshot of this replica. It starts as a {@link SnapshotView} and can become a
- * checkpoint.
+ * checkpoint. That of a slow scan starts as a {@link HistoryView} and can become a {@link
+ * SnapshotView}.
  */
 final class RetainedSnapshot {
   /** The keys that are equal on all holders. The node's own keys follow them. */
   static final KeyRange DATA_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xFF});
 
   private static final int FORMAT_VERSION = 2;
+  private static final long MIN_CLOCK_MARGIN_NANOS = SECONDS.toNanos(60);
 
   final RetentionOptions terms;
   final long position;
@@ -40,14 +48,14 @@ final class RetainedSnapshot {
   boolean checkpointRequested;
   long retainedBytes;
 
+  /** The store's evicted bytes when a slow scan's cut left the history, or else -1. */
+  long evictedBytesAtDetach = -1;
+
   /**
    * Whether this replica offers the cut to sites that lack it. Not stored: a restart renews the
    * lease, so an abandoned cut could otherwise keep spreading to replicas where it has expired.
    */
   boolean replicated;
-
-  /** Background tasks that use {@link #view}. It is closed only after the last of them. */
-  int taskCount;
 
   RetainedSnapshot(
       RetentionOptions terms, long position, long logIndex, Engine.Snapshot view, long nanoTime) {
@@ -120,6 +128,30 @@ final class RetainedSnapshot {
     return terms.snapshotId();
   }
 
+  /**
+   * A restart begins the lease again, and peers correct that only while they remember the cut. So a
+   * named cut also ends by the cluster's clock, with a margin for that clock's jumps.
+   */
+  boolean isExpired(long nanoTime, long clockPosition) {
+    long leaseNanos = terms.leaseNanos();
+    return nanoTime - expiryNanoTime >= 0
+        || (isNamed()
+            && clockPosition - getId()
+                > leaseNanos + Math.max(leaseNanos / 20, MIN_CLOCK_MARGIN_NANOS));
+  }
+
+  boolean isNamed() {
+    return terms.kind() == SnapshotKind.NAMED;
+  }
+
+  /**
+   * Returns the time between the checks of {@code cuts}. Named ones last for days, on idle shards
+   * too.
+   */
+  static long getCheckIntervalNanos(Collection<RetainedSnapshot> cuts) {
+    return SECONDS.toNanos(cuts.stream().allMatch(cut -> cut.isNamed() && cut.replicated) ? 5 : 1);
+  }
+
   boolean isDurable() {
     return view instanceof Checkpoint;
   }
@@ -128,6 +160,7 @@ final class RetainedSnapshot {
     return new RetainedSnapshotStatus(
         getId(),
         position,
+        logIndex,
         terms.kind(),
         terms.owner(),
         isDurable(),

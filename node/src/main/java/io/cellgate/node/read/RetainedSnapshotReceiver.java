@@ -139,6 +139,7 @@ final class RetainedSnapshotReceiver {
       return new RetainedSnapshotStatus(
           getId(),
           offer.position(),
+          offer.logIndex(),
           offer.terms().kind(),
           offer.terms().owner(),
           false,
@@ -159,12 +160,14 @@ final class RetainedSnapshotReceiver {
 
     private void checkSize() {
       RetentionOptions terms = offer.terms();
+      long otherBytes = cuts.getOtherReplicasBytes();
       callSource(
           new Request.MeasureSnapshot(getId(), RetainedSnapshot.DATA_KEYS),
           Reply.Size.class,
           size ->
               runStep(
-                  () -> requireSpace(terms, size.byteCount(), engine.getFreeDiskBytes()),
+                  () ->
+                      requireSpace(terms, size.byteCount(), engine.getFreeDiskBytes() - otherBytes),
                   () -> requestChunk(true)),
           this::checkSize);
     }
@@ -190,6 +193,8 @@ final class RetainedSnapshotReceiver {
           reply -> {
             if (replyType.isInstance(reply)) {
               nextStep.accept(replyType.cast(reply));
+            } else if (RetainedSnapshots.isReleaseReply(reply)) {
+              endTransfer();
             } else {
               context.loop().schedule(RETRY_DELAY_NANOS, retry);
             }

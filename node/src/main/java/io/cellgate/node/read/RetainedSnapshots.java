@@ -3,6 +3,7 @@ package io.cellgate.node.read;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
@@ -12,17 +13,24 @@ import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
+import io.cellgate.storage.Eviction;
+import io.cellgate.storage.HistoryView;
 import io.cellgate.storage.SnapshotView;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.EndedCut;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
+import io.cellgate.transport.protocol.SnapshotKind;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,13 +38,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The cuts that this replica keeps readable beyond its history, each under a lease. A cut starts in
- * memory. It becomes a checkpoint at once if it must be durable, else at its first renewal. Any
+ * memory. It becomes a checkpoint at once if it must be durable, else at its first renewal. That of
+ * a slow scan only reads the history, and becomes an engine snapshot when the history ends. Any
  * failure here releases a cut, and none stops the node. See journal/export.md.
  */
 public final class RetainedSnapshots {
@@ -47,11 +57,15 @@ public final class RetainedSnapshots {
   /** Long enough for a router's first renewal and for the flush that follows it. */
   private static final long CHECKPOINT_WINDOW_NANOS = SECONDS.toNanos(10);
 
-  private static final long DISK_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final String LEASE_EXPIRED = "its lease expired";
+  private static final int MAX_ENDED_CUTS = 16;
   private static final int MAX_REMEMBERED_RELEASES = 256;
 
   /** The part of a kind's quota that one account may take. An application often has only one. */
   private static final double ACCOUNT_SHARE = 0.75;
+
+  /** The cuts of slow scans hold no files and next to no memory, so their quota is larger. */
+  private static final int SCAN_QUOTA_FACTOR = 16;
 
   private final NodeContext context;
   private final Engine engine;
@@ -61,17 +75,25 @@ public final class RetainedSnapshots {
   /** Replicated cuts that were released. A holder that missed the release still offers them. */
   private final LinkedHashSet<Long> releasedIds = new LinkedHashSet<>();
 
+  /** The background tasks that use each view. It is closed only after the last of them. */
+  private final Map<Engine.Snapshot, Integer> taskCountsByView = new HashMap<>();
+
+  private final Deque<EndedCut> endedCuts = new ArrayDeque<>();
+  private final ChangedKeys changedKeys;
+  private final SnapshotDiskBudget diskBudget;
   private final MemoryBudget.Account overlayMemory;
   private boolean creatingCheckpoint;
-  private boolean checkingDisk;
-  private long lastDiskCheckNanoTime;
+
   private long recoveryEpoch;
+  private VersionStore historySource;
 
   public RetainedSnapshots(NodeContext context, Engine engine) {
     this.context = context;
     this.engine = engine;
+    this.historySource = context.state().getVersions();
     this.overlayMemory = context.loop().openAccount(context.loop().getBudgets().snapshotOverlays());
-    this.lastDiskCheckNanoTime = context.loop().nanoTime();
+    this.changedKeys = new ChangedKeys(engine);
+    this.diskBudget = new SnapshotDiskBudget(context, engine);
     this.recoveryEpoch = RecoveryEpoch.fromTerm(ShardState.readStoredEntry(engine).term());
     for (Checkpoint checkpoint : engine.getStoredCheckpoints()) {
       RetainedSnapshot cut = RetainedSnapshot.restore(checkpoint, context.loop().nanoTime());
@@ -79,6 +101,21 @@ public final class RetainedSnapshots {
         checkpoint.close();
       }
     }
+    trackNamedCuts();
+  }
+
+  /** Runs {@link Eviction#tryWrite}, and records its keys for the named cuts. Thread-safe. */
+  public boolean tryEvict(Eviction eviction) {
+    return eviction.tryWrite(
+        (writes, ranges) -> changedKeys.tryWrite(writes, ranges, eviction::findNewestPositions));
+  }
+
+  long getOtherReplicasBytes() {
+    return diskBudget.getOtherReplicasBytes();
+  }
+
+  List<EndedCut> getEndedCuts() {
+    return List.copyOf(endedCuts);
   }
 
   List<RetainedSnapshotStatus> getStatuses() {
@@ -98,28 +135,46 @@ public final class RetainedSnapshots {
     return limit;
   }
 
+  /**
+   * Returns how far the next eviction may go toward {@code position}. It stops at the cut of each
+   * slow scan, so that a snapshot of the engine can take the history's place.
+   */
+  public long prepareEviction(long position) {
+    releaseInvalidCuts();
+    VersionStore versions = context.state().getVersions();
+    long limit = position;
+    for (RetainedSnapshot cut : cuts.values()) {
+      if (cut.position < position && cut.view instanceof HistoryView view) {
+        if (versions.hasChangeThrough(cut.position)) {
+          limit = Math.min(limit, cut.position);
+        } else {
+          cut.view = view.detach();
+          cut.evictedBytesAtDetach = versions.getEvictedBytes();
+        }
+      }
+    }
+    return limit;
+  }
+
   /** Releases the cuts whose lease or disk budget is spent. */
   void runMaintenance() {
-    releaseAfterForcedRecovery();
+    releaseInvalidCuts();
     overlayMemory.setUsedBytes(sumOverlayBytes(cuts.values()));
+    diskBudget.checkIfDue(cuts.values(), historySource.getEvictedBytes(), this::release);
     if (cuts.isEmpty()) {
       return;
     }
     long now = context.loop().nanoTime();
     for (RetainedSnapshot cut : List.copyOf(cuts.values())) {
-      if (now - cut.expiryNanoTime >= 0) {
-        release(cut, "its lease expired");
+      if (cut.isExpired(now, context.clock().getPosition())) {
+        release(cut, LEASE_EXPIRED);
       }
-    }
-    if (!checkingDisk && now - lastDiskCheckNanoTime >= DISK_CHECK_INTERVAL_NANOS) {
-      lastDiskCheckNanoTime = now;
-      checkDiskUsage();
     }
   }
 
   /** Retains the cut of {@code request}, at or below which nothing is in doubt, and answers. */
   void retain(Call call, Request.RetainSnapshot request) {
-    releaseAfterForcedRecovery();
+    releaseInvalidCuts();
     RetainedSnapshot cut = cuts.get(request.terms().snapshotId());
     String quota = cut == null ? findExceededQuota(request.terms()) : null;
     if (quota != null) {
@@ -131,16 +186,20 @@ public final class RetainedSnapshots {
     if (cut == null) {
       VersionStore versions = context.state().getVersions();
       long position = request.options().position();
+      boolean isScan = request.terms().kind() == SnapshotKind.SCAN && !request.durable();
       long now = context.loop().nanoTime();
       cut =
           new RetainedSnapshot(
               request.terms(),
               position,
               versions.findLogIndex(position),
-              versions.retain(position),
+              isScan
+                  ? new HistoryView(versions, position, context.state().getApplied().index())
+                  : versions.retain(position),
               now);
-      cut.checkpointDeadlineNanoTime = now + CHECKPOINT_WINDOW_NANOS;
+      cut.checkpointDeadlineNanoTime = isScan ? now : now + CHECKPOINT_WINDOW_NANOS;
       cuts.put(cut.getId(), cut);
+      trackNamedCuts();
     }
     if (request.durable() && !cut.isDurable()) {
       cut.waitingCalls.add(call);
@@ -153,10 +212,7 @@ public final class RetainedSnapshots {
   void renew(Request.RenewSnapshot request) {
     RetainedSnapshot cut = cuts.get(request.snapshotId());
     if (request.replicated() && request.leaseNanos() == 0) {
-      releasedIds.add(request.snapshotId());
-      if (releasedIds.size() > MAX_REMEMBERED_RELEASES) {
-        releasedIds.removeFirst();
-      }
+      rememberRelease(request.snapshotId());
     }
     if (cut != null && request.leaseNanos() == 0) {
       release(cut, RELEASED_BY_OWNER);
@@ -167,10 +223,77 @@ public final class RetainedSnapshots {
     }
   }
 
+  private void rememberRelease(long snapshotId) {
+    releasedIds.add(snapshotId);
+    if (releasedIds.size() > MAX_REMEMBERED_RELEASES) {
+      releasedIds.removeFirst();
+    }
+  }
+
+  /**
+   * Brings the named cuts in line with a peer's {@code list}. Nobody renews them, so a replica that
+   * has restarted learns here whether each still exists, and what is left of its lease.
+   */
+  void reconcileNamedCuts(Reply.SnapshotList list) {
+    for (EndedCut ended : list.endedCuts()) {
+      RetainedSnapshot cut = cuts.get(ended.id());
+      if (cut != null && ended.isFinal()) {
+        release(cut, ended.reason());
+      }
+    }
+    for (RetainedSnapshotStatus status : list.cuts()) {
+      RetainedSnapshot cut = cuts.get(status.id());
+      if (cut != null && cut.isNamed() && status.durable()) {
+        long now = context.loop().nanoTime();
+        cut.expiryNanoTime = now + Math.min(cut.expiryNanoTime - now, status.remainingLeaseNanos());
+        cut.replicated = true;
+      }
+    }
+  }
+
+  /**
+   * Starts to offer the named cuts that no peer has listed as ended. The last holder of a cut has
+   * no peer that could confirm it after a restart.
+   */
+  void replicateNamedCuts() {
+    for (RetainedSnapshot cut : cuts.values()) {
+      cut.replicated |= cut.isNamed() && cut.isDurable();
+    }
+  }
+
+  /** Returns the cuts for which this replica must watch its peers. */
+  List<RetainedSnapshot> getMonitoredCuts() {
+    return cuts.isEmpty()
+        ? List.of()
+        : cuts.values().stream()
+            .filter(cut -> (cut.replicated || cut.isNamed()) && cut.isDurable())
+            .toList();
+  }
+
+  private void trackNamedCuts() {
+    changedKeys.setCuts(
+        cuts.values().stream()
+            .filter(RetainedSnapshot::isNamed)
+            .collect(Collectors.toMap(RetainedSnapshot::getId, cut -> cut.position)));
+  }
+
+  private void endNamedCut(RetainedSnapshot cut, String reason) {
+    boolean isFinal = reason.equals(RELEASED_BY_OWNER) || reason.equals(LEASE_EXPIRED);
+    endedCuts.addLast(new EndedCut(cut.getId(), cut.terms.owner(), reason, isFinal));
+    if (endedCuts.size() > MAX_ENDED_CUTS) {
+      endedCuts.removeFirst();
+    }
+    if (isFinal) {
+      rememberRelease(cut.getId());
+    }
+    trackNamedCuts();
+  }
+
   /** Takes ownership of {@code cut}, which was received from another holder. */
   void addCut(RetainedSnapshot cut) {
-    releaseAfterForcedRecovery();
+    releaseInvalidCuts();
     cuts.put(cut.getId(), cut);
+    trackNamedCuts();
   }
 
   boolean hasCut(long snapshotId) {
@@ -188,7 +311,7 @@ public final class RetainedSnapshots {
 
   /** Returns the cut {@code snapshotId}, or fails {@code call} with the reason and returns null. */
   @Nullable RetainedSnapshot findOrFail(long snapshotId, Call call) {
-    releaseAfterForcedRecovery();
+    releaseInvalidCuts();
     RetainedSnapshot cut = cuts.get(snapshotId);
     if (cut == null) {
       failCall(
@@ -202,7 +325,7 @@ public final class RetainedSnapshots {
    * {@code cut} open until it has ended.
    */
   <T> void runScan(RetainedSnapshot cut, Callable<T> work, Consumer<T> callback) {
-    cut.taskCount++;
+    Runnable releaseView = retainView(cut);
     ReplicaScope scope = context.loop();
     scope.acquirePermit(
         scope.getBudgets().snapshotScans(),
@@ -211,26 +334,46 @@ public final class RetainedSnapshots {
                 work,
                 result -> {
                   permit.cancel();
-                  cut.taskCount--;
-                  closeIfUnused(cut);
+                  releaseView.run();
                   callback.accept(result);
                 }));
   }
 
+  /** Keeps the present view of {@code cut} open until the result is run. */
+  Runnable retainView(RetainedSnapshot cut) {
+    Engine.Snapshot view = cut.view;
+    taskCountsByView.merge(view, 1, Integer::sum);
+    return () -> {
+      taskCountsByView.computeIfPresent(view, (_, count) -> count == 1 ? null : count - 1);
+      closeIfUnused(cut, view);
+    };
+  }
+
   void release(RetainedSnapshot cut, String reason) {
     if (cuts.remove(cut.getId(), cut)) {
+      if (cut.isNamed()) {
+        endNamedCut(cut, reason);
+      }
       releaseReasons.put(cut.getId(), reason);
       if (releaseReasons.size() > MAX_REMEMBERED_RELEASES) {
         releaseReasons.pollFirstEntry();
       }
       cut.waitingCalls.forEach(call -> failCall(call, reason));
       cut.waitingCalls.clear();
-      closeIfUnused(cut);
+      closeIfUnused(cut, cut.view);
     }
   }
 
-  /** A cut from before a forced recovery can contain writes that the recovery has discarded. */
-  private void releaseAfterForcedRecovery() {
+  private void releaseInvalidCuts() {
+    if (!historySource.equals(context.state().getVersions())) {
+      historySource = context.state().getVersions();
+      for (RetainedSnapshot cut : List.copyOf(cuts.values())) {
+        if (cut.view instanceof HistoryView) {
+          release(cut, "the replica's state was replaced");
+        }
+      }
+    }
+    // A cut from before a forced recovery can contain writes that the recovery has discarded.
     long appliedEpoch = RecoveryEpoch.fromTerm(context.state().getApplied().term());
     if (appliedEpoch != recoveryEpoch) {
       recoveryEpoch = appliedEpoch;
@@ -242,9 +385,9 @@ public final class RetainedSnapshots {
     return cut.equals(cuts.get(cut.getId()));
   }
 
-  private void closeIfUnused(RetainedSnapshot cut) {
-    if (cut.taskCount == 0 && !isHeld(cut)) {
-      cut.view.close();
+  private void closeIfUnused(RetainedSnapshot cut, Engine.Snapshot view) {
+    if (!taskCountsByView.containsKey(view) && !(isHeld(cut) && view.equals(cut.view))) {
+      view.close();
     }
   }
 
@@ -254,22 +397,34 @@ public final class RetainedSnapshots {
         "Replica " + context.spec().id() + " does not hold the retained snapshot: " + reason);
   }
 
+  /** Returns whether {@code reply} is from {@link #failCall}, for a cut that its owner released. */
+  static boolean isReleaseReply(Reply reply) {
+    return reply instanceof Reply.Failed(DatabaseException error)
+        && error.hasCode(ClusterError.SNAPSHOT_UNAVAILABLE)
+        && String.valueOf(error.getMessage()).endsWith(RELEASED_BY_OWNER);
+  }
+
   /** Names the snapshots whose quota leaves no room for one with {@code terms}; else null. */
   @Nullable String findExceededQuota(RetentionOptions terms) {
     List<RetainedSnapshot> ofKind =
         cuts.values().stream().filter(cut -> cut.terms.kind() == terms.kind()).toList();
-    if (exceedsShare(ofKind, 1)) {
+    // Of two commands that create one name at once, only one gets two sites of every shard.
+    if (ofKind.stream().anyMatch(cut -> cut.isNamed() && cut.terms.owner().equals(terms.owner()))) {
+      return "cuts with the name '" + terms.owner() + "'";
+    }
+    if (exceedsShare(terms.kind(), ofKind, 1)) {
       return terms.kind().getPluralName();
     }
     List<RetainedSnapshot> ofAccount =
         ofKind.stream().filter(cut -> cut.terms.account().equals(terms.account())).toList();
-    return !terms.account().isEmpty() && exceedsShare(ofAccount, ACCOUNT_SHARE)
+    return !terms.account().isEmpty() && exceedsShare(terms.kind(), ofAccount, ACCOUNT_SHARE)
         ? terms.kind().getPluralName() + " of user '" + terms.account() + "'"
         : null;
   }
 
-  private boolean exceedsShare(List<RetainedSnapshot> held, double share) {
-    return held.size() >= context.limits().maxRetainedSnapshots() * share
+  private boolean exceedsShare(SnapshotKind kind, List<RetainedSnapshot> held, double share) {
+    int factor = kind == SnapshotKind.SCAN ? SCAN_QUOTA_FACTOR : 1;
+    return held.size() >= context.limits().maxRetainedSnapshots() * factor * share
         || sumOverlayBytes(held) > overlayMemory.getLimitBytes(share);
   }
 
@@ -285,7 +440,9 @@ public final class RetainedSnapshots {
     cut.checkpointRequested |=
         !cut.waitingCalls.isEmpty()
             || context.loop().nanoTime() - cut.checkpointDeadlineNanoTime < 0;
-    createNextCheckpoint();
+    if (cut.checkpointRequested) {
+      createNextCheckpoint();
+    }
   }
 
   private void createNextCheckpoint() {
@@ -312,9 +469,15 @@ public final class RetainedSnapshots {
   private Optional<Checkpoint> createCheckpoint(RetainedSnapshot cut, List<Write> overlay) {
     Checkpoint checkpoint = null;
     try {
+      if (cut.isNamed()) {
+        changedKeys.recordStart(cut.getId());
+      }
       checkpoint = engine.createCheckpoint();
       if (ShardState.readStoredEntry(checkpoint).position() <= cut.position) {
         checkpoint.addWrites(overlay);
+        if (cut.isNamed()) {
+          checkpoint.addWrites(ChangedKeys.createOverlayRecords(overlay));
+        }
         checkpoint.complete(cut.encodeDescription());
         return Optional.of(checkpoint);
       }
@@ -331,9 +494,9 @@ public final class RetainedSnapshots {
     cut.checkpointRequested = false;
     cut.checkpointDeadlineNanoTime = context.loop().nanoTime();
     if (checkpoint.isPresent() && isHeld(cut)) {
-      // Only checkpoints are read in the background, so nothing else uses the old view.
-      cut.view.close();
+      Engine.Snapshot oldView = cut.view;
       cut.view = checkpoint.get();
+      closeIfUnused(cut, oldView);
       cut.waitingCalls.forEach(call -> call.reply(new Reply.Reached(cut.logIndex)));
       cut.waitingCalls.clear();
     } else {
@@ -342,55 +505,5 @@ public final class RetainedSnapshots {
         release(cut, "its disk is full or too slow to store the cut");
       }
     }
-  }
-
-  private record DiskUsage(List<Long> retainedBytes, long freeBytes) {}
-
-  private void checkDiskUsage() {
-    List<RetainedSnapshot> durableCuts =
-        cuts.values().stream().filter(RetainedSnapshot::isDurable).toList();
-    if (durableCuts.isEmpty()) {
-      return;
-    }
-    List<Checkpoint> checkpoints = durableCuts.stream().map(cut -> (Checkpoint) cut.view).toList();
-    checkingDisk = true;
-    context
-        .loop()
-        .executeBlocking(
-            () -> measureDiskUsage(checkpoints),
-            usage -> {
-              checkingDisk = false;
-              usage.ifPresent(measured -> enforceDiskBudgets(durableCuts, measured));
-            });
-  }
-
-  private Optional<DiskUsage> measureDiskUsage(List<Checkpoint> checkpoints) {
-    try {
-      return Optional.of(
-          new DiskUsage(
-              checkpoints.stream().map(Checkpoint::getRetainedBytes).toList(),
-              engine.getFreeDiskBytes()));
-    } catch (UncheckedIOException e) {
-      LOGGER.warn("The disk usage of the retained snapshots could not be measured", e);
-      return Optional.empty();
-    }
-  }
-
-  private void enforceDiskBudgets(List<RetainedSnapshot> measuredCuts, DiskUsage usage) {
-    for (int index = 0; index < measuredCuts.size(); index++) {
-      RetainedSnapshot cut = measuredCuts.get(index);
-      cut.retainedBytes = usage.retainedBytes().get(index);
-      String limit =
-          RetainedSnapshot.findExceededLimit(cut.terms, cut.retainedBytes, usage.freeBytes());
-      if (limit != null) {
-        releaseForSpace(cut, limit);
-      }
-    }
-  }
-
-  private void releaseForSpace(RetainedSnapshot cut, String limit) {
-    String reason = "it retained " + cut.retainedBytes + " bytes, more than " + limit;
-    LOGGER.warn("Releasing the retained snapshot of {}: {}", cut.terms.owner(), reason);
-    release(cut, reason);
   }
 }

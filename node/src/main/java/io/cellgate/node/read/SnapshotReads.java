@@ -1,18 +1,26 @@
 package io.cellgate.node.read;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.KeyRange;
-import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.core.shard.KeyValueReader;
+import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ProgramRunner;
+import io.cellgate.node.service.ReplicaScope;
+import io.cellgate.node.service.RowLoader;
+import io.cellgate.node.state.Suspension;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
+import io.cellgate.storage.HistoryView;
 import io.cellgate.storage.StateChunk;
 import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
@@ -21,16 +29,22 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the requests that name a retained snapshot, from routers, exports and other replicas. */
 public final class SnapshotReads {
   private static final int MAX_CONCURRENT_SCANS = 4;
+  private static final String CORRUPTION_REASON = "its files are corrupted";
 
   /**
    * A replica whose applied position trails its committed one by this much has no time to spare.
    */
   private static final long MAX_APPLY_LAG_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Long, since few replicas hold the snapshot, and its scan may have sent rows already. */
+  private static final long MAX_PAGE_WAIT_NANOS = SECONDS.toNanos(30);
 
   private final NodeContext context;
   private final RetainedSnapshots cuts;
@@ -47,15 +61,14 @@ public final class SnapshotReads {
       RetainedSnapshots cuts,
       ReadService reads,
       Engine engine,
-      List<ReplicaSpec> replicas,
       Network network) {
     this.context = context;
     this.cuts = cuts;
     this.reads = reads;
     this.scannedPages = context.counters().getCounter("node_export_pages_total");
     this.deferredPages = context.counters().getCounter("node_export_pages_yielded_total");
-    this.links = new PeerLinks(context, replicas, network);
-    this.holders = new HolderMonitor(context, cuts, replicas, links);
+    this.links = new PeerLinks(context, network);
+    this.holders = new HolderMonitor(context, cuts, links);
     this.receiver = new RetainedSnapshotReceiver(context, engine, cuts, links, this::isBusy);
   }
 
@@ -68,16 +81,21 @@ public final class SnapshotReads {
     cuts.runMaintenance();
     receiver.runMaintenance();
     holders.runMaintenance(() -> listCuts(primary));
-    if (receiver.findStatus().isEmpty() && cuts.getReplicatedCuts().isEmpty()) {
+    if (receiver.findStatus().isEmpty() && cuts.getMonitoredCuts().isEmpty()) {
       links.closeConnections();
     }
   }
 
   public void handle(Call call, Request.ForRetainedSnapshot request, boolean primary) {
     switch (request) {
-      case Request.ReadSnapshot read ->
-          reads.getQueue().submit(call, true, context.loop().guardTask(() -> readPage(call, read)));
-      case Request.ScanSnapshot scan -> scanPage(call, scan, primary);
+      case Request.ReadSnapshot read -> enqueuePage(call, read, new RowLoader(context));
+      case Request.ScanSnapshot scan -> scanPage(call, scan, primary, null);
+      case Request.ScanChanges changes -> {
+        RetainedSnapshot older = cuts.findOrFail(changes.sinceId(), call);
+        if (older != null) {
+          scanPage(call, changes.scan(), primary, older);
+        }
+      }
       case Request.MeasureSnapshot measure ->
           readCheckpoint(
               call,
@@ -85,7 +103,9 @@ public final class SnapshotReads {
               checkpoint -> new Reply.Size(checkpoint.estimateBytes(measure.range())));
       case Request.RenewSnapshot renewal -> {
         cuts.renew(renewal);
-        call.reply(listCuts(primary));
+        if (call.requestId() != NodeLink.ONE_WAY) {
+          call.reply(listCuts(primary));
+        }
       }
       case Request.ListSnapshots _ -> call.reply(listCuts(primary));
       case Request.OfferSnapshot offer -> receiver.handleOffer(call, offer);
@@ -94,7 +114,7 @@ public final class SnapshotReads {
   }
 
   private Reply.SnapshotList listCuts(boolean primary) {
-    return new Reply.SnapshotList(primary, reads.isReadable(), getStatuses());
+    return new Reply.SnapshotList(primary, reads.isReadable(), getStatuses(), cuts.getEndedCuts());
   }
 
   private void readChunk(Call call, Request.ReadSnapshotChunk request) {
@@ -110,18 +130,70 @@ public final class SnapshotReads {
         checkpoint -> new Reply.Chunk(StateChunk.readChunk(checkpoint, range, chunkBytes).bytes()));
   }
 
-  private void readPage(Call call, Request.ReadSnapshot request) {
+  private void enqueuePage(Call call, Request.ReadSnapshot request, RowLoader loader) {
+    reads
+        .getQueue()
+        .submit(call, true, context.loop().guardTask(() -> readPage(call, request, loader)));
+  }
+
+  private void readPage(Call call, Request.ReadSnapshot request, RowLoader loader) {
     RetainedSnapshot cut = cuts.findOrFail(request.snapshotId(), call);
-    if (cut != null) {
+    if (cut != null && cut.view instanceof HistoryView history) {
       try {
-        reads.sendRows(call, context.programs().run(request.work(), new ReadOnlyView(cut.view)));
+        reads.sendRows(call, loader.run(request.work(), new ReadOnlyView(history)));
+      } catch (Suspension.OnDisk miss) {
+        loader.load(
+            List.of(request.work()),
+            miss,
+            MAX_PAGE_WAIT_NANOS,
+            () -> enqueuePage(call, request, loader),
+            call::reply);
+      }
+    } else if (cut != null) {
+      try {
+        ReadOnlyView view = new ReadOnlyView(cut.view.getMemoryTier());
+        reads.sendRows(call, context.programs().run(request.work(), view));
+      } catch (Suspension.OnDisk _) {
+        readPageFromDisk(call, cut, request.work());
       } catch (EngineCorruptedException e) {
         failCorruptedCut(call, cut);
       }
     }
   }
 
-  private void scanPage(Call call, Request.ScanSnapshot request, boolean primary) {
+  /** A retained snapshot never changes, so the whole program runs off the event loop. */
+  private void readPageFromDisk(Call call, RetainedSnapshot cut, ShardRequest work) {
+    ProgramRunner programs = context.programs().createWithEmptyCache();
+    ReadOnlyView view = new ReadOnlyView(cut.view);
+    Runnable releaseView = cuts.retainView(cut);
+    ReplicaScope scope = context.loop();
+    scope.readDisk(
+        scope.getBudgets().bulkReads(),
+        MAX_PAGE_WAIT_NANOS,
+        () -> tryRead(() -> programs.run(work, view)),
+        reply -> {
+          releaseView.run();
+          reply.ifPresentOrElse(
+              rows -> reads.sendRows(call, rows), () -> failCorruptedCut(call, cut));
+        },
+        () -> {
+          releaseView.run();
+          call.reply(RowLoader.createRefusal(context));
+        });
+  }
+
+  /** Returns nothing if the snapshot's files are corrupted. */
+  private static Optional<Reply> tryRead(Supplier<Reply> read) {
+    try {
+      return Optional.of(read.get());
+    } catch (EngineCorruptedException | UncheckedIOException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Scans the changes since {@code older}, unless that is null. */
+  private void scanPage(
+      Call call, Request.ScanSnapshot request, boolean primary, @Nullable RetainedSnapshot older) {
     if (receiver.findStatus().filter(cut -> cut.id() == request.snapshotId()).isPresent()) {
       call.fail(
           ClusterError.OVERLOADED,
@@ -137,9 +209,11 @@ public final class SnapshotReads {
       refuseScan(call);
     } else {
       ProgramRunner programs = context.programs().createWithEmptyCache();
-      readCheckpoint(
+      KeyValueReader olderView = older == null ? null : older.view;
+      readCheckpoints(
           call,
           request.snapshotId(),
+          older,
           checkpoint -> {
             scannedPages.increment();
             context
@@ -147,7 +221,13 @@ public final class SnapshotReads {
                 .getCounter(
                     "node_replica_export_pages_total{shard=\"" + context.spec().shard() + "\"}")
                 .increment();
-            return programs.run(request.work(), new ReadOnlyView(checkpoint));
+            return programs.run(
+                request.work(),
+                new ReadOnlyView(
+                    older == null
+                        ? checkpoint
+                        : new DifferenceReader(
+                            older.getId(), requireNonNull(olderView), checkpoint)));
           });
     }
   }
@@ -160,27 +240,38 @@ public final class SnapshotReads {
 
   /** Answers {@code call} with the result of {@code read}, which runs off the event loop. */
   private void readCheckpoint(Call call, long snapshotId, Function<Checkpoint, Reply> read) {
+    readCheckpoints(call, snapshotId, null, read);
+  }
+
+  /** Also keeps the checkpoint of {@code older} open for {@code read}. */
+  private void readCheckpoints(
+      Call call,
+      long snapshotId,
+      @Nullable RetainedSnapshot older,
+      Function<Checkpoint, Reply> read) {
     RetainedSnapshot cut = cuts.findOrFail(snapshotId, call);
     if (cut == null) {
       return;
     }
 
-    if (!(cut.view instanceof Checkpoint checkpoint) || scanCount >= MAX_CONCURRENT_SCANS) {
+    if (!(cut.view instanceof Checkpoint checkpoint)
+        || (older != null && !older.isDurable())
+        || scanCount >= MAX_CONCURRENT_SCANS) {
       refuseScan(call);
       return;
     }
     scanCount++;
-    cuts.<Optional<Reply>>runScan(
+    Runnable releaseOlder = older == null ? () -> {} : cuts.retainView(older);
+    cuts.runScan(
         cut,
-        () -> {
-          try {
-            return Optional.of(read.apply(checkpoint));
-          } catch (EngineCorruptedException | UncheckedIOException _) {
-            return Optional.empty();
-          }
-        },
+        () -> tryRead(() -> read.apply(checkpoint)),
         reply -> {
           scanCount--;
+          releaseOlder.run();
+          if (reply.isEmpty() && older != null) {
+            // The error does not tell which checkpoint it is from. Other holders replace both.
+            cuts.release(older, CORRUPTION_REASON);
+          }
           reply.ifPresentOrElse(call::reply, () -> failCorruptedCut(call, cut));
         });
   }
@@ -190,7 +281,7 @@ public final class SnapshotReads {
   }
 
   private void failCorruptedCut(Call call, RetainedSnapshot cut) {
-    cuts.release(cut, "its files are corrupted");
+    cuts.release(cut, CORRUPTION_REASON);
     cuts.findOrFail(cut.getId(), call);
   }
 }

@@ -28,6 +28,10 @@ public final class MemoryBudget {
       return recordedBytes;
     }
 
+    public long getOtherAccountsBytes() {
+      return usedBytes - recordedBytes;
+    }
+
     public boolean isBudgetUnused() {
       return usedBytes == 0;
     }

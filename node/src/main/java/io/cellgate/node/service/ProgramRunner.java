@@ -10,6 +10,7 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.core.shard.SplittableProgram;
 import io.cellgate.node.state.Suspension;
+import io.cellgate.storage.CacheMissException;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.transport.protocol.Reply;
 import java.util.LinkedHashMap;
@@ -21,11 +22,16 @@ import org.slf4j.LoggerFactory;
 public final class ProgramRunner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProgramRunner.class);
   private static final int MAX_CACHED_PROGRAMS = 1024;
-  private static final int MAX_CACHED_PROGRAM_BYTES = 8 << 10;
+
+  /**
+   * Room for a few programs with 10,000 terms, which take far longer to decode than to run a page.
+   */
+  private static final int MAX_CACHED_BYTES = 4 << 20;
 
   private final ShardProgram.Decoder decoder;
   private final LinkedHashMap<ByteKey, ShardProgram> programs =
       new LinkedHashMap<>(64, 0.75f, true);
+  private long cachedBytes;
 
   public ProgramRunner(ShardProgram.Decoder decoder) {
     this.decoder = decoder;
@@ -45,12 +51,28 @@ public final class ProgramRunner {
       return new Reply.Rows(new Page(output.toByteArray(), continuation));
     } catch (DatabaseException e) {
       return new Reply.Failed(e);
+    } catch (CacheMissException e) {
+      throw new Suspension.OnDisk(e.getRead());
     } catch (Suspension | EngineCorruptedException e) {
       throw e;
     } catch (RuntimeException e) {
       LOGGER.error("A shard program failed", e);
       return new Reply.Failed(
           ClusterError.INTERNAL, "Internal error on shard " + work.shard() + ": " + e);
+    }
+  }
+
+  /**
+   * Runs {@code work} for its reads alone. Any failure ends it, since the real run reports that.
+   */
+  void runWithoutResult(ShardRequest work, ShardView view) {
+    try {
+      getProgram(work.program())
+          .execute(view, work.arguments(), work.continuation(), new ByteWriter(256));
+    } catch (EngineCorruptedException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      LOGGER.debug("A dry run ended early", e);
     }
   }
 
@@ -65,13 +87,17 @@ public final class ProgramRunner {
   }
 
   private ShardProgram getProgram(byte[] encoded) {
-    if (encoded.length > MAX_CACHED_PROGRAM_BYTES) {
-      return decoder.decode(encoded);
-    }
-    ShardProgram program =
-        programs.computeIfAbsent(new ByteKey(encoded), key -> decoder.decode(key.bytes()));
-    if (programs.size() > MAX_CACHED_PROGRAMS) {
-      programs.pollFirstEntry();
+    ByteKey key = new ByteKey(encoded);
+    ShardProgram program = programs.get(key);
+    if (program == null) {
+      program = decoder.decode(encoded);
+      if (encoded.length <= MAX_CACHED_BYTES / 2) {
+        programs.put(key, program);
+        cachedBytes += encoded.length;
+      }
+      while (programs.size() > MAX_CACHED_PROGRAMS || cachedBytes > MAX_CACHED_BYTES) {
+        cachedBytes -= programs.pollFirstEntry().getKey().bytes().length;
+      }
     }
     return program;
   }

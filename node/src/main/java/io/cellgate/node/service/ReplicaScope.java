@@ -130,12 +130,36 @@ public final class ReplicaScope implements EventLoop {
           loop.executeBlocking(
               () -> runBlockingWork(work, callback),
               continuation -> {
-                blockingTaskCount--;
                 permit.cancel();
-                runTask(continuation);
-                notifyIfIdle();
+                finishBlockingTask(continuation);
               });
         });
+  }
+
+  /** Like {@link #executeBlocking}, in turn with the other reads of {@code queue}. */
+  public <T> void readDisk(
+      DiskQueue queue,
+      long maxWaitNanos,
+      Callable<T> work,
+      Consumer<T> callback,
+      Runnable onRefused) {
+    if (stopped) {
+      return;
+    }
+    blockingTaskCount++;
+    queue.submit(
+        () -> {
+          Runnable continuation = runBlockingWork(work, callback);
+          return () -> finishBlockingTask(continuation);
+        },
+        maxWaitNanos,
+        () -> finishBlockingTask(onRefused));
+  }
+
+  private void finishBlockingTask(Runnable continuation) {
+    blockingTaskCount--;
+    runTask(continuation);
+    notifyIfIdle();
   }
 
   private <T> Runnable runBlockingWork(Callable<T> work, Consumer<T> callback) throws Exception {

@@ -1,11 +1,15 @@
 package io.cellgate.node.state;
 
+import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.TransactionId;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The payload of a log entry. The primary makes every decision before it appends, so applying a
@@ -58,15 +62,28 @@ public sealed interface Command {
   }
 
   /** What a transaction changes on one shard, with at most one write per key, in key order. */
-  record WriteSet(List<Write> writes, List<KeyRange> discardedRanges) {
+  record WriteSet(List<Write> writes, List<KeyRange> discardedRanges, long memoryBytes) {
+    public WriteSet(List<Write> writes, List<KeyRange> discardedRanges) {
+      this(writes, discardedRanges, Write.sumMemoryBytes(writes));
+    }
+
     void writeTo(ByteWriter writer) {
       writer.writeList(writes, Write::writeTo).writeList(discardedRanges, KeyRange::writeTo);
     }
 
+    /** Returns what a router remembers of the writes, or null if they are too many. */
+    public int @Nullable [] computeKeyHashes() {
+      if (writes.size() > Outcome.MAX_KEY_HASHES) {
+        return null;
+      }
+      int[] keyHashes = new int[writes.size()];
+      Arrays.setAll(keyHashes, index -> ByteKey.computeHash(writes.get(index).key()));
+      return keyHashes;
+    }
+
     int estimateBytes() {
       // Each write has two lengths, and the command a few more fields.
-      long byteCount =
-          Write.sumMemoryBytes(writes) - (long) writes.size() * (Write.OVERHEAD_BYTES - 8);
+      long byteCount = memoryBytes - (long) writes.size() * (Write.OVERHEAD_BYTES - 8);
       return Math.toIntExact(byteCount + 256);
     }
 
@@ -140,7 +157,9 @@ public sealed interface Command {
     }
   }
 
-  /** Makes a later commit or PREPARE of {@code id} impossible. */
+  /**
+   * Makes a later commit or PREPARE of {@code id} impossible. After a PREPARE, withdraws its vote.
+   */
   record Fence(TransactionId id) implements Command {
     static final int TAG = 4;
 

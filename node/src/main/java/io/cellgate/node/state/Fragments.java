@@ -38,20 +38,32 @@ public final class Fragments {
     return fragments;
   }
 
-  /** Takes the next entry's payload, and returns a whole one, or null if more must follow. */
-  public byte @Nullable [] join(byte[] payload) {
-    int tag = payload.length == 0 ? 0 : payload[0];
-    if (tag != MORE_TAG && tag != LAST_TAG) {
+  public static boolean isFragment(byte[] payload) {
+    return payload.length > 0 && (payload[0] == MORE_TAG || payload[0] == LAST_TAG);
+  }
+
+  /** Takes the next entry's payload, and returns those of its command, or null if more follow. */
+  public @Nullable List<byte[]> add(byte[] payload) {
+    if (!isFragment(payload)) {
       payloads.clear();
-      return payload;
+      return List.of(payload);
     }
     payloads.add(payload);
-    if (tag == MORE_TAG) {
+    if (payload[0] == MORE_TAG) {
       return null;
+    }
+    List<byte[]> complete = List.copyOf(payloads);
+    payloads.clear();
+    return complete;
+  }
+
+  /** Returns the encoded command whose payloads {@link #add} has returned. */
+  public static byte[] join(List<byte[]> payloads) {
+    if (payloads.size() == 1) {
+      return payloads.getFirst();
     }
     ByteWriter joined = new ByteWriter(payloads.stream().mapToInt(part -> part.length - 1).sum());
     payloads.forEach(part -> joined.writeRaw(part, 1, part.length - 1));
-    payloads.clear();
     return joined.getBuffer();
   }
 }

@@ -3,10 +3,9 @@ package io.cellgate.node.state;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.collection.LongRowDeque;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.shard.Cluster;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.function.LongSupplier;
 
 /**
@@ -22,28 +21,28 @@ public final class FreshnessProofs {
   /** How much longer than the staleness bound a proof is kept, for a statement's late reads. */
   private static final long MAX_STATEMENT_AGE_NANOS = SECONDS.toNanos(5);
 
-  private static final class Proof {
-    final long nanoTime;
-    final long index;
+  private static final int TIME = 0;
 
-    /** The floor before any commit raised it. No later PREPARE precedes {@code nanoTime}. */
-    long initialFloor;
+  /** Of an unapplied proof. */
+  private static final int INDEX = 1;
 
-    long floor;
+  private static final int FLOOR = 1;
 
-    Proof(long nanoTime, long index) {
-      this.nanoTime = nanoTime;
-      this.index = index;
-    }
-  }
+  /** The floor before any commit raised it. No later PREPARE precedes the proof's time. */
+  private static final int INITIAL_FLOOR = 2;
 
-  private final Deque<Proof> unapplied = new ArrayDeque<>();
+  private final LongRowDeque unapplied = new LongRowDeque(2);
 
-  /** Both {@code nanoTime} and {@code floor} ascend. */
-  private final Deque<Proof> applied = new ArrayDeque<>();
+  /** Both the times and the floors ascend. */
+  private final LongRowDeque applied = new LongRowDeque(3);
 
-  /** Those before {@link #applied}, apart from it so that most reads do not step over them. */
-  private final Deque<Proof> expired = new ArrayDeque<>();
+  /** Copied from the last row of {@link #applied}, since every read and report needs it. */
+  private long latestTime;
+
+  private boolean hasProof;
+
+  /** Where the last search of {@link #applied} ended. Most reads need the same row. */
+  private int searchRow;
 
   private long highestWritePosition;
   private LongSupplier missedNanos = () -> 0;
@@ -58,36 +57,34 @@ public final class FreshnessProofs {
 
   /** Records that the committed entry {@code index} was created after {@code nanoTime}. */
   public void add(long nanoTime, long index) {
-    appendProof(unapplied, new Proof(nanoTime, index));
-    while (nanoTime - unapplied.getFirst().nanoTime > Cluster.MAX_STALENESS_NANOS) {
+    unapplied.set(appendProof(unapplied, nanoTime), INDEX, index);
+    while (nanoTime - unapplied.get(0, TIME) > Cluster.MAX_STALENESS_NANOS) {
       unapplied.removeFirst();
     }
   }
 
   /** Makes the proofs up to {@code appliedIndex} usable. */
   public void advanceTo(long appliedIndex) {
-    while (!unapplied.isEmpty() && unapplied.getFirst().index <= appliedIndex) {
-      Proof proof = unapplied.removeFirst();
-      proof.initialFloor = highestWritePosition;
-      proof.floor = highestWritePosition;
-      appendProof(applied, proof);
-      expireProofs(proof.nanoTime - Cluster.MAX_STALENESS_NANOS);
-    }
-  }
-
-  private void expireProofs(long nanoTime) {
-    while (applied.getFirst().nanoTime - nanoTime < 0) {
-      expired.addLast(applied.removeFirst());
-    }
-    while (!expired.isEmpty() && nanoTime - expired.getFirst().nanoTime > MAX_STATEMENT_AGE_NANOS) {
-      expired.removeFirst();
+    while (!unapplied.isEmpty() && unapplied.get(0, INDEX) <= appliedIndex) {
+      latestTime = unapplied.get(0, TIME);
+      hasProof = true;
+      unapplied.removeFirst();
+      int row = appendProof(applied, latestTime);
+      applied.set(row, FLOOR, highestWritePosition);
+      applied.set(row, INITIAL_FLOOR, highestWritePosition);
+      while (latestTime - applied.get(0, TIME)
+          > Cluster.MAX_STALENESS_NANOS + MAX_STATEMENT_AGE_NANOS) {
+        applied.removeFirst();
+        searchRow = Math.max(0, searchRow - 1);
+      }
     }
   }
 
   /** Drops the floors, which a state transfer may have skipped a RESOLVE for. */
   void clearApplied() {
     applied.clear();
-    expired.clear();
+    hasProof = false;
+    searchRow = 0;
   }
 
   /** Records an applied commit or PREPARE entry. */
@@ -98,17 +95,11 @@ public final class FreshnessProofs {
   /** Raises every floor that covers the PREPARE: a cut must now cover its commit position. */
   void recordResolvedCommit(long preparePosition, long commitPosition) {
     recordWrite(commitPosition);
-    raiseFloors(applied, preparePosition, commitPosition);
-    raiseFloors(expired, preparePosition, commitPosition);
-  }
-
-  private static void raiseFloors(Deque<Proof> proofs, long preparePosition, long commitPosition) {
-    for (Proof proof : proofs.reversed()) {
-      // Comparing the raised floor would let overlapping transactions raise it without end.
-      if (proof.initialFloor < preparePosition) {
-        break;
-      }
-      proof.floor = Math.max(proof.floor, commitPosition);
+    // Comparing the raised floor would let overlapping transactions raise it without end.
+    for (int row = applied.getSize() - 1;
+        row >= 0 && applied.get(row, INITIAL_FLOOR) >= preparePosition;
+        row--) {
+      applied.set(row, FLOOR, Math.max(applied.get(row, FLOOR), commitPosition));
     }
   }
 
@@ -117,28 +108,33 @@ public final class FreshnessProofs {
    */
   public long findFloor(long nanoTime) {
     long proofTime = nanoTime + missedNanos.getAsLong();
-    boolean isOld = !expired.isEmpty() && expired.getLast().nanoTime - proofTime >= 0;
-    for (Proof proof : isOld ? expired : applied) {
-      if (proof.nanoTime - proofTime >= 0) {
-        return proof.floor;
-      }
+    if (!hasProof || latestTime - proofTime < 0) {
+      return NO_PROOF;
     }
-    return NO_PROOF;
+    while (applied.get(searchRow, TIME) - proofTime < 0) {
+      searchRow++;
+    }
+    while (searchRow > 0 && applied.get(searchRow - 1, TIME) - proofTime >= 0) {
+      searchRow--;
+    }
+    return applied.get(searchRow, FLOOR);
   }
 
   /** Returns the age of the newest usable proof, or {@link #NO_PROOF}. */
   public long getAgeNanos(long nowNanoTime) {
-    return applied.isEmpty()
-        ? NO_PROOF
-        : nowNanoTime + missedNanos.getAsLong() - applied.getLast().nanoTime;
+    return hasProof ? nowNanoTime + missedNanos.getAsLong() - latestTime : NO_PROOF;
   }
 
-  private static void appendProof(Deque<Proof> proofs, Proof proof) {
-    Proof last = proofs.pollLast();
-    if (last != null
-        && (proofs.isEmpty() || last.nanoTime - proofs.getLast().nanoTime >= RESOLUTION_NANOS)) {
-      proofs.addLast(last);
+  /**
+   * Returns the row of a new proof, which replaces the last one if that is close to its own
+   * predecessor.
+   */
+  private static int appendProof(LongRowDeque proofs, long nanoTime) {
+    int row = proofs.getSize() - 1;
+    if (row < 1 || proofs.get(row, TIME) - proofs.get(row - 1, TIME) >= RESOLUTION_NANOS) {
+      row = proofs.addLast();
     }
-    proofs.addLast(proof);
+    proofs.set(row, TIME, nanoTime);
+    return row;
   }
 }

@@ -16,7 +16,7 @@ public final class Intent {
   private final SortedWrites writes;
   private final long position;
   private final long dependencyIndex;
-  private final Set<Runnable> waiters = new LinkedHashSet<>();
+  private final Set<Runnable> waiters = new LinkedHashSet<>(0);
   private long commitPosition;
 
   /** The highest cut at which a router was asked to look up the outcome. */
@@ -99,6 +99,9 @@ public final class Intent {
   }
 
   public void notifyWaiters() {
+    if (waiters.isEmpty()) {
+      return;
+    }
     List<Runnable> notified = List.copyOf(waiters);
     waiters.clear();
     notified.forEach(Runnable::run);

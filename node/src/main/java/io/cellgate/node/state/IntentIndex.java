@@ -21,6 +21,9 @@ public final class IntentIndex {
   /** A larger intent is searched in place, since indexing its keys would stall the event loop. */
   static final int MAX_INDEXED_WRITES = 2048;
 
+  /** A search for one key visits up to this many writes, which is cheaper than indexing them. */
+  private static final int MAX_UNINDEXED_WRITES = 24;
+
   /** One key's write within an intent. */
   public record Entry(Intent intent, Write write) {}
 
@@ -35,11 +38,14 @@ public final class IntentIndex {
    */
   private final SequencedSet<Intent> unindexed = new LinkedHashSet<>();
 
+  private int unindexedWriteCount;
+
   public void add(Intent intent) {
     if (isLarge(intent)) {
       largeIntents.add(intent);
     } else {
       unindexed.add(intent);
+      unindexedWriteCount += intent.getWrites().size();
     }
   }
 
@@ -51,7 +57,9 @@ public final class IntentIndex {
   public void remove(Intent intent) {
     if (isLarge(intent)) {
       largeIntents.remove(intent);
-    } else if (!unindexed.remove(intent)) {
+    } else if (unindexed.remove(intent)) {
+      unindexedWriteCount -= intent.getWrites().size();
+    } else {
       for (Write write : intent.getWrites()) {
         entriesByKey.computeIfPresent(
             write.key(),
@@ -73,14 +81,37 @@ public final class IntentIndex {
             .addLast(new Entry(intent, write));
       }
     }
+    unindexedWriteCount = 0;
     return entriesByKey;
+  }
+
+  /** Returns the indexed entries of {@code key}. At most a few intents stay unindexed. */
+  private @Nullable Deque<Entry> findIndexedEntries(byte[] key) {
+    return (Math.max(unindexed.size(), unindexedWriteCount) > MAX_UNINDEXED_WRITES
+            ? getEntriesByKey()
+            : entriesByKey)
+        .get(key);
+  }
+
+  /** Returns the oldest intent on {@code key} that is not large, or null. */
+  private @Nullable Intent findOldest(byte[] key) {
+    Deque<Entry> entries = findIndexedEntries(key);
+    if (entries != null) {
+      return entries.getFirst().intent();
+    }
+    for (Intent intent : unindexed) {
+      if (intent.findWrite(key) != null) {
+        return intent;
+      }
+    }
+    return null;
   }
 
   /** Returns an intent on {@code key} at or below {@code position}, or null. */
   public @Nullable Intent findBlocking(byte[] key, long position) {
-    Deque<Entry> entries = getEntriesByKey().get(key);
-    if (entries != null && entries.getFirst().intent().getPosition() <= position) {
-      return entries.getFirst().intent();
+    Intent oldest = findOldest(key);
+    if (oldest != null && oldest.getPosition() <= position) {
+      return oldest;
     }
     for (Intent intent : largeIntents) {
       if (intent.getPosition() <= position && intent.findWrite(key) != null) {
@@ -159,7 +190,7 @@ public final class IntentIndex {
 
   /** Returns the newest write to {@code key} whose commit position is known, or null. */
   public @Nullable Entry findNewestDecided(byte[] key) {
-    Entry newest = findNewestIndexed(key);
+    Entry newest = findNewestSmall(key);
     for (Intent intent : largeIntents) {
       // The commit positions of one key rise in log order.
       long newestPosition = newest == null ? Intent.UNDECIDED : newest.intent().getCommitPosition();
@@ -182,7 +213,7 @@ public final class IntentIndex {
   private @Nullable Entry findFirstDecided(KeyRange range, boolean descending) {
     byte[] firstKey = null;
     for (byte[] key : range.selectFrom(getEntriesByKey(), descending).keySet()) {
-      if (findNewestIndexed(key) != null) {
+      if (findNewestSmall(key) != null) {
         firstKey = key;
         break;
       }
@@ -197,8 +228,15 @@ public final class IntentIndex {
     return firstKey == null ? null : findNewestDecided(firstKey);
   }
 
-  private @Nullable Entry findNewestIndexed(byte[] key) {
-    Deque<Entry> entries = getEntriesByKey().get(key);
+  /** Like {@link #findNewestDecided(byte[])}, among the intents that are not large. */
+  private @Nullable Entry findNewestSmall(byte[] key) {
+    Deque<Entry> entries = findIndexedEntries(key);
+    for (Intent intent : unindexed.reversed()) {
+      Write write = intent.getCommitPosition() == Intent.UNDECIDED ? null : intent.findWrite(key);
+      if (write != null) {
+        return new Entry(intent, write);
+      }
+    }
     if (entries != null) {
       for (Entry entry : entries.reversed()) {
         if (entry.intent().getCommitPosition() != Intent.UNDECIDED) {

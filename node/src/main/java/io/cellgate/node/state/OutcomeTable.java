@@ -20,16 +20,13 @@ public final class OutcomeTable {
   /** Cross-shard outcomes and fences. Replicated state, which only a log entry deletes. */
   private final Map<TransactionId, LoggedOutcome> logged = new LinkedHashMap<>();
 
-  /** In log order. No other shard depends on these, so they are not stored and expire locally. */
-  private final LinkedHashMap<TransactionId, Outcome> singleShard = new LinkedHashMap<>();
+  /** No other shard depends on these, so they are not stored and expire locally. */
+  private final SingleShardOutcomes singleShard;
 
   private long watermark;
 
-  /** Every single-shard commit above this position is in {@link #singleShard}. */
-  private long singleShardFloor;
-
   OutcomeTable(KeyValueReader engine, long storedPosition) {
-    singleShardFloor = storedPosition;
+    singleShard = new SingleShardOutcomes(storedPosition);
     byte[] storedWatermark = engine.get(MetadataKey.WATERMARK.getKey());
     watermark = storedWatermark == null ? 0 : new ByteReader(storedWatermark).readLong();
     MetadataKey.OUTCOME.forEachEntry(
@@ -42,12 +39,12 @@ public final class OutcomeTable {
 
   @Nullable Outcome find(TransactionId id) {
     LoggedOutcome outcome = logged.get(id);
-    return outcome == null ? singleShard.get(id) : outcome.toReply();
+    return outcome == null ? singleShard.find(id) : outcome.toReply();
   }
 
   /** Returns whether a missing record of {@code id} could have existed once. */
   public boolean mayBeExpired(TransactionId id, boolean crossShard) {
-    return id.position() < (crossShard ? watermark : Math.max(watermark, singleShardFloor));
+    return id.position() < (crossShard ? watermark : Math.max(watermark, singleShard.getFloor()));
   }
 
   /** Returns the cross-shard outcomes and the fences, roughly oldest first. */
@@ -56,13 +53,11 @@ public final class OutcomeTable {
   }
 
   void addSingleShard(TransactionId id, long position, byte[] output) {
-    singleShard.put(id, new Outcome(Outcome.State.COMMITTED, position, output));
+    singleShard.add(id, position, output);
   }
 
   public void expireSingleShardBelow(long position) {
-    while (!singleShard.isEmpty() && singleShard.firstEntry().getValue().position() < position) {
-      singleShardFloor = singleShard.pollFirstEntry().getValue().position();
-    }
+    singleShard.expireBelow(position);
   }
 
   /** Records an outcome and returns the write that stores it. */

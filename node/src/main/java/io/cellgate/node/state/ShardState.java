@@ -9,6 +9,7 @@ import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.RecoveryEpoch;
+import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.Eviction;
 import io.cellgate.storage.RowCache;
@@ -31,15 +32,26 @@ public final class ShardState {
   /** A committed PREPARE that has no RESOLVE yet. */
   public record Prepared(Command.Prepare command, Intent intent) {}
 
-  /** An entry that is partly applied. {@code command} is null if the entry is empty. */
+  /**
+   * An entry that is decoded and partly applied. {@code command} is null if the entry is empty.
+   *
+   * @param writes become the versions of {@code change}, a bounded number at a time
+   */
   private record Unfinished(
-      LogEntry entry, @Nullable Command command, VersionStore.Change change) {}
+      @Nullable Command command,
+      VersionStore.Change change,
+      List<Write> writes,
+      long commitPosition,
+      long localPosition) {}
+
+  private static final Command.WriteSet NO_WRITES = new Command.WriteSet(List.of(), List.of());
 
   /** About 0.2 ms of the event loop. */
   static final int MAX_VERSIONS_PER_STEP = 256;
 
   private final Engine engine;
   private final RowCache rowCache;
+  private final EntryDecoder decoder;
   private final IntentIndex inDoubt = new IntentIndex();
 
   /** In ascending position. */
@@ -48,12 +60,17 @@ public final class ShardState {
   private final FreshnessProofs proofs = new FreshnessProofs();
   private VersionStore versions;
   private OutcomeTable outcomes;
-  private Fragments fragments;
   private EntryId applied;
   private long closedPosition;
+  private long lastWithdrawalPosition;
+  private @Nullable LogEntry unfinishedEntry;
   private @Nullable Unfinished unfinished;
 
-  public ShardState(Engine engine, RowCache rowCache) {
+  /** Identifies the state to which a background decoding belongs. */
+  private int loadCount;
+
+  public ShardState(Engine engine, RowCache rowCache, EntryDecoder decoder) {
+    this.decoder = decoder;
     this.rowCache = rowCache;
     this.engine = engine;
     load();
@@ -64,7 +81,9 @@ public final class ShardState {
     prepared.values().forEach(transaction -> inDoubt.remove(transaction.intent()));
     prepared.clear();
     unfinished = null;
-    fragments = new Fragments();
+    unfinishedEntry = null;
+    loadCount++;
+    decoder.reset();
     proofs.clearApplied();
     applied = readStoredEntry(engine);
     versions = new VersionStore(engine, applied.index(), applied.position(), rowCache);
@@ -98,21 +117,15 @@ public final class ShardState {
    * read sees a part: its versions are above the closed position, or their keys are still in doubt.
    */
   public boolean apply(LogEntry entry) {
-    Unfinished current = unfinished;
-    if (current == null) {
-      byte[] payload = fragments.join(entry.payload());
-      if (payload == null) {
-        // A fragment is no change, so the engine's last entry is never inside a command.
-        markApplied(entry);
-        return true;
-      }
-      current = decodeEntry(entry, payload);
+    if (unfinishedEntry == null && !startEntry(entry)) {
+      // A fragment is no change, so the engine's last entry is never inside a command.
+      markApplied(entry);
+      return true;
     }
-    if (!versions.stage(current.change().versions(), MAX_VERSIONS_PER_STEP)) {
-      unfinished = current;
+    Unfinished current = unfinished;
+    if (current == null || !stageVersions(current)) {
       return false;
     }
-    unfinished = null;
     if (current.command() != null) {
       applyCommand(entry, current.command(), current.change());
     }
@@ -120,49 +133,90 @@ public final class ShardState {
       // A fence could now abort a transaction whose PREPARE was discarded after it had committed.
       current.change().metadata().add(outcomes.expireUnknownBelow(entry.position()));
     }
+    if (ShardConfiguration.isEntry(entry.payload())) {
+      current
+          .change()
+          .metadata()
+          .add(new Write(MetadataKey.CONFIGURATION.getKey(), entry.payload()));
+    }
     versions.add(current.change());
     markApplied(entry);
     return true;
   }
 
+  /** Returns false if {@code entry} is a fragment that does not end its command. */
+  private boolean startEntry(LogEntry entry) {
+    int expectedLoadCount = loadCount;
+    unfinishedEntry = entry;
+    return decoder.decodeEntry(
+        entry,
+        decoded -> {
+          if (loadCount == expectedLoadCount) {
+            unfinished = createChange(entry, decoded);
+          }
+        });
+  }
+
+  /** Indexes the next versions of {@code current}, and returns whether those were the last. */
+  private boolean stageVersions(Unfinished current) {
+    List<Version> staged = current.change().versions();
+    int endIndex = Math.min(current.writes().size(), staged.size() + MAX_VERSIONS_PER_STEP);
+    while (staged.size() < endIndex) {
+      Write write = current.writes().get(staged.size());
+      staged.add(new Version(write, current.commitPosition(), current.localPosition()));
+    }
+    versions.stage(staged, MAX_VERSIONS_PER_STEP);
+    return endIndex == current.writes().size();
+  }
+
   private void markApplied(LogEntry entry) {
+    unfinishedEntry = null;
+    unfinished = null;
     applied = entry.getId();
     proofs.advanceTo(applied.index());
   }
 
   /** Returns the entry that {@link #apply} has not finished, or null. */
   public @Nullable LogEntry findUnfinishedEntry() {
-    return unfinished == null ? null : unfinished.entry();
+    return unfinishedEntry;
   }
 
-  private Unfinished decodeEntry(LogEntry entry, byte[] payload) {
+  /** Returns whether {@link #apply} waits for another thread. */
+  public boolean isDecoding() {
+    return unfinishedEntry != null && unfinished == null;
+  }
+
+  public EntryDecoder getDecoder() {
+    return decoder;
+  }
+
+  private Unfinished createChange(LogEntry entry, EntryDecoder.Decoded decoded) {
+    Command command = decoded.command();
+    Command.WriteSet writeSet = NO_WRITES;
+    long commitPosition = entry.position();
+    long localPosition = entry.position();
+    List<Write> metadata = new ArrayList<>(0);
+    if (command instanceof Command.Commit commit) {
+      writeSet = commit.writeSet();
+    } else if (command instanceof Command.Prepare prepare) {
+      metadata.add(new Write(MetadataKey.PREPARE.getKey(prepare.id()), decoded.prepareRecord()));
+    } else if (command instanceof Command.Resolve resolve
+        && resolve.commitPosition() != Request.Resolve.ABORTED) {
+      Prepared transaction = requireNonNull(prepared.get(resolve.id()), "RESOLVE without PREPARE");
+      writeSet = transaction.command().writeSet();
+      commitPosition = resolve.commitPosition();
+      localPosition = transaction.intent().getPosition();
+    }
     var change =
         new VersionStore.Change(
             entry.term(),
             entry.index(),
             entry.position(),
-            new ArrayList<>(0),
-            new ArrayList<>(0),
-            new ArrayList<>(0));
-    Command command = payload.length == 0 ? null : Command.readFrom(new ByteReader(payload));
-    if (command instanceof Command.Commit commit) {
-      addWrites(change, commit.writeSet(), entry.position(), entry.position());
-    } else if (command instanceof Command.Prepare prepare) {
-      ByteWriter record = new ByteWriter(Long.BYTES + payload.length);
-      record.writeLong(entry.position()).writeRaw(payload);
-      change
-          .metadata()
-          .add(new Write(MetadataKey.PREPARE.getKey(prepare.id()), record.getBuffer()));
-    } else if (command instanceof Command.Resolve(TransactionId id, long commitPosition)
-        && commitPosition != Request.Resolve.ABORTED) {
-      Prepared transaction = requireNonNull(prepared.get(id), "RESOLVE without PREPARE");
-      addWrites(
-          change,
-          transaction.command().writeSet(),
-          commitPosition,
-          transaction.intent().getPosition());
-    }
-    return new Unfinished(entry, command, change);
+            new ArrayList<>(writeSet.writes().size()),
+            metadata,
+            writeSet.discardedRanges(),
+            writeSet.memoryBytes());
+    return new Unfinished(command, change, writeSet.writes(), commitPosition, localPosition);
   }
 
   private void applyCommand(LogEntry entry, Command command, VersionStore.Change change) {
@@ -177,6 +231,9 @@ public final class ShardState {
         proofs.recordWrite(position);
       }
       case Command.Resolve(TransactionId id, long commitPosition) -> {
+        if (isWithdrawn(id)) {
+          lastWithdrawalPosition = position;
+        }
         Prepared transaction = requireNonNull(prepared.remove(id), "RESOLVE without PREPARE");
         long preparePosition = transaction.intent().getPosition();
         if (commitPosition != Request.Resolve.ABORTED) {
@@ -189,8 +246,15 @@ public final class ShardState {
             .add(outcomes.addLogged(id, commitPosition, transaction.command().participants()));
         inDoubt.remove(transaction.intent());
       }
-      case Command.Fence fence ->
-          change.metadata().add(outcomes.addLogged(fence.id(), Request.Resolve.ABORTED, List.of()));
+      case Command.Fence(TransactionId id) -> {
+        change.metadata().add(outcomes.addLogged(id, Request.Resolve.ABORTED, List.of()));
+        Prepared transaction = prepared.get(id);
+        if (transaction != null) {
+          // Reverts recordCommit, whose votes may be older than a forced recovery.
+          transaction.intent().markCommitted(Intent.UNDECIDED);
+          proofs.recordWrite(position);
+        }
+      }
       case Command.ExpireOutcomes(long watermark, List<TransactionId> ids) ->
           change.metadata().addAll(outcomes.expireOutcomes(watermark, ids));
       case Command.Watermark(long watermark) ->
@@ -204,7 +268,7 @@ public final class ShardState {
    */
   public void recordCommit(TransactionId id, long commitPosition) {
     Prepared transaction = prepared.get(id);
-    if (transaction != null) {
+    if (transaction != null && !isWithdrawn(id)) {
       proofs.recordResolvedCommit(transaction.intent().getPosition(), commitPosition);
       transaction.intent().markCommitted(commitPosition);
     }
@@ -214,17 +278,6 @@ public final class ShardState {
     Intent intent = new Intent(prepare.writeSet().writes(), position, Intent.UNDECIDED, 0);
     inDoubt.add(intent);
     prepared.put(prepare.id(), new Prepared(prepare, intent));
-  }
-
-  private static void addWrites(
-      VersionStore.Change change,
-      Command.WriteSet writeSet,
-      long commitPosition,
-      long localPosition) {
-    writeSet
-        .writes()
-        .forEach(write -> change.versions().add(new Version(write, commitPosition, localPosition)));
-    change.discardedRanges().addAll(writeSet.discardedRanges());
   }
 
   /** See {@link VersionStore#startEviction}. */
@@ -244,7 +297,22 @@ public final class ShardState {
     Prepared transaction = prepared.get(id);
     return transaction == null
         ? outcomes.find(id)
-        : new Outcome(Outcome.State.PREPARED, transaction.intent().getPosition());
+        : new Outcome(
+            isWithdrawn(id) ? Outcome.State.WITHDRAWN : Outcome.State.PREPARED,
+            transaction.intent().getPosition());
+  }
+
+  /** Returns whether {@code id} has a PREPARE, then a fence, and no RESOLVE. */
+  public boolean isWithdrawn(TransactionId id) {
+    return prepared.containsKey(id) && outcomes.find(id) != null;
+  }
+
+  /**
+   * Returns the position of the last RESOLVE of a withdrawn vote. A read below it may have returned
+   * rows of an aborted transaction.
+   */
+  public long getLastWithdrawalPosition() {
+    return lastWithdrawalPosition;
   }
 
   public EntryId getApplied() {

@@ -49,6 +49,11 @@ public final class StateTransfer implements SnapshotStore {
   }
 
   @Override
+  public byte @Nullable [] readStoredConfiguration() {
+    return engine.get(MetadataKey.CONFIGURATION.getKey());
+  }
+
+  @Override
   public Source openSource() {
     return new ImageSource(engine.createSnapshot());
   }

@@ -1,6 +1,7 @@
 package io.cellgate.node.state;
 
 import io.cellgate.core.shard.LockMode;
+import io.cellgate.storage.CacheMissException;
 
 /** Unwinds a program that must wait. The node runs it again from the start, holding no thread. */
 @SuppressWarnings("serial") // Never serialized.
@@ -44,6 +45,19 @@ public abstract sealed class Suspension extends RuntimeException {
 
     public boolean isInsert() {
       return isInsert;
+    }
+  }
+
+  /** The program read data that is not in memory. */
+  public static final class OnDisk extends Suspension {
+    private final CacheMissException.Read read;
+
+    public OnDisk(CacheMissException.Read read) {
+      this.read = read;
+    }
+
+    public CacheMissException.Read getRead() {
+      return read;
     }
   }
 

@@ -3,6 +3,7 @@ package io.cellgate.node.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.Counters;
 import io.cellgate.sql.testing.TestLoop;
 import io.cellgate.storage.EngineCorruptedException;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ class ReplicaScopeTest {
   private static final long CAPACITY_BYTES = 1000;
 
   private final TestLoop loop = new TestLoop();
-  private final NodeBudgets budgets = NodeBudgets.create(CAPACITY_BYTES, 0);
+  private final NodeBudgets budgets = NodeBudgets.create(CAPACITY_BYTES, 1, loop, new Counters());
   private final List<String> events = new ArrayList<>();
   private final ReplicaScope first = createScope("first");
   private final ReplicaScope second = createScope("second");

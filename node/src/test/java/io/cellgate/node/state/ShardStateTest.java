@@ -4,13 +4,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.storage.Eviction;
 import io.cellgate.storage.MemoryEngine;
 import io.cellgate.storage.RowCache;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.TransactionId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,7 +34,8 @@ class ShardStateTest {
           List.of(0, 1));
 
   private final MemoryEngine engine = new MemoryEngine();
-  private ShardState state = new ShardState(engine, new RowCache(0));
+  private ShardState state =
+      new ShardState(engine, new RowCache(0), new EntryDecoder(Long.MAX_VALUE, (_, _) -> {}));
 
   @Test
   void prepareBlocksOnlyItsKeysAtOrAboveItsPosition() {
@@ -53,6 +58,18 @@ class ShardStateTest {
     assertThat(state.getInDoubt().findBlocking(KEY, 40)).isNotNull();
     applyCommand(60, new Command.Resolve(nextId, 50));
     assertThat(state.getInDoubt().findBlocking(KEY, 60)).isNull();
+  }
+
+  @Test
+  void engineStoresTheLastConfiguration() {
+    List<ReplicaSpec> voters = List.of(new ReplicaSpec("a-0", "a", 0, "node-a-0"));
+    byte[] last = new ShardConfiguration(2, voters, null).encode();
+    applyPayload(10, new ShardConfiguration(1, voters, null).encode());
+    applyPayload(20, last);
+    reloadState();
+
+    assertThat(state.getApplied().index()).isEqualTo(2);
+    assertThat(engine.get(MetadataKey.CONFIGURATION.getKey())).isEqualTo(last);
   }
 
   @Test
@@ -171,6 +188,44 @@ class ShardStateTest {
     assertThat(state.findOutcome(ID).state()).isEqualTo(Outcome.State.PREPARED);
   }
 
+  @Test
+  void largeCommandIsDecodedInTheBackground() {
+    Runnable finishDecoding = startBackgroundDecoding();
+    assertThat(state.apply(state.findUnfinishedEntry())).isFalse();
+
+    finishDecoding.run();
+    assertThat(state.apply(state.findUnfinishedEntry())).isTrue();
+    assertThat(state.findOutcome(ID).state()).isEqualTo(Outcome.State.PREPARED);
+  }
+
+  @Test
+  void installedStateDiscardsABackgroundDecoding() {
+    Runnable finishDecoding = startBackgroundDecoding();
+    state.load();
+    applyCommand(20, new Command.Fence(ID));
+
+    finishDecoding.run();
+    assertThat(state.isDecoding()).isTrue();
+  }
+
+  @Test
+  void appendedCommandIsNotUsedForTheEntryThatReplacedIt() {
+    state.getDecoder().recordAppend(new EntryId(0, 1, 10), new Command.Fence(ID));
+    applyCommand(10, PREPARE);
+
+    assertThat(state.findOutcome(ID).state()).isEqualTo(Outcome.State.PREPARED);
+  }
+
+  /** Passes a PREPARE to the state, and returns the background task. */
+  private Runnable startBackgroundDecoding() {
+    List<Runnable> tasks = new ArrayList<>();
+    EntryDecoder decoder =
+        new EntryDecoder(0, (work, callback) -> tasks.add(() -> callback.accept(work.get())));
+    state = new ShardState(engine, new RowCache(0), decoder);
+    applyCommand(10, PREPARE);
+    return tasks.getFirst();
+  }
+
   private void applyCommand(long position, Command command) {
     applyPayload(position, command.encode());
   }
@@ -184,6 +239,6 @@ class ShardStateTest {
     if (eviction != null) {
       assertThat(eviction.tryWrite()).isTrue();
     }
-    state = new ShardState(engine, new RowCache(0));
+    state = new ShardState(engine, new RowCache(0), new EntryDecoder(Long.MAX_VALUE, (_, _) -> {}));
   }
 }

@@ -3,6 +3,7 @@ package io.cellgate.node.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ReplicaScope;
@@ -28,7 +29,8 @@ class StateTransferTest {
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final MemoryEngine engine = new MemoryEngine();
-  private final ShardState state = new ShardState(engine, new RowCache(0));
+  private final ShardState state =
+      new ShardState(engine, new RowCache(0), new EntryDecoder(Long.MAX_VALUE, (_, _) -> {}));
 
   @Test
   void anEvictionOfTheOldStateDoesNotReachTheInstalledOne() {
@@ -40,7 +42,10 @@ class StateTransferTest {
     AtomicBoolean installed = new AtomicBoolean();
 
     new StateTransfer(
-            new ReplicaScope(new QueueLoop(), NodeBudgets.create(0, 0), _ -> {}),
+            new ReplicaScope(
+                new QueueLoop(),
+                NodeBudgets.create(0, 1, new QueueLoop(), new Counters()),
+                _ -> {}),
             engine,
             state,
             () -> {})

@@ -8,6 +8,7 @@ import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationOptions;
+import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
 import io.cellgate.replication.consensus.RaftMessage.Append;
 import io.cellgate.replication.consensus.RaftMessage.NewerTerm;
@@ -18,7 +19,6 @@ import io.cellgate.replication.consensus.RaftMessage.VoteKind;
 import io.cellgate.replication.consensus.RaftMessage.VoteRequest;
 import io.cellgate.replication.consensus.RaftMessage.VoteResponse;
 import io.cellgate.replication.log.EntryLog;
-import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -208,7 +208,10 @@ public final class Consensus {
   private boolean giveUpRole(Primary role, long now) {
     boolean blockedByDisk = role.isBlockedByOwnDisk();
     int successor = role.successorPolicy.chooseSuccessor(blockedByDisk, now);
-    if (successor >= 0 && (blockedByDisk || replica.listener.prepareTransfer())) {
+    if (successor >= 0
+        && (blockedByDisk
+            || replica.listener.prepareTransfer()
+            || role.successorPolicy.isTransferUrgent(now))) {
       stepDown("handing over to " + getReplicaId(successor), now);
       transferCount.increment();
       host.send(successor, new TimeoutNow(log.getTerm(), log.getLast()));
@@ -221,7 +224,7 @@ public final class Consensus {
   }
 
   private String getReplicaId(int index) {
-    return replica.replicaIds.get(index);
+    return replica.peers.getSpec(index).id();
   }
 
   public LogEntry append(byte[] payload) {
@@ -257,11 +260,19 @@ public final class Consensus {
     return log.getTerm();
   }
 
-  public void transferPrimary(int replicaIndex) {
-    Objects.checkIndex(replicaIndex, replica.getReplicaCount());
-    if (primary != null && replicaIndex != replica.index) {
-      primary.successorPolicy.requestTransfer(replicaIndex, host.nanoTime());
+  /** Does nothing unless {@code memberIndex} is that of another voter. */
+  public void transferPrimary(int memberIndex) {
+    int[] voters = replica.getMembership().voters;
+    if (primary != null && memberIndex < voters.length && voters[memberIndex] != replica.index) {
+      primary.successorPolicy.requestTransfer(voters[memberIndex], host.nanoTime());
     }
+  }
+
+  /** See {@link ReplicatedLog#changeConfiguration}. */
+  public @Nullable String changeConfiguration(ShardConfiguration next) {
+    return primary == null
+        ? getReplicaId(replica.index) + " is not the primary"
+        : primary.changeConfiguration(next, replica.readClock());
   }
 
   /** Returns the lowest index after which a running follower still needs this replica's log. */
@@ -276,6 +287,15 @@ public final class Consensus {
 
   public boolean hasLease() {
     return primary != null && primary.hasLease(host.nanoTime() + replica.clock.getMissedNanos());
+  }
+
+  /** Returns whether this replica holds a lease, or is connected to the primary that it binds. */
+  public boolean hasPrimaryContact() {
+    boolean isBoundByLease = election.isBoundByLease(VoteKind.VOTE, host.nanoTime());
+    // Only a planned transfer ends a term within its lease, and reads must wait for the successor.
+    return follower == null
+        ? hasLease() || isBoundByLease
+        : host.isConnected(follower.primaryIndex) && isBoundByLease;
   }
 
   public int getPrimaryIndex() {

@@ -1,8 +1,12 @@
 package io.cellgate.replication.consensus;
 
+import io.cellgate.replication.health.BulkPacer;
 import java.util.random.RandomGenerator;
 
-/** Everything outside the log that {@link Consensus} observes or causes. Replicas are indexes. */
+/**
+ * Everything outside the log that {@link Consensus} observes or causes. Replicas are indexes of a
+ * {@link PeerTable}.
+ */
 public interface ConsensusHost {
   long nanoTime();
 
@@ -31,7 +35,14 @@ public interface ConsensusHost {
 
   boolean isDiskStalled();
 
-  boolean isOnlyReplicaInSite();
+  /** Returns whether this replica's node is much slower than its peers. */
+  boolean isSlow();
+
+  /** Returns whether the link to the node of {@code replica} works in both directions. */
+  boolean isReachable(int replica);
+
+  /** Returns the pacer of old entries to the node of {@code replica}. */
+  BulkPacer getPacer(int replica);
 
   /** An image that is being sent. */
   interface SnapshotTransfer {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.consensus.RaftMessage.VoteKind;
 import io.cellgate.replication.consensus.RaftMessage.VoteRequest;
 import io.cellgate.replication.consensus.RaftMessage.VoteResponse;
@@ -71,7 +72,7 @@ final class Election {
     this.replica = replica;
     this.log = replica.log;
     this.restartLeaseExpiry = newCluster ? now : now + ReplicatedLog.LEASE_NANOS;
-    this.deadline = newCluster && replica.index == 0 ? now : now + computeTimeout();
+    this.deadline = newCluster && getRank(replica.index) == 0 ? now : now + computeTimeout();
   }
 
   /** Enters a newer term, in which this replica has not voted. */
@@ -108,13 +109,27 @@ final class Election {
   }
 
   private long computeTimeout() {
-    long delay = replica.isEligible() ? 0 : INELIGIBLE_DELAY_NANOS;
+    long delay = replica.canLead() ? 0 : INELIGIBLE_DELAY_NANOS;
     return TIMEOUT_NANOS + delay + computeStagger(TIMEOUT_STAGGER_NANOS);
   }
 
   private long computeStagger(long stepNanos) {
-    int rank = lastPrimary >= 0 && lastPrimary < replica.index ? replica.index - 1 : replica.index;
+    int ownRank = getRank(replica.index);
+    int rank = lastPrimary >= 0 && getRank(lastPrimary) < ownRank ? ownRank - 1 : ownRank;
     return rank * stepNanos + replica.host.getRandom().nextLong(JITTER_NANOS);
+  }
+
+  private int getRank(int replicaIndex) {
+    return replica.getMembership().getRank(replicaIndex);
+  }
+
+  /**
+   * A learner, and a replica whose removal may be uncommitted, can have the only log that wins an
+   * election. They campaign without counting themselves.
+   */
+  private boolean mayCampaign() {
+    return replica.getMembership().findMemberIndex(replica.index) >= 0
+        || !replica.isConfigurationCommitted();
   }
 
   void extendDeadline(long nanos) {
@@ -151,11 +166,12 @@ final class Election {
     if (yielded) {
       return;
     }
-    if (granted && (preVote == null || logOrder > 0 || candidate < replica.index)) {
+    if (granted
+        && (preVote == null || logOrder > 0 || getRank(candidate) < getRank(replica.index))) {
       yielded = true;
       preVote = null;
       deadline = Math.max(deadline, now + DEFERRAL_NANOS);
-    } else if (logOrder < 0 && preVote == null && vote == null) {
+    } else if (logOrder < 0 && preVote == null && vote == null && !replica.host.isSlow()) {
       // When every survivor's vote is needed, only the longest log can win.
       deadline = now;
     }
@@ -209,7 +225,7 @@ final class Election {
     if (now >= deadline) {
       scheduleRetry(now);
       yielded = false;
-      if (log.isTermDurable() && !replica.host.isDiskStalled()) {
+      if (log.isTermDurable() && !replica.host.isDiskStalled() && mayCampaign()) {
         preVote = startCampaign(log.getTerm() + 1, VoteKind.PRE_VOTE);
       }
     }
@@ -230,11 +246,11 @@ final class Election {
     }
     if (grants.includes(RecoveryState.LOSS_ACCEPTED)) {
       // Empty replicas must not outvote a running replica that has data.
-      return IntStream.range(0, replica.getReplicaCount())
+      return IntStream.of(replica.getMembership().voters)
           .allMatch(voter -> grants.hasValue(voter) || !replica.host.isConnected(voter));
     }
     // A new cluster's first election needs every replica, so the preferred one may as well win it.
-    return log.getTerm() > 0 || replica.index == 0;
+    return log.getTerm() > 0 || getRank(replica.index) == 0;
   }
 
   /**
@@ -253,8 +269,8 @@ final class Election {
 
   private Campaign startCampaign(long term, VoteKind kind) {
     VoteRequest request = new VoteRequest(term, kind, replica.incarnation, log.getLast());
-    Quorum grants = new Quorum(replica.getReplicaCount());
-    for (int voter = 0; voter < replica.getReplicaCount(); voter++) {
+    Quorum grants = new Quorum(replica.getMembership());
+    for (int voter : replica.getMembership().voters) {
       if (voter == replica.index) {
         grants.set(voter, getRecoveryState(kind), 0);
       } else {
@@ -266,18 +282,19 @@ final class Election {
 
   /** Describes the quorum rule, and each replica as this one last saw it. */
   String describeReplicas() {
-    int replicaCount = replica.getReplicaCount();
+    int replicaCount = ShardConfiguration.VOTER_COUNT;
     int majority = Quorum.getMajority(replicaCount);
     String rule =
         "a quorum is %d verified replicas, or all %d with at most %d empty disks; "
             .formatted(majority, replicaCount, replicaCount - majority);
     reportedRecoveryStates.put(replica.index, replica.getPreVoteState());
     StringJoiner description = new StringJoiner(", ", rule, "");
-    for (int index = 0; index < replicaCount; index++) {
+    for (int index : replica.getMembership().voters) {
       RecoveryState recoveryState = reportedRecoveryStates.get(index);
       String state = recoveryState == null ? "has not answered" : recoveryState.description;
       boolean reachable = index == replica.index || replica.host.isConnected(index);
-      description.add(replica.replicaIds.get(index) + " " + (reachable ? state : "is unreachable"));
+      description.add(
+          replica.peers.getSpec(index).id() + " " + (reachable ? state : "is unreachable"));
     }
     return description.toString();
   }

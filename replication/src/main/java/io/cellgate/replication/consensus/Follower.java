@@ -19,6 +19,12 @@ final class Follower {
   /** Appends are answered this often even while an fsync is slow, which keeps the lease alive. */
   private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(75);
 
+  /**
+   * While batches of closed positions are this frequent, the next is sooner than a request's
+   * answer.
+   */
+  private static final long MAX_BATCH_AGE_NANOS = MILLISECONDS.toNanos(15);
+
   private static final long MAX_UNSYNCED_BYTES = 2 * FollowerProgress.MAX_IN_FLIGHT_BYTES;
 
   final int primaryIndex;
@@ -36,6 +42,7 @@ final class Follower {
   private boolean acknowledgementDue;
   private long requestedPosition;
   private long forwardedPosition;
+  private long nextRequestTime = Long.MIN_VALUE;
   private boolean entryRequested;
   private ClosedPosition closed = ClosedPosition.NONE;
 
@@ -96,6 +103,9 @@ final class Follower {
   }
 
   void onClosedPosition(ClosedPosition received) {
+    if (received.position() > closed.position()) {
+      nextRequestTime = replica.host.nanoTime() + MAX_BATCH_AGE_NANOS;
+    }
     recordClosedPosition(received);
     if (log.isTermDurable()) {
       replica.offerClosedPosition(closed);
@@ -130,12 +140,17 @@ final class Follower {
       sendAcknowledgement(syncedIndex, now);
     }
     if (entryRequested
-        || requestedPosition > Math.max(forwardedPosition, log.getLast().position())) {
+        || (now >= nextRequestTime
+            && requestedPosition > Math.max(forwardedPosition, getPromisedPosition()))) {
       forwardedPosition = requestedPosition;
       replica.host.send(
           primaryIndex, new ProgressRequest(log.getTerm(), requestedPosition, entryRequested));
       entryRequested = false;
     }
+  }
+
+  private long getPromisedPosition() {
+    return Math.max(closed.position(), log.getLast().position());
   }
 
   /**
@@ -163,6 +178,7 @@ final class Follower {
             leaseTime,
             new Stamp(replica.incarnation, replica.toProofTime(now)),
             replica.getRecoveryState(),
-            replica.isEligible()));
+            replica.isEligible(),
+            replica.countReachedVoters()));
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.replication.ClosedPosition;
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.consensus.BatchSchedule.Timing;
@@ -12,8 +13,10 @@ import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
 import io.cellgate.replication.consensus.RaftMessage.Append;
 import io.cellgate.replication.consensus.RaftMessage.Proof;
 import io.cellgate.replication.consensus.RaftMessage.Rejection;
+import io.cellgate.replication.health.BulkPacer;
 import io.cellgate.replication.log.ByteWindow;
 import io.cellgate.replication.log.EntryLog;
+import io.cellgate.replication.log.EntryReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +29,23 @@ final class FollowerProgress {
   static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(125);
 
   /** Waiting longer cannot make the next batch larger. */
-  private static final long FULL_BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+  private static final long FULL_BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+
+  /** Bounds the copying in one task: about 0.2 ms for each follower. */
+  private static final long FULL_BATCH_BYTES = 256 << 10;
 
   private static final long RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+  private static final long BULK_LAG_NANOS = SECONDS.toNanos(1);
   private static final long SNAPSHOT_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
   final int index;
   private final LocalReplica replica;
   private final EntryLog log;
+  private final EntryReader reader;
   private final ByteWindow inFlight = new ByteWindow();
   private final RateLimiter catchUpLimiter;
+  private final BulkPacer pacer;
+  private final int bulkMessageBytes;
   private @Nullable Acknowledgement acknowledgement;
   private long responsiveUntil = Long.MIN_VALUE;
   private long nextIndex;
@@ -68,9 +78,12 @@ final class FollowerProgress {
   FollowerProgress(LocalReplica replica, int index, ReplicationOptions options, long now) {
     this.replica = replica;
     this.log = replica.log;
+    this.reader = log.createReader();
     this.index = index;
     this.nextIndex = log.getLast().index() + 1;
     this.catchUpLimiter = new RateLimiter(options.catchUpBytesPerSecond(), now);
+    this.bulkMessageBytes = Math.min(options.messageBytes(), BulkPacer.MAX_MESSAGE_BYTES);
+    this.pacer = replica.host.getPacer(index);
   }
 
   /** Replaces the last acknowledgement: after a restart on an old disk, progress goes backward. */
@@ -130,7 +143,10 @@ final class FollowerProgress {
   }
 
   /** Exempts new entries from the catch-up rate, so that catch-up ends at any write rate. */
-  void creditNewEntry(LogEntry entry) {
+  void creditNewEntry(LogEntry entry, long now) {
+    if (now < responsiveUntil && !needsSnapshot() && isFarBehind()) {
+      pacer.recordSend(-entry.getMemoryBytes(), now);
+    }
     if (!log.isInMemory(nextIndex)) {
       catchUpLimiter.consume(-entry.getMemoryBytes());
     }
@@ -150,21 +166,34 @@ final class FollowerProgress {
       nextSnapshotTime = now + SNAPSHOT_RETRY_DELAY_NANOS;
     }
     boolean batchDue = now >= nextBatchTime;
-    while (batchDue && nextIndex <= dueIndex && canSendEntries()) {
+    long sentBytes = 0;
+    while (batchDue && sentBytes < FULL_BATCH_BYTES && nextIndex <= dueIndex && canSendEntries()) {
       boolean limited =
           throttled && !log.isInMemory(nextIndex) && nextIndex <= replica.getCommitted().index();
       if (limited && !catchUpLimiter.hasCapacity(now)) {
         break;
       }
-      if (!log.isInMemory(nextIndex) && !tryStartRead(limited, now)) {
+      boolean paced = throttled && isFarBehind();
+      if (paced && waitForPacer(now)) {
         break;
       }
-      List<LogEntry> entries = log.getEntries(nextIndex);
+      if (!reader.hasEntry(nextIndex)) {
+        if (!reader.isReading() && tryStartRead(limited, now)) {
+          reader.startRead(nextIndex);
+        }
+        break;
+      }
+      List<LogEntry> entries =
+          reader.takeEntries(nextIndex, paced ? bulkMessageBytes : log.getMessageBytes());
       long bytes = entries.stream().mapToLong(LogEntry::getMemoryBytes).sum();
+      if (paced) {
+        pacer.recordSend(bytes, now);
+      }
       if (limited) {
         catchUpLimiter.consume(bytes);
         log.recordThrottledRead(bytes);
       }
+      sentBytes += bytes;
       inFlight.add(entries.getLast().index(), bytes);
       sendAppend(entries, conditionalCommitIndex, now);
     }
@@ -175,6 +204,23 @@ final class FollowerProgress {
     if (now >= nextHeartbeatTime) {
       sendAppend(List.of(), conditionalCommitIndex, now);
     }
+  }
+
+  /** Returns whether the next entry is old, so that it is bulk data even if it is in memory. */
+  private boolean isFarBehind() {
+    EntryId committed = replica.getCommitted();
+    return nextIndex <= committed.index()
+        && (!log.isInMemory(nextIndex)
+            || committed.position() - log.getEntry(nextIndex).position() > BULK_LAG_NANOS);
+  }
+
+  /** Returns whether the next batch must wait for the link, and then schedules it. */
+  private boolean waitForPacer(long now) {
+    long waitNanos = pacer.getWaitNanos(now);
+    if (waitNanos > 0) {
+      nextBatchTime = now + waitNanos;
+    }
+    return waitNanos > 0;
   }
 
   /** Returns whether the disk may be read now. Otherwise the next batch waits for its turn. */
@@ -282,6 +328,14 @@ final class FollowerProgress {
         && acknowledgement.matchIndex() >= minIndex
         && now < responsiveUntil
         && replica.host.isConnected(index);
+  }
+
+  boolean isResponsive(long now) {
+    return now < responsiveUntil;
+  }
+
+  int getReachedVoterCount() {
+    return acknowledgement == null ? 0 : acknowledgement.reachedVoterCount();
   }
 
   boolean isEligible() {

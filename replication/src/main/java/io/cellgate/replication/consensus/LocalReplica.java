@@ -3,22 +3,29 @@ package io.cellgate.replication.consensus;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.log.EntryLog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The state of this replica that outlasts roles: its log, commit point, proofs and standing. */
 public final class LocalReplica {
   private static final int MAX_PENDING_PROOFS = 1024;
   private static final long MAX_ELIGIBLE_APPLY_LAG_NANOS = SECONDS.toNanos(2);
 
-  final List<String> replicaIds;
+  final PeerTable peers;
   final int index;
 
   final EntryLog log;
@@ -46,22 +53,35 @@ public final class LocalReplica {
 
   private EntryId committed = EntryId.NONE;
   private ClosedPosition closed = ClosedPosition.NONE;
+
+  /** What the primary of {@link #pendingTerm} has announced, although it may be uncommitted. */
+  private ClosedPosition pendingClosed = ClosedPosition.NONE;
+
+  private long pendingMatchIndex;
+  private long pendingTerm;
   private long announcedIndex;
   private long appliedPosition;
   private long pulledIndex;
   private long missedNanos;
   private boolean draining;
+  private final ShardConfiguration knownConfiguration;
+  private Membership membership;
 
-  /** Creates the replica {@code index} of {@code replicaIds}, which are in order of preference. */
+  /**
+   * Creates the replica {@code spec}, which uses {@code knownVoters} until it has a configuration.
+   */
   public LocalReplica(
-      List<String> replicaIds,
-      int index,
+      ReplicaSpec spec,
+      List<ReplicaSpec> knownVoters,
+      PeerTable peers,
       EntryLog log,
       PositionClock clock,
       ConsensusHost host,
       ReplicatedLog.Listener listener) {
-    this.replicaIds = replicaIds;
-    this.index = index;
+    this.peers = peers;
+    this.knownConfiguration = new ShardConfiguration(0, knownVoters, null);
+    this.membership = new Membership(knownConfiguration, peers);
+    this.index = peers.register(spec);
     this.incarnation = host.getRandom().nextLong();
     this.log = log;
     this.clock = clock;
@@ -71,8 +91,67 @@ public final class LocalReplica {
     clock.observe(log.getLast().position());
   }
 
-  int getReplicaCount() {
-    return replicaIds.size();
+  /**
+   * Returns the last configuration in the log, committed or not. It is the same object until that
+   * changes.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public Membership getMembership() {
+    ShardConfiguration last = getConfigurationAt(log.getLast().index());
+    if (last != membership.configuration) {
+      membership = new Membership(last, peers);
+    }
+    return membership;
+  }
+
+  public ShardConfiguration getCommittedConfiguration() {
+    return getConfigurationAt(committed.index());
+  }
+
+  boolean isConfigurationCommitted() {
+    return getCommittedConfiguration().version() == getMembership().configuration.version();
+  }
+
+  private ShardConfiguration getConfigurationAt(long entryIndex) {
+    return Objects.requireNonNullElse(log.findConfiguration(entryIndex), knownConfiguration);
+  }
+
+  /** Returns the nodes of the other voters. */
+  public List<String> listPeerNodeIds() {
+    return Arrays.stream(getMembership().voters)
+        .filter(voter -> voter != index)
+        .mapToObj(voter -> peers.getSpec(voter).nodeId())
+        .toList();
+  }
+
+  /** Returns how many voters this replica reaches in both directions, itself included. */
+  int countReachedVoters() {
+    int count = 0;
+    for (int voter : getMembership().voters) {
+      count += reaches(voter) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns whether this replica reaches a voter in each site. */
+  boolean reachesAllSites() {
+    return countReachedVoters() == getMembership().voters.length
+        || listSites(this::reaches).containsAll(listSites(_ -> true));
+  }
+
+  boolean isOnlyVoterInSite() {
+    return !listSites(voter -> voter != index).contains(peers.getSpec(index).site());
+  }
+
+  private boolean reaches(int replica) {
+    return replica == index || host.isReachable(replica);
+  }
+
+  private List<String> listSites(IntPredicate voterFilter) {
+    return Arrays.stream(getMembership().voters)
+        .filter(voterFilter)
+        .mapToObj(voter -> peers.getSpec(voter).site())
+        .toList();
   }
 
   /**
@@ -137,7 +216,14 @@ public final class LocalReplica {
    * Returns whether this replica is willing to be primary, and could serve soon after an election.
    */
   boolean isEligible() {
-    return !draining && committed.position() - appliedPosition <= MAX_ELIGIBLE_APPLY_LAG_NANOS;
+    return !draining
+        && !host.isSlow()
+        && committed.position() - appliedPosition <= MAX_ELIGIBLE_APPLY_LAG_NANOS;
+  }
+
+  /** Returns whether this replica is eligible, and neither a learner nor about to be removed. */
+  boolean canLead() {
+    return isEligible() && getMembership().isLastingVoter(index);
   }
 
   public EntryId getCommitted() {
@@ -150,6 +236,10 @@ public final class LocalReplica {
 
   /** Adopts the current primary's {@code offered} closed position, if its entry is committed. */
   void offerClosedPosition(ClosedPosition offered) {
+    startPendingTerm();
+    if (offered.index() <= pendingMatchIndex && offered.position() > pendingClosed.position()) {
+      pendingClosed = offered;
+    }
     if (offered.index() <= committed.index() && offered.position() > closed.position()) {
       closed = offered;
       listener.onClosedPosition();
@@ -163,6 +253,8 @@ public final class LocalReplica {
    * @param matchIndex the log equals the current primary's through this index
    */
   void closeBelowNextEntry(long matchIndex) {
+    startPendingTerm();
+    pendingMatchIndex = matchIndex;
     long nextIndex = committed.index() + 1;
     if (nextIndex <= matchIndex && committed.term() == log.getTerm() && log.isInMemory(nextIndex)) {
       long position =
@@ -171,6 +263,49 @@ public final class LocalReplica {
               committed.position() + ReplicatedLog.LEASE_NANOS);
       offerClosedPosition(new ClosedPosition(committed.index(), position));
     }
+  }
+
+  /** Makes the state machine look for entries to apply. */
+  public void announceCommit() {
+    listener.onCommit();
+  }
+
+  private void startPendingTerm() {
+    if (pendingTerm != log.getTerm()) {
+      pendingTerm = log.getTerm();
+      pendingClosed = ClosedPosition.NONE;
+      pendingMatchIndex = 0;
+    }
+  }
+
+  /**
+   * See {@link ReplicatedLog#findPendingEntries}. As in {@link #closeBelowNextEntry}, a later
+   * primary keeps a prefix of these entries, and starts a lease above the committed one.
+   */
+  public @Nullable List<LogEntry> findPendingEntries(
+      long appliedIndex, long position, int maxCount) {
+    if (pendingTerm != log.getTerm()
+        || committed.term() != pendingTerm
+        || position > committed.position() + ReplicatedLog.LEASE_NANOS
+        || !log.isInMemory(appliedIndex + 1)) {
+      return null;
+    }
+    List<LogEntry> entries = new ArrayList<>();
+    for (long entryIndex = appliedIndex + 1; entryIndex <= pendingMatchIndex; entryIndex++) {
+      LogEntry entry = log.getEntry(entryIndex);
+      if (entry.position() > position) {
+        return entries;
+      }
+      if (entries.size() == maxCount) {
+        return null;
+      }
+      entries.add(entry);
+    }
+    // A new Follower of the same term starts with a pendingMatchIndex below pendingClosed.
+    boolean isClosed =
+        (position <= pendingClosed.position() && pendingClosed.index() <= pendingMatchIndex)
+            || (!entries.isEmpty() && entries.getLast().position() == position);
+    return isClosed ? entries : null;
   }
 
   /** Returns a committed entry to the state machine, which thereby shows how far it has applied. */
@@ -191,8 +326,11 @@ public final class LocalReplica {
   }
 
   /** Continues from {@code stored}, where the state machine stands at start or after a snapshot. */
-  public void resumeAfter(EntryId stored) {
+  public void resumeAfter(EntryId stored, byte @Nullable [] storedConfiguration) {
     log.skipTo(stored);
+    log.setStoredConfiguration(
+        stored.index(),
+        storedConfiguration == null ? null : ShardConfiguration.decode(storedConfiguration));
     clock.observe(stored.position());
     appliedPosition = stored.position();
     if (stored.index() > committed.index()) {

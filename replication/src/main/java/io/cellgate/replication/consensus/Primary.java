@@ -1,6 +1,7 @@
 package io.cellgate.replication.consensus;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.replication.ClosedPosition;
@@ -8,14 +9,21 @@ import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationOptions;
+import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
 import io.cellgate.replication.consensus.RaftMessage.Rejection;
 import io.cellgate.replication.log.EntryLog;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This replica's role while it is the primary of one term. */
 final class Primary {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Primary.class);
+
   /** Shorter than the followers' promise, so that it holds if clock rates differ by up to 10%. */
   private static final long USABLE_LEASE_NANOS = ReplicatedLog.LEASE_NANOS * 9 / 10;
 
@@ -36,6 +44,9 @@ final class Primary {
   /** Empty entries stop when this many entries are uncommitted, which bounds a stalled log. */
   private static final int MAX_UNCOMMITTED_ENTRIES_WHILE_IDLE = 1000;
 
+  /** A removed replica gets entries for this long, so it serves until routers have left it. */
+  private static final long REMOVAL_GRACE_NANOS = SECONDS.toNanos(10);
+
   private static final byte[] EMPTY_PAYLOAD = new byte[0];
 
   final long firstIndex;
@@ -43,8 +54,15 @@ final class Primary {
   private final LocalReplica replica;
   private final EntryLog log;
   private final long idleIntervalNanos;
-  private final List<FollowerProgress> followers;
-  private final BatchSchedule batchSchedule;
+  private final ReplicationOptions options;
+
+  /** The other members in order of preference, and then those that were just removed. */
+  private final List<FollowerProgress> followers = new ArrayList<>();
+
+  private final MoveDriver moveDriver = new MoveDriver();
+  private Membership membership;
+  private long removalGraceEnd = Long.MAX_VALUE;
+  private BatchSchedule batchSchedule;
   private final Quorum matchIndexes;
   private final Quorum leaseTimes;
   private long leaseExpiry = Long.MIN_VALUE;
@@ -69,18 +87,76 @@ final class Primary {
     this.log = replica.log;
     this.idleIntervalNanos = options.idleIntervalNanos();
     this.firstIndex = log.getLast().index() + 1;
-    this.followers =
-        IntStream.range(0, replica.getReplicaCount())
-            .filter(index -> index != replica.index)
-            .mapToObj(index -> new FollowerProgress(replica, index, options, now))
-            .toList();
+    this.options = options;
+    this.membership = replica.getMembership();
+    this.matchIndexes = new Quorum(membership);
+    this.leaseTimes = new Quorum(membership);
     this.successorPolicy = new SuccessorPolicy(replica, followers, options, transferred);
-    this.batchSchedule = new BatchSchedule(followers, replica.host.sharesLog());
-    this.matchIndexes = new Quorum(replica.getReplicaCount());
-    this.leaseTimes = new Quorum(replica.getReplicaCount());
+    this.batchSchedule = updateFollowers(now);
     this.quorumDeadline = now + QUORUM_TIMEOUT_NANOS;
     this.commitStallTime = now + COMMIT_STALL_NANOS;
     append(EMPTY_PAYLOAD, now);
+  }
+
+  /** Adds a stream to each new member, and returns the schedule for the present voters. */
+  private BatchSchedule updateFollowers(long now) {
+    for (int member : membership.members) {
+      if (member != replica.index && findFollower(member) == null) {
+        followers.add(new FollowerProgress(replica, member, options, now));
+      }
+    }
+    followers.sort(Comparator.comparingInt(follower -> membership.getRank(follower.index)));
+    return new BatchSchedule(
+        followers.stream().filter(follower -> membership.isVoter(follower.index)).toList(),
+        replica.host.sharesLog());
+  }
+
+  /** Returns why a controller's {@code next} configuration is refused, or else appends it. */
+  @Nullable String changeConfiguration(ShardConfiguration next, long now) {
+    String refusal =
+        canChangeConfiguration()
+            ? membership.configuration.findRefusal(next)
+            : "the previous configuration, or the first entry of this term, is not committed yet";
+    if (refusal == null) {
+      appendConfiguration(next, now);
+    }
+    return refusal;
+  }
+
+  private boolean canChangeConfiguration() {
+    return replica.getCommitted().index() >= firstIndex && replica.isConfigurationCommitted();
+  }
+
+  private void appendConfiguration(ShardConfiguration next, long now) {
+    LOGGER.info("Shard {} changes to {}", log.getShard(), next);
+    append(next.encode(), now);
+    membership = replica.getMembership();
+    matchIndexes.setMembership(membership);
+    leaseTimes.setMembership(membership);
+    batchSchedule = updateFollowers(now);
+    removalGraceEnd = now + REMOVAL_GRACE_NANOS;
+  }
+
+  private void continueMove(long now) {
+    ShardConfiguration.Move move = membership.configuration.move();
+    if (move != null && canChangeConfiguration()) {
+      ShardConfiguration next =
+          moveDriver.findNextStep(
+              membership.configuration,
+              findFollower(replica.peers.register(move.incoming())),
+              !membership.isLastingVoter(replica.index),
+              successorPolicy.getRequiredIndex(),
+              now);
+      if (next != null) {
+        appendConfiguration(next, now);
+      }
+    }
+    if (now >= removalGraceEnd) {
+      removalGraceEnd = Long.MAX_VALUE;
+      while (membership.findMemberIndex(followers.getLast().index) < 0) {
+        followers.removeLast().cancelSnapshot();
+      }
+    }
   }
 
   LogEntry append(byte[] payload, long now) {
@@ -101,7 +177,7 @@ final class Primary {
       nextProofTime = now + PROOF_INTERVAL_NANOS;
     }
     for (FollowerProgress follower : followers) {
-      follower.creditNewEntry(entry);
+      follower.creditNewEntry(entry, now);
     }
     return entry;
   }
@@ -119,7 +195,10 @@ final class Primary {
   }
 
   void onAcknowledgement(int sender, Acknowledgement acknowledgement, long now) {
-    FollowerProgress follower = getFollower(sender);
+    FollowerProgress follower = findFollower(sender);
+    if (follower == null) {
+      return;
+    }
     if (follower.isNewIncarnation(acknowledgement)) {
       matchIndexes.recordRestart(sender, log.getLast().index() + 1);
       leaseTimes.recordRestart(sender, replica.toProofTime(now));
@@ -131,11 +210,19 @@ final class Primary {
   }
 
   void onRejection(int sender, Rejection rejection, long now) {
-    getFollower(sender).onRejection(rejection, now);
+    FollowerProgress follower = findFollower(sender);
+    if (follower != null) {
+      follower.onRejection(rejection, now);
+    }
   }
 
-  private FollowerProgress getFollower(int replicaIndex) {
-    return followers.get(replicaIndex < replica.index ? replicaIndex : replicaIndex - 1);
+  private @Nullable FollowerProgress findFollower(int replicaIndex) {
+    for (FollowerProgress follower : followers) {
+      if (follower.index == replicaIndex) {
+        return follower;
+      }
+    }
+    return null;
   }
 
   /** Renews the lease, commits, and sends what is due. Returns when to be polled again. */
@@ -155,6 +242,7 @@ final class Primary {
       commitStallTime = now + COMMIT_STALL_NANOS;
     }
     replica.commitThrough(commitIndex);
+    continueMove(now);
 
     if (now >= getEmptyEntryTime()) {
       append(EMPTY_PAYLOAD, now);

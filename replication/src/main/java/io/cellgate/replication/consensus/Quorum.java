@@ -5,22 +5,38 @@ import java.util.stream.IntStream;
 
 /**
  * Collects one value per replica, such as an index or a time, and applies the quorum rule: a
- * majority of verified replicas, or all replicas if only a minority have empty disks.
+ * majority of verified replicas, or all replicas if only a minority have empty disks. The rule
+ * applies to each half of a joint configuration, and a replica that is no voter does not count.
  */
 final class Quorum {
   static final long NONE = Long.MIN_VALUE;
 
-  private final long[] values;
-  private final RecoveryState[] recoveryStates;
-  private final long[] firstValuesAfterRestart;
+  private Membership membership;
+  private long[] values = {};
+  private RecoveryState[] recoveryStates = {};
+  private long[] firstValuesAfterRestart = {};
 
-  Quorum(int replicaCount) {
-    values = new long[replicaCount];
-    recoveryStates = new RecoveryState[replicaCount];
-    firstValuesAfterRestart = new long[replicaCount];
-    Arrays.fill(values, NONE);
-    Arrays.fill(firstValuesAfterRestart, NONE);
-    Arrays.fill(recoveryStates, RecoveryState.EMPTY);
+  Quorum(Membership membership) {
+    this.membership = membership;
+    setMembership(membership);
+  }
+
+  /** Applies the rule to other voters from now on, and keeps the values. */
+  void setMembership(Membership newMembership) {
+    membership = newMembership;
+    Arrays.stream(membership.members).forEach(this::ensureCapacity);
+  }
+
+  private void ensureCapacity(int replica) {
+    int oldLength = values.length;
+    if (replica >= oldLength) {
+      values = Arrays.copyOf(values, replica + 1);
+      recoveryStates = Arrays.copyOf(recoveryStates, replica + 1);
+      firstValuesAfterRestart = Arrays.copyOf(firstValuesAfterRestart, replica + 1);
+      Arrays.fill(values, oldLength, replica + 1, NONE);
+      Arrays.fill(recoveryStates, oldLength, replica + 1, RecoveryState.EMPTY);
+      Arrays.fill(firstValuesAfterRestart, oldLength, replica + 1, NONE);
+    }
   }
 
   static int getMajority(int replicaCount) {
@@ -28,6 +44,7 @@ final class Quorum {
   }
 
   void set(int replica, RecoveryState recoveryState, long value) {
+    ensureCapacity(replica);
     recoveryStates[replica] = recoveryState;
     values[replica] = value;
   }
@@ -37,11 +54,12 @@ final class Quorum {
    * successive restores of old disks could add up to all replicas, for a deposed primary too.
    */
   void recordRestart(int replica, long firstValue) {
+    ensureCapacity(replica);
     firstValuesAfterRestart[replica] = firstValue;
   }
 
   boolean hasValue(int replica) {
-    return values[replica] != NONE;
+    return replica < values.length && values[replica] != NONE;
   }
 
   boolean includes(RecoveryState recoveryState) {
@@ -51,9 +69,18 @@ final class Quorum {
 
   /** Returns the highest value that a quorum has reached, or {@link #NONE}. */
   long getValue() {
+    long lowest = Long.MAX_VALUE;
+    for (int[] half : membership.halves) {
+      lowest = Math.min(lowest, getValue(half));
+    }
+    return lowest;
+  }
+
+  private long getValue(int[] voters) {
     long highest = NONE;
-    for (long value : values) {
-      if (value > highest && isReached(value)) {
+    for (int replica : voters) {
+      long value = values[replica];
+      if (value > highest && isReached(voters, value)) {
         highest = value;
       }
     }
@@ -64,6 +91,7 @@ final class Quorum {
    * Returns {@link #getValue} as it would be with a different value for a verified {@code replica}.
    */
   long getValueAssuming(int replica, long assumedValue) {
+    ensureCapacity(replica);
     long actualValue = values[replica];
     values[replica] = assumedValue;
     long result = getValue();
@@ -71,11 +99,11 @@ final class Quorum {
     return result;
   }
 
-  private boolean isReached(long value) {
+  private boolean isReached(int[] voters, long value) {
     int reachedCount = 0;
     int verifiedCount = 0;
     int nonEmptyCount = 0;
-    for (int replica = 0; replica < values.length; replica++) {
+    for (int replica : voters) {
       if (values[replica] >= value) {
         RecoveryState recoveryState = recoveryStates[replica];
         reachedCount +=
@@ -86,8 +114,8 @@ final class Quorum {
         nonEmptyCount += recoveryState == RecoveryState.EMPTY ? 0 : 1;
       }
     }
-    int majority = getMajority(values.length);
+    int majority = getMajority(voters.length);
     return verifiedCount >= majority
-        || (reachedCount == values.length && nonEmptyCount >= majority);
+        || (reachedCount == voters.length && nonEmptyCount >= majority);
   }
 }

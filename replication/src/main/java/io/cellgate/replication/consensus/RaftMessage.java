@@ -116,6 +116,7 @@ public sealed interface RaftMessage extends Message {
    * @param matchIndex the follower has synced the primary's log through this index
    * @param leaseTime the latest {@link Append#sendTime} received; it starts a lease
    * @param eligible whether the follower is willing to become primary
+   * @param reachedVoterCount how many voters the follower reaches, itself included
    */
   record Acknowledgement(
       long term,
@@ -123,13 +124,14 @@ public sealed interface RaftMessage extends Message {
       long leaseTime,
       Stamp stamp,
       RecoveryState recoveryState,
-      boolean eligible)
+      boolean eligible,
+      int reachedVoterCount)
       implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       writeHeader(writer, Type.ACKNOWLEDGEMENT, term).writeVarLong(matchIndex).writeLong(leaseTime);
       stamp.writeTo(writer);
-      writer.writeEnum(recoveryState).writeBoolean(eligible);
+      writer.writeEnum(recoveryState).writeBoolean(eligible).writeVarInt(reachedVoterCount);
     }
 
     static Acknowledgement readFrom(long term, ByteReader reader) {
@@ -139,7 +141,8 @@ public sealed interface RaftMessage extends Message {
           reader.readLong(),
           Stamp.readFrom(reader),
           reader.readEnum(RecoveryState.values()),
-          reader.readBoolean());
+          reader.readBoolean(),
+          reader.readVarInt());
     }
   }
 

@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.replication.ReplicationOptions;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a primary hands its role to a follower, and to which one. */
 final class SuccessorPolicy {
@@ -17,14 +19,23 @@ final class SuccessorPolicy {
    */
   private static final long ONLY_REPLICA_FAILBACK_DELAY_NANOS = SECONDS.toNanos(2);
 
+  /** After a site loss, a follower can report that site as reachable for this much longer. */
+  private static final long CONNECTIVITY_DELAY_NANOS = MILLISECONDS.toNanos(1250);
+
+  /** When a site returns, a follower can reconnect to it this much earlier. */
+  private static final long RECONNECTION_DELAY_NANOS = SECONDS.toNanos(4);
+
+  /** How long a slow or partitioned primary waits for its open transactions. */
+  private static final long URGENT_TRANSFER_WAIT_NANOS = MILLISECONDS.toNanos(500);
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final LocalReplica replica;
   private final List<FollowerProgress> followers;
   private final long failbackDelayNanos;
 
-  /** Per replica, when it will have been caught up for the failback delay. */
-  private final long[] failbackTimes;
+  /** Per follower, when it will have been a suitable primary for the failback delay. */
+  private final Map<Integer, Long> failbackTimes = new HashMap<>();
 
   private long nextCheckTime = Long.MIN_VALUE;
 
@@ -33,6 +44,14 @@ final class SuccessorPolicy {
 
   private long nextRequiredIndex;
   private int ineligibleCheckCount;
+  private int reachedVoterCount;
+
+  /** When this replica will have missed a site that a follower reaches for long enough. */
+  private long partitionedTime = NEVER;
+
+  private long siteLossTime = NEVER;
+  private long urgentTransferTime = NEVER;
+  private int failbackReplica = -1;
   private int requestedReplica = -1;
   private long requestDeadline = Long.MIN_VALUE;
 
@@ -45,14 +64,16 @@ final class SuccessorPolicy {
     this.followers = followers;
     // The random part spreads the transfers of many shards after a site returns.
     long delay =
-        !transferred && replica.host.isOnlyReplicaInSite()
+        !transferred && replica.isOnlyVoterInSite()
             ? ONLY_REPLICA_FAILBACK_DELAY_NANOS
             : options.failbackDelayNanos();
     this.failbackDelayNanos = delay + replica.host.getRandom().nextLong(delay / 2 + 1);
-    this.failbackTimes = new long[replica.getReplicaCount()];
-    Arrays.fill(failbackTimes, NEVER);
     this.requiredIndex = replica.log.getLast().index() + 1;
     this.nextRequiredIndex = requiredIndex;
+  }
+
+  long getRequiredIndex() {
+    return requiredIndex;
   }
 
   void requestTransfer(int replicaIndex, long now) {
@@ -70,29 +91,90 @@ final class SuccessorPolicy {
       checkFollowers(now);
     }
     boolean leaving = steppingDown || replica.isDraining() || ineligibleCheckCount > 1;
-    boolean requested = now < requestDeadline && !steppingDown;
+    FollowerProgress successor;
+    if (now < requestDeadline && !steppingDown) {
+      successor = findCaughtUpFollower(requestedReplica, now);
+    } else if (leaving || now >= partitionedTime) {
+      successor = findBestFollower(leaving ? 0 : reachedVoterCount + 1, now);
+    } else {
+      successor = failbackReplica < 0 ? null : findCaughtUpFollower(failbackReplica, now);
+    }
+    return successor != null && successor.hasSentAllEntries() ? successor.index : -1;
+  }
+
+  /** Returns whether a transfer no longer waits for open transactions. */
+  boolean isTransferUrgent(long now) {
+    return now >= urgentTransferTime;
+  }
+
+  private @Nullable FollowerProgress findCaughtUpFollower(int replicaIndex, long now) {
+    return followers.stream()
+        .filter(
+            follower -> follower.index == replicaIndex && follower.isCaughtUp(requiredIndex, now))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns the most preferred of the followers that reach most voters, at least {@code minCount}.
+   */
+  private @Nullable FollowerProgress findBestFollower(int minCount, long now) {
+    FollowerProgress best = null;
     for (FollowerProgress follower : followers) {
-      if (follower.isCaughtUp(requiredIndex, now)
-          && (requested ? follower.index == requestedReplica : follower.isEligible())) {
-        boolean failback = follower.index < replica.index && now >= failbackTimes[follower.index];
-        return (requested || leaving || failback) && follower.hasSentAllEntries()
-            ? follower.index
-            : -1;
+      if (isSuitable(follower, best == null ? minCount : best.getReachedVoterCount() + 1, now)) {
+        best = follower;
       }
     }
-    return -1;
+    return best;
+  }
+
+  private boolean isSuitable(FollowerProgress follower, int minReachedCount, long now) {
+    // A primary that is no voter hands over even if no follower is willing.
+    Membership membership = replica.getMembership();
+    return (follower.isEligible() || !membership.isVoter(replica.index))
+        && membership.isLastingVoter(follower.index)
+        && follower.isCaughtUp(requiredIndex, now)
+        && follower.getReachedVoterCount() >= minReachedCount;
   }
 
   private void checkFollowers(long now) {
     nextCheckTime = now + CHECK_INTERVAL_NANOS;
     requiredIndex = nextRequiredIndex;
     nextRequiredIndex = Math.max(requiredIndex, replica.getCommitted().index());
-    ineligibleCheckCount = replica.isEligible() ? 0 : ineligibleCheckCount + 1;
-    for (FollowerProgress follower : followers) {
-      failbackTimes[follower.index] =
-          follower.isEligible() && follower.isCaughtUp(requiredIndex, now)
-              ? Math.min(failbackTimes[follower.index], now + failbackDelayNanos)
-              : NEVER;
+    ineligibleCheckCount = replica.canLead() ? 0 : ineligibleCheckCount + 1;
+    checkConnectivity(now);
+    urgentTransferTime =
+        now >= partitionedTime || (ineligibleCheckCount > 1 && replica.host.isSlow())
+            ? Math.min(urgentTransferTime, now + URGENT_TRANSFER_WAIT_NANOS)
+            : NEVER;
+    failbackReplica = chooseFailbackReplica(now);
+  }
+
+  private void checkConnectivity(long now) {
+    reachedVoterCount = replica.countReachedVoters();
+    siteLossTime = replica.reachesAllSites() ? NEVER : Math.min(siteLossTime, now);
+    if (siteLossTime == NEVER || findBestFollower(reachedVoterCount + 1, now) == null) {
+      partitionedTime = NEVER;
+    } else if (partitionedTime == NEVER) {
+      boolean isNewLoss = now - siteLossTime < CONNECTIVITY_DELAY_NANOS;
+      partitionedTime = now + (isNewLoss ? CONNECTIVITY_DELAY_NANOS : RECONNECTION_DELAY_NANOS);
     }
+  }
+
+  /** A more preferred follower that is not due yet goes first, which saves a transfer. */
+  private int chooseFailbackReplica(long now) {
+    Membership membership = replica.getMembership();
+    int preferred = -1;
+    for (FollowerProgress follower : followers) {
+      // Failback to a follower that reaches fewer voters would be undone at once.
+      if (membership.getRank(follower.index) < membership.getRank(replica.index)
+          && isSuitable(follower, reachedVoterCount, now)) {
+        failbackTimes.putIfAbsent(follower.index, now + failbackDelayNanos);
+        preferred = preferred < 0 ? follower.index : preferred;
+      } else {
+        failbackTimes.remove(follower.index);
+      }
+    }
+    return now >= failbackTimes.getOrDefault(preferred, NEVER) ? preferred : -1;
   }
 }

@@ -18,6 +18,9 @@ final class DurableLog {
 
   final ExtentIndex extents = new ExtentIndex();
 
+  /** Those above the base. The state machine stores the last one below it. */
+  final ConfigurationHistory configurations = new ConfigurationHistory();
+
   /** Maps an index to the term that holds from there to the next key. */
   private final NavigableMap<Long, Long> terms = new TreeMap<>();
 
@@ -49,6 +52,7 @@ final class DurableLog {
       last = base;
     }
     extents.replaceRange(0, base.index(), null);
+    configurations.replaceThrough(base.index(), null);
     terms.headMap(base.index()).clear();
     terms.put(base.index(), base.term());
   }
@@ -65,6 +69,7 @@ final class DurableLog {
         firstIndex, lastAdded.index(), new Extent(firstIndex, lastAdded.index(), address, length));
     long term = firstIndex == last.index() + 1 ? last.term() : findTerm(firstIndex);
     for (LogEntry entry : record.entries()) {
+      configurations.recordEntry(entry);
       if (entry.term() != term) {
         term = entry.term();
         terms.put(entry.index(), term);
@@ -82,6 +87,7 @@ final class DurableLog {
 
   private void truncateFrom(long index) {
     extents.replaceRange(index, Long.MAX_VALUE, null);
+    configurations.removeFrom(index);
     terms.tailMap(index, true).clear();
     maxCopiedIndex = Math.min(maxCopiedIndex, index);
     truncationCount++;

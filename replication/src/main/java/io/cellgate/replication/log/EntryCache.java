@@ -11,15 +11,17 @@ final class EntryCache {
   /** Unsynced entries cannot be evicted, so they may exceed the budget by this much. */
   private static final long MAX_BACKLOG_BYTES = 64 << 20;
 
-  private final int replicaCount;
   private final long budgetBytes;
-  private final long shareBytes;
+  private int replicaCount;
+  private long shareBytes;
   private long totalBytes;
 
-  EntryCache(long budgetBytes, int replicaCount) {
-    this.replicaCount = replicaCount;
+  EntryCache(long budgetBytes) {
     this.budgetBytes = budgetBytes;
-    this.shareBytes = budgetBytes / replicaCount;
+  }
+
+  void addReplica() {
+    shareBytes = budgetBytes / ++replicaCount;
   }
 
   void addBytes(long bytes) {

@@ -6,6 +6,7 @@ import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicationOptions;
+import io.cellgate.replication.ShardConfiguration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -18,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  * <p>{@code base.index < tailIndex <= durable.index + 1 <= last.index + 1}
  */
 public final class EntryLog {
+  private static final int APPLY_BLOCK_BYTES = 64 << 10;
+
+  /** Larger, since a follower gets one block per batch interval. */
+  private static final int SEND_BLOCK_BYTES = 256 << 10;
+
   private final LogStore store;
   private final EntryCache cache;
   private final ReplicationOptions options;
@@ -25,13 +31,16 @@ public final class EntryLog {
   /** Maps an index to the term that holds from there to the next key. */
   private final NavigableMap<Long, Long> terms;
 
+  private final ConfigurationHistory configurations;
+
   /** The entries from {@code tailIndex} on. */
   private final List<LogEntry> tail = new ArrayList<>();
 
   private final ByteWindow unsynced = new ByteWindow();
   private long tailIndex;
   private long tailBytes;
-  private List<LogEntry> lastReadBlock = List.of();
+  private final EntryReader applyReader;
+  private long truncationCount;
   private EntryId stored;
   private EntryId base;
   private EntryId durableBase;
@@ -44,10 +53,12 @@ public final class EntryLog {
   public EntryLog(LogStore store, ReplicationOptions options, EntryId stored) {
     LogStore.Recovered recovered = store.getRecovered();
     this.store = store;
+    this.applyReader = new EntryReader(this, store, APPLY_BLOCK_BYTES);
     this.cache = store.cache;
     this.options = options;
     this.stored = stored;
     terms = recovered.terms();
+    configurations = recovered.configurations();
     base = recovered.base();
     durableBase = base;
     last = recovered.last();
@@ -136,6 +147,16 @@ public final class EntryLog {
     return index;
   }
 
+  /** Returns the last configuration at or below {@code index}, or null if there has been none. */
+  public @Nullable ShardConfiguration findConfiguration(long index) {
+    return configurations.findConfiguration(index);
+  }
+
+  /** Sets the last configuration at or below {@code index}, which the state machine stores. */
+  public void setStoredConfiguration(long index, @Nullable ShardConfiguration configuration) {
+    configurations.replaceThrough(index, configuration);
+  }
+
   public boolean isInMemory(long index) {
     return index >= tailIndex;
   }
@@ -155,22 +176,40 @@ public final class EntryLog {
           "index %d is outside the log (%d, %d]".formatted(index, base.index(), last.index()));
     }
     if (isInMemory(index)) {
-      if (!lastReadBlock.isEmpty() && index == lastReadBlock.getLast().index() + 1) {
-        // The reader has caught up, and a node cannot keep a block for each of its replicas.
-        lastReadBlock = List.of();
-      }
+      // A node cannot keep a block for each of its replicas.
+      applyReader.releaseBlockBefore(index);
       return tail.get((int) (index - tailIndex));
     }
-    if (lastReadBlock.isEmpty()
-        || index < lastReadBlock.getFirst().index()
-        || index > lastReadBlock.getLast().index()) {
-      lastReadBlock = store.read(index, tailIndex - 1);
-    }
-    return lastReadBlock.get((int) (index - lastReadBlock.getFirst().index()));
+    return applyReader.getEntry(index);
   }
 
   /**
-   * Returns when a follower's next {@link #getEntries} may read the disk, which the node shares.
+   * Returns whether {@link #getEntry} has the entry {@code index} without the disk. Otherwise it
+   * starts to read it.
+   */
+  public boolean prefetchEntry(long index) {
+    if (!applyReader.hasEntry(index)) {
+      applyReader.startRead(index);
+      return false;
+    }
+    return true;
+  }
+
+  /** Returns a reader for the entries that one follower needs. */
+  public EntryReader createReader() {
+    return new EntryReader(this, store, SEND_BLOCK_BYTES);
+  }
+
+  long getFirstCachedIndex() {
+    return tailIndex;
+  }
+
+  long getTruncationCount() {
+    return truncationCount;
+  }
+
+  /**
+   * Returns when a follower's {@link EntryReader} may next read the disk, which the node shares.
    */
   public long reserveRead(boolean throttled, long now) {
     return store.readScheduler.reserveRead(throttled, now);
@@ -181,21 +220,31 @@ public final class EntryLog {
     store.readScheduler.recordThrottledRead(bytes);
   }
 
-  /** Returns one message of entries from {@code firstIndex}, which is above the base. */
+  /**
+   * Returns one message of entries from {@code firstIndex}, which is above the base. It can wait
+   * for the disk.
+   */
   public List<LogEntry> getEntries(long firstIndex) {
     return getEntries(firstIndex, options.messageBytes());
   }
 
-  private List<LogEntry> getEntries(long firstIndex, int maxBytes) {
-    if (!isInMemory(firstIndex)) {
-      return store.read(firstIndex, tailIndex - 1);
-    }
-    int start = (int) (firstIndex - tailIndex);
+  public int getMessageBytes() {
+    return options.messageBytes();
+  }
+
+  /** Like {@link #getEntries(long)}, but ends a message from memory after {@code maxBytes}. */
+  List<LogEntry> getEntries(long firstIndex, int maxBytes) {
+    return isInMemory(firstIndex)
+        ? selectMessage(tail, (int) (firstIndex - tailIndex), maxBytes)
+        : store.read(firstIndex, tailIndex - 1);
+  }
+
+  static List<LogEntry> selectMessage(List<LogEntry> entries, int start, int maxBytes) {
     int end = start;
-    for (long bytes = 0; end < tail.size() && bytes < maxBytes; end++) {
-      bytes += tail.get(end).getMemoryBytes();
+    for (long bytes = 0; end < entries.size() && bytes < maxBytes; end++) {
+      bytes += entries.get(end).getMemoryBytes();
     }
-    return List.copyOf(tail.subList(start, end));
+    return List.copyOf(entries.subList(start, end));
   }
 
   public void append(LogEntry entry) {
@@ -207,6 +256,7 @@ public final class EntryLog {
     if (entry.term() != last.term()) {
       terms.put(entry.index(), entry.term());
     }
+    configurations.recordEntry(entry);
     tail.add(entry);
     addTailBytes(entry.getMemoryBytes());
     unsynced.add(entry.index(), entry.getMemoryBytes());
@@ -221,8 +271,9 @@ public final class EntryLog {
     }
     tailIndex = Math.min(tailIndex, index + 1);
     terms.tailMap(index, false).clear();
+    configurations.removeFrom(index + 1);
     unsynced.removeAbove(index);
-    lastReadBlock = List.of();
+    truncationCount++;
     if (durable.index() > index) {
       durable = last;
     }

@@ -1,5 +1,7 @@
 package io.cellgate.replication.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import java.io.IOException;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +29,20 @@ public final class LogStore {
     /** Some of the log's changes have become durable. */
     void onDurable();
 
+    /** An {@link EntryReader} has finished a read. */
+    default void onRead() {}
+
     /** Returns the lowest index after which another replica is about to read the log. */
     long getNeededIndex();
   }
 
   /** What the disk holds. {@code terms} maps the first index of each term to the term. */
-  record Recovered(HardState state, EntryId base, EntryId last, NavigableMap<Long, Long> terms) {}
+  record Recovered(
+      HardState state,
+      EntryId base,
+      EntryId last,
+      NavigableMap<Long, Long> terms,
+      ConfigurationHistory configurations) {}
 
   /** A started replica's log, and its batch in the frame that is being written. */
   private static final class Attachment {
@@ -52,6 +63,7 @@ public final class LogStore {
   final EntryCache cache;
   final ReadScheduler readScheduler;
   private final SegmentFiles files;
+  private final BackgroundReads backgroundReads;
   private final LogWriter writer;
   private final LogPurger purger;
   private @Nullable Attachment attachment;
@@ -71,7 +83,9 @@ public final class LogStore {
       LogWriter writer,
       LogPurger purger,
       EntryCache cache,
-      ReadScheduler readScheduler) {
+      ReadScheduler readScheduler,
+      BackgroundReads backgroundReads) {
+    this.backgroundReads = backgroundReads;
     this.shard = shard;
     this.files = files;
     this.writer = writer;
@@ -83,10 +97,18 @@ public final class LogStore {
   Recovered getRecovered() {
     if (discarding) {
       return new Recovered(
-          HardState.EMPTY, EntryId.NONE, EntryId.NONE, new TreeMap<>(Map.of(0L, 0L)));
+          HardState.EMPTY,
+          EntryId.NONE,
+          EntryId.NONE,
+          new TreeMap<>(Map.of(0L, 0L)),
+          new ConfigurationHistory());
     }
     return new Recovered(
-        durable.getState(), durable.getBase(), durable.getLast(), durable.copyTerms());
+        durable.getState(),
+        durable.getBase(),
+        durable.getLast(),
+        durable.copyTerms(),
+        durable.configurations.copy());
   }
 
   /** Starts storing the changes of {@code log}, which was created from this store. */
@@ -120,6 +142,10 @@ public final class LogStore {
   /** Returns why the log is not becoming durable, or an empty string. */
   public String describeStall() {
     return writer.describeStall();
+  }
+
+  boolean hasTerm() {
+    return !discarding && durable.getState().term() > 0;
   }
 
   boolean hasChanges() {
@@ -190,21 +216,43 @@ public final class LogStore {
 
   /** Returns the entry {@code firstIndex} and some that follow it, through {@code maxIndex}. */
   List<LogEntry> read(long firstIndex, long maxIndex) {
+    try {
+      return files.read(findExtents(firstIndex, maxIndex, MAX_READ_BYTES));
+    } catch (IOException error) {
+      throw new UncheckedIOException("cannot read log entry " + firstIndex, error);
+    }
+  }
+
+  /**
+   * Does {@link #read} off the event loop. The result is empty if the entries were moved or removed
+   * meanwhile.
+   */
+  void readInBackground(
+      long firstIndex, long maxIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+    Attachment reader = requireNonNull(attachment);
+    List<Extent> extents = findExtents(firstIndex, maxIndex, maxBytes);
+    backgroundReads.read(
+        extents,
+        entries -> {
+          if (reader.equals(attachment)) {
+            callback.accept(entries);
+            reader.owner.onRead();
+          }
+        });
+  }
+
+  private List<Extent> findExtents(long firstIndex, long maxIndex, int maxBytes) {
     List<Extent> extents = new ArrayList<>();
     int slot = durable.extents.findSlot(firstIndex);
     long nextIndex = firstIndex;
     for (int bytes = 0;
-        nextIndex <= maxIndex && bytes < MAX_READ_BYTES && extents.size() < MAX_READ_RECORDS; ) {
+        nextIndex <= maxIndex && bytes < maxBytes && extents.size() < MAX_READ_RECORDS; ) {
       Extent extent = durable.extents.get(slot++).clipTo(firstIndex, maxIndex);
       extents.add(extent);
       bytes += extent.length();
       nextIndex = extent.lastIndex() + 1;
     }
-    try {
-      return files.read(extents);
-    } catch (IOException error) {
-      throw new UncheckedIOException("cannot read log entry " + firstIndex, error);
-    }
+    return extents;
   }
 
   /** Records that the state machine durably holds everything through {@code storedIndex}. */

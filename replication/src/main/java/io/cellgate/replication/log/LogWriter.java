@@ -56,6 +56,7 @@ final class LogWriter {
 
   private long nextSyncTime = Long.MIN_VALUE;
   private long stallTime = Long.MAX_VALUE;
+  private long lastWriteNanos;
   private int mediaErrorCount;
   private String failure = "";
 
@@ -84,6 +85,17 @@ final class LogWriter {
   void setMinAddress(long address) {
     minAddress = address;
     scheduleFrame();
+  }
+
+  /** Returns the duration of the last write, or of the present one if that is longer. */
+  long getWriteNanos() {
+    return stallTime == Long.MAX_VALUE
+        ? lastWriteNanos
+        : Math.max(lastWriteNanos, getElapsedNanos());
+  }
+
+  private long getElapsedNanos() {
+    return loop.nanoTime() - (stallTime - STALL_TIMEOUT_NANOS);
   }
 
   String describeStall() {
@@ -162,6 +174,7 @@ final class LogWriter {
       loop.schedule(RETRY_DELAY_NANOS, () -> startWrite(write));
       return;
     }
+    lastWriteNanos = getElapsedNanos();
     stallTime = Long.MAX_VALUE;
     writtenMinAddress = write.minAddress();
     syncCount.increment();

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Spaces out a node's reads of old entries for followers, first come first served. However many
- * followers catch up, one iteration of the event loop then does only a few reads.
+ * followers catch up, they then take a bounded share of the disk.
  */
 final class ReadScheduler {
   private static final long MIN_INTERVAL_NANOS = MICROSECONDS.toNanos(250);
@@ -30,7 +30,6 @@ final class ReadScheduler {
   }
 
   void recordThrottledRead(long bytes) {
-    long readNanos = SECONDS.toNanos(bytes) / THROTTLED_BYTES_PER_SECOND;
-    nextThrottledTime += Math.max(0, readNanos - MIN_INTERVAL_NANOS);
+    nextThrottledTime += SECONDS.toNanos(bytes) / THROTTLED_BYTES_PER_SECOND;
   }
 }

@@ -1,7 +1,5 @@
 package io.cellgate.replication.log;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.replication.LogCorruptedException;
@@ -48,6 +46,9 @@ final class SegmentFiles {
   private ByteWriter buffer = new ByteWriter();
   private long nextSequence = 1;
   private long recoveredMinAddress;
+
+  /** Raised before a segment is closed, so that a concurrent read can explain its failure. */
+  private volatile long deletedEndAddress;
 
   SegmentFiles(Disk disk, long clusterId, int segmentBytes, long seed) {
     this.disk = disk;
@@ -164,7 +165,11 @@ final class SegmentFiles {
     List<LogEntry> entries = new ArrayList<>();
     for (int first = 0, end; first < extents.size(); first = end) {
       long address = extents.get(first).address();
-      Segment segment = requireNonNull(segmentsByAddress.floorEntry(address)).getValue();
+      Map.Entry<Long, Segment> floor = segmentsByAddress.floorEntry(address);
+      if (floor == null || isDeleted(address)) {
+        throw new IOException("the log segment of address " + address + " is deleted");
+      }
+      Segment segment = floor.getValue();
       end = first + 1;
       while (end < extents.size() && isAdjacent(extents.get(end - 1), extents.get(end), segment)) {
         end++;
@@ -191,10 +196,15 @@ final class SegmentFiles {
   /** Deletes the segments below {@code address}. After a failure, the call may be repeated. */
   void deleteBelow(long address) throws IOException {
     for (Segment segment : segmentsByAddress.headMap(address).values()) {
+      deletedEndAddress = segment.getEndAddress();
       segment.close();
       deleteDurably(disk, List.of(segment.name));
       segmentsByAddress.remove(segment.header.startAddress());
     }
+  }
+
+  boolean isDeleted(long address) {
+    return address < deletedEndAddress;
   }
 
   /** Deletes every segment, newest first. */

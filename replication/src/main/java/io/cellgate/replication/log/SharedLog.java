@@ -1,7 +1,5 @@
 package io.cellgate.replication.log;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.replication.EntryId;
@@ -24,7 +22,11 @@ public final class SharedLog {
   private final LogPurger purger;
   private final LongConsumer frameListener;
   private final Map<Integer, LogStore> storesByShard = new LinkedHashMap<>();
+  private final EntryCache cache;
+  private final BackgroundReads backgroundReads;
+  private final ReadScheduler readScheduler = new ReadScheduler();
   private long minAddress;
+  private boolean acceptsOtherShards;
 
   /**
    * Prepares the log of a node with one replica of each of {@code shards}.
@@ -47,11 +49,22 @@ public final class SharedLog {
     purger =
         new LogPurger(
             loop, files, writer, storesByShard.values(), options.retainedBytes(), counters);
-    EntryCache cache = new EntryCache(options.cachedBytes(), shards.size());
-    ReadScheduler readScheduler = new ReadScheduler();
-    for (int shard : shards) {
-      storesByShard.put(shard, new LogStore(shard, files, writer, purger, cache, readScheduler));
-    }
+    cache = new EntryCache(options.cachedBytes());
+    backgroundReads = new BackgroundReads(loop, files);
+    shards.forEach(this::addStore);
+  }
+
+  private LogStore addStore(int shard) {
+    cache.addReplica();
+    LogStore store =
+        new LogStore(shard, files, writer, purger, cache, readScheduler, backgroundReads);
+    storesByShard.put(shard, store);
+    return store;
+  }
+
+  /** Makes {@link #recover} keep the records of other shards too, instead of refusing the log. */
+  public void acceptOtherShards() {
+    acceptsOtherShards = true;
   }
 
   /**
@@ -78,7 +91,8 @@ public final class SharedLog {
             .<LogRecord>map(
                 store -> new LogRecord.State(store.shard, initialState, EntryId.NONE, true))
             .toList();
-    if (!newReplicas.isEmpty()) {
+    // A log always has a segment, even before its node has a replica.
+    if (!newReplicas.isEmpty() || storesByShard.isEmpty()) {
       applyFrame(files.append(minAddress, newReplicas));
     }
     writer.resumeAfter(minAddress);
@@ -124,6 +138,9 @@ public final class SharedLog {
 
   private LogStore requireHosted(int shard) {
     LogStore store = storesByShard.get(shard);
+    if (store == null && acceptsOtherShards) {
+      return addStore(shard);
+    }
     if (store == null) {
       throw new IllegalStateException(
           "the log belongs to a replica of shard %d, which this node does not host"
@@ -137,8 +154,33 @@ public final class SharedLog {
     purger.onFrame(frame.minAddress());
   }
 
+  /** Returns the store of {@code shard}. That of a shard that is new here is an empty disk. */
   public LogStore getStore(int shard) {
-    return requireNonNull(storesByShard.get(shard), "shard");
+    LogStore store = storesByShard.get(shard);
+    if (store == null) {
+      store = addStore(shard);
+      store.discard();
+    }
+    return store;
+  }
+
+  /** Returns the shards that have a term here, whether or not their replicas run. */
+  public List<Integer> listStoredShards() {
+    return storesByShard.values().stream()
+        .filter(LogStore::hasTerm)
+        .map(store -> store.shard)
+        .toList();
+  }
+
+  public boolean isShared() {
+    return storesByShard.size() > 1;
+  }
+
+  /**
+   * Returns the duration of the last write and its sync, or of the present one if that is longer.
+   */
+  public long getWriteNanos() {
+    return writer.getWriteNanos();
   }
 
   /** Returns the highest position of any replica's last durable entry. */

@@ -3,8 +3,7 @@ package io.cellgate.replication.peer;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.cellgate.core.topology.ReplicaSpec;
-import io.cellgate.core.topology.Topology;
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.consensus.Consensus;
 import io.cellgate.replication.consensus.RaftMessage;
@@ -33,28 +32,31 @@ public final class ClosedPositionExchange {
   /** A replica, and whether it may act at present: a machine that may be reverted must not. */
   public record Member(Consensus consensus, BooleanSupplier isTrusted) {}
 
-  private final Topology topology;
-  private final @Nullable Member[] membersByShard;
+  private @Nullable Member[] membersByShard = {};
   private final Map<String, Recipient> recipientsByNode = new HashMap<>();
   private long activeUntil = Long.MIN_VALUE;
 
-  public ClosedPositionExchange(Topology topology) {
-    this.topology = topology;
-    this.membersByShard = new Member[topology.getShardCount()];
-  }
-
   /** Makes {@code member} this node's replica of {@code shard}. Null removes it. */
   public void setReplica(int shard, @Nullable Member member) {
+    if (shard >= membersByShard.length) {
+      @Nullable Member[] grown = new Member[shard + 1];
+      System.arraycopy(membersByShard, 0, grown, 0, membersByShard.length);
+      membersByShard = grown;
+    }
     membersByShard[shard] = member;
   }
 
-  Recipient getRecipient(String nodeId, long now) {
-    return recipientsByNode.computeIfAbsent(nodeId, _ -> new Recipient(nodeId, now));
+  private @Nullable Member findMember(int shard) {
+    return shard < membersByShard.length ? membersByShard[shard] : null;
   }
 
-  /** Examines a message that this node sends or receives. */
+  Recipient getRecipient(String nodeId, long now) {
+    return recipientsByNode.computeIfAbsent(nodeId, _ -> new Recipient(now));
+  }
+
+  /** Examines a message that this node sends or receives. Idle routers ask only for entries. */
   void recordMessage(Message message, long now) {
-    if (message instanceof RaftMessage.ProgressRequest
+    if ((message instanceof RaftMessage.ProgressRequest request && !request.needsEntry())
         || (message instanceof RaftMessage.Append append
             && !append.entries().isEmpty()
             && append.entries().getLast().payload().length > 0)) {
@@ -64,7 +66,7 @@ public final class ClosedPositionExchange {
 
   void receiveBatch(ClosedPositionBatch batch) {
     for (ClosedPositionBatch.Item item : batch.items()) {
-      Member member = membersByShard[item.shard()];
+      Member member = findMember(item.shard());
       if (member != null) {
         member.consensus().onClosedPosition(item.term(), item.closed());
       }
@@ -73,23 +75,29 @@ public final class ClosedPositionExchange {
 
   /** Another node. */
   final class Recipient {
-    private final int[] shards;
+    /** Those that both nodes host. */
+    private final List<Integer> shards = new ArrayList<>();
+
     private long nextBatchTime;
 
-    private Recipient(String nodeId, long now) {
-      this.shards =
-          topology.getHostedReplicas(nodeId).stream().mapToInt(ReplicaSpec::shard).toArray();
+    private Recipient(long now) {
       this.nextBatchTime = now;
+    }
+
+    /** Includes {@code shard} in the batches, until the result is cancelled. */
+    Cancellable addShard(Integer shard) {
+      shards.add(shard);
+      return () -> shards.remove(/* element */ shard);
     }
 
     /** Returns the batch that is due, if any. One shard alone is closed by its own messages. */
     @Nullable ClosedPositionBatch pollBatch(long now, long clockPosition) {
-      if (shards.length == 1 || now > activeUntil || now - nextBatchTime < 0) {
+      if (shards.size() == 1 || now > activeUntil || now - nextBatchTime < 0) {
         return null;
       }
       List<ClosedPositionBatch.Item> items = new ArrayList<>();
       for (int shard : shards) {
-        Member member = membersByShard[shard];
+        Member member = findMember(shard);
         if (member != null) {
           ClosedPosition closed = member.consensus().createClosedPosition(clockPosition);
           if (closed != null && member.isTrusted().getAsBoolean()) {

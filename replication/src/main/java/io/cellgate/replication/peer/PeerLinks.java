@@ -6,41 +6,51 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.ReplicationEnvironment;
 import io.cellgate.replication.clock.ClockProbe;
-import io.cellgate.replication.clock.ClockProber;
+import io.cellgate.replication.consensus.PeerTable;
 import io.cellgate.replication.consensus.RaftMessage;
+import io.cellgate.replication.health.HealthReport;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Message;
 import io.cellgate.transport.Service;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One connection to each other replica of the shard, kept open so that an election pays no
- * handshake. The replica with the lower index dials. Every message starts with the protocol
- * version, and each end greets the other with the version alone.
+ * handshake. The replica with the lower id dials. The other does so too after a delay, since only
+ * one of them may have the other in its configuration. Every message starts with the protocol
+ * version and whether it is a greeting. Each end first greets the other with its {@link
+ * ReplicaSpec}.
  */
 public final class PeerLinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLinks.class);
-  private static final int PROTOCOL_VERSION = 3;
+  private static final int PROTOCOL_VERSION = 5;
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(25);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(400);
+  private static final long SECONDARY_DIAL_DELAY_NANOS = MILLISECONDS.toNanos(600);
 
   /** Receives a message from the replica {@code sender}. */
   public interface Receiver {
     void onMessage(int sender, RaftMessage message);
 
     void onProbe(int sender, ClockProbe probe);
+
+    void onHealthReport(int sender, HealthReport report);
+
+    /** The link to {@code peer} has opened, and has carried no message yet. */
+    void onConnected(int peer);
   }
 
   private enum Kind {
     CONSENSUS,
     CLOCK_PROBE,
+    HEALTH_REPORT,
     CLOSED_POSITIONS
   }
 
@@ -50,10 +60,11 @@ public final class PeerLinks {
   public record Envelope(long clockPosition, Message message) implements Message {
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeVarInt(PROTOCOL_VERSION).writeLong(clockPosition);
+      writer.writeVarInt(PROTOCOL_VERSION).writeBoolean(false).writeLong(clockPosition);
       Kind kind =
           switch (message) {
             case ClockProbe _ -> Kind.CLOCK_PROBE;
+            case HealthReport _ -> Kind.HEALTH_REPORT;
             case ClosedPositionBatch _ -> Kind.CLOSED_POSITIONS;
             default -> Kind.CONSENSUS;
           };
@@ -62,115 +73,167 @@ public final class PeerLinks {
   }
 
   private final ReplicationEnvironment environment;
-  private final List<String> replicaIds;
-  private final ClockProber prober;
-  private final List<Cancellable> probeRoutes = new ArrayList<>();
+  private final PeerTable table;
+  private final NodeRoutes routes;
   private final Receiver receiver;
-  private final @Nullable Connection[] established;
-  private final List<ClosedPositionExchange.Recipient> recipients;
+
+  /** By index in {@code table}. */
+  private final List<Peer> peers = new ArrayList<>();
+
   private boolean stopped;
 
-  public PeerLinks(ReplicationEnvironment environment, ClockProber prober, Receiver receiver) {
-    this.prober = prober;
+  public PeerLinks(
+      ReplicationEnvironment environment, PeerTable table, NodeRoutes routes, Receiver receiver) {
     this.environment = environment;
-    this.replicaIds = environment.getReplicaIds();
+    this.table = table;
+    this.routes = routes;
     this.receiver = receiver;
-    this.established = new Connection[replicaIds.size()];
-    this.recipients =
-        environment.topology().getReplicas(environment.node().shard()).stream()
-            .map(spec ->
-                environment
-                    .closedPositions()
-                    .getRecipient(spec.nodeId(), environment.loop().nanoTime()))
-            .toList();
   }
 
+  /** Accepts connections from any replica of the shard, whatever the configuration. */
   public void start() {
-    environment.network().listen(Service.REPLICATION, this::acceptConnection);
-    for (int replica = environment.getReplicaIndex() + 1; replica < replicaIds.size(); replica++) {
-      connectToReplica(replica, MIN_BACKOFF_NANOS);
-    }
-    for (int replica = 0; replica < replicaIds.size(); replica++) {
-      int peer = replica;
-      if (peer != environment.getReplicaIndex()) {
-        probeRoutes.add(
-            prober.addRoute(environment.getNodeId(peer), probe -> trySendProbe(peer, probe)));
-      }
+    environment
+        .network()
+        .listen(Service.REPLICATION, connection -> new Link(null).open(connection));
+  }
+
+  /** Keeps a connection to each of {@code members}. Those to others stay until they close. */
+  public void setMembers(List<Integer> members) {
+    members.forEach(this::getPeer);
+    for (Peer peer : peers) {
+      peer.isMember = members.contains(peer.index) && !peer.spec.equals(environment.spec());
+      peer.updateRoutes();
+      peer.scheduleDial(0);
     }
   }
 
   /** Closes the connections, and opens or accepts no more. */
   public void stop() {
     stopped = true;
-    probeRoutes.forEach(Cancellable::cancel);
-    for (int replica = 0; replica < established.length; replica++) {
-      Connection connection = established[replica];
-      established[replica] = null;
-      if (connection != null) {
-        connection.close();
+    for (Peer peer : peers) {
+      Link link = peer.established;
+      peer.established = null;
+      peer.isMember = false;
+      peer.updateRoutes();
+      if (link != null) {
+        link.getConnection().close();
       }
     }
   }
 
-  private boolean trySendProbe(int replica, ClockProbe probe) {
-    send(replica, probe);
-    return isConnected(replica);
+  private Peer getPeer(int index) {
+    while (peers.size() <= index) {
+      peers.add(new Peer(peers.size()));
+    }
+    return peers.get(index);
   }
 
   public boolean isConnected(int replica) {
-    return established[replica] != null;
+    return getPeer(replica).established != null;
   }
 
   public boolean isWritable(int replica) {
-    Connection connection = established[replica];
-    return connection != null && connection.isWritable();
+    Link link = getPeer(replica).established;
+    return link != null && link.getConnection().isWritable();
   }
 
   public void send(int replica, Message message) {
-    Connection connection = established[replica];
-    if (connection == null) {
-      return;
-    }
-    long clockPosition = environment.clock().getPosition();
-    connection.send(new Envelope(clockPosition, message));
-    long now = environment.loop().nanoTime();
-    environment.closedPositions().recordMessage(message, now);
-    ClosedPositionBatch batch = recipients.get(replica).pollBatch(now, clockPosition);
-    if (batch != null && connection.isWritable()) {
-      connection.send(new Envelope(clockPosition, batch));
-    }
+    getPeer(replica).trySend(message);
   }
 
-  private Connection.Handler acceptConnection(Connection connection) {
-    Link link = new Link(replicaIds.indexOf(connection.getPeerId()), MIN_BACKOFF_NANOS);
-    link.open(connection);
-    return link;
-  }
+  private final class Peer {
+    final int index;
+    final ReplicaSpec spec;
 
-  private void connectToReplica(int replica, long backoffNanos) {
-    if (stopped) {
-      return;
+    /** Whether this end dials first. Of two connections, the one that such an end dialed stays. */
+    final boolean dialsFirst;
+
+    final ClosedPositionExchange.Recipient recipient;
+    final List<Cancellable> registrations = new ArrayList<>(2);
+    @Nullable Link established;
+    boolean isMember;
+
+    /** Whether a dial is scheduled, or its connection is open. */
+    boolean isDialing;
+
+    long backoffNanos = MIN_BACKOFF_NANOS;
+
+    Peer(int index) {
+      this.index = index;
+      this.spec = table.getSpec(index);
+      this.dialsFirst = environment.spec().id().compareTo(spec.id()) < 0;
+      this.recipient =
+          environment.closedPositions().getRecipient(spec.nodeId(), environment.loop().nanoTime());
     }
-    Link link = new Link(replica, backoffNanos);
-    link.open(environment.network().connect(replicaIds.get(replica), Service.REPLICATION, link));
+
+    /** Offers this link to the node's own messages while it is needed or open. */
+    void updateRoutes() {
+      if (!isMember && established == null) {
+        registrations.forEach(Cancellable::cancel);
+        registrations.clear();
+      } else if (registrations.isEmpty()) {
+        registrations.add(routes.addRoute(spec.nodeId(), this::trySend));
+        registrations.add(recipient.addShard(spec.shard()));
+      }
+    }
+
+    boolean trySend(Message message) {
+      if (established == null) {
+        return false;
+      }
+      Connection connection = established.getConnection();
+      long clockPosition = environment.clock().getPosition();
+      connection.send(new Envelope(clockPosition, message));
+      long now = environment.loop().nanoTime();
+      environment.closedPositions().recordMessage(message, now);
+      ClosedPositionBatch batch = recipient.pollBatch(now, clockPosition);
+      if (batch != null && connection.isWritable()) {
+        connection.send(new Envelope(clockPosition, batch));
+      }
+      return true;
+    }
+
+    void scheduleDial(long delayNanos) {
+      if (isMember && !isDialing && established == null) {
+        isDialing = true;
+        environment
+            .loop()
+            .schedule(dialsFirst ? delayNanos : SECONDARY_DIAL_DELAY_NANOS, this::dial);
+      }
+    }
+
+    private void dial() {
+      isDialing = isMember && established == null;
+      if (isDialing) {
+        Link link = new Link(this);
+        link.open(environment.network().connect(spec.id(), Service.REPLICATION, link));
+      }
+    }
   }
 
   private final class Link implements Connection.Handler {
-    /** The peer's index, or -1 if it is not a replica of this shard. */
-    private final int replica;
+    private final boolean dialed;
 
-    private long backoffNanos;
+    /** Null on an accepted connection until its greeting. */
+    private @Nullable Peer peer;
+
     private @Nullable Connection connection;
     private boolean greeted;
 
-    Link(int replica, long backoffNanos) {
-      this.replica = replica;
-      this.backoffNanos = backoffNanos;
+    Link(@Nullable Peer dialedPeer) {
+      this.dialed = dialedPeer != null;
+      this.peer = dialedPeer;
     }
 
-    void open(Connection opened) {
+    Link open(Connection opened) {
       connection = opened;
-      opened.send(writer -> writer.writeVarInt(PROTOCOL_VERSION));
+      opened.send(writer ->
+          environment.spec().writeTo(writer.writeVarInt(PROTOCOL_VERSION).writeBoolean(true)));
+      return this;
+    }
+
+    Connection getConnection() {
+      return requireNonNull(connection);
     }
 
     @Override
@@ -178,62 +241,77 @@ public final class PeerLinks {
       int version = message.readVarInt();
       if (!greeted) {
         greeted = true;
-        establishConnection(requireNonNull(connection), version);
-      } else if (isCurrent() && message.getRemaining() > 0) {
+        onGreeting(version, message);
+      } else if (peer != null && equals(peer.established) && !message.readBoolean()) {
         environment.clock().observe(message.readLong());
-        switch (message.readEnum(KINDS)) {
-          case CONSENSUS -> {
-            RaftMessage received = RaftMessage.readFrom(message);
-            environment.closedPositions().recordMessage(received, environment.loop().nanoTime());
-            receiver.onMessage(replica, received);
-          }
-          case CLOCK_PROBE -> receiver.onProbe(replica, ClockProbe.readFrom(message));
-          case CLOSED_POSITIONS ->
-              environment.closedPositions().receiveBatch(ClosedPositionBatch.readFrom(message));
+        deliverMessage(peer.index, message);
+      }
+    }
+
+    private void deliverMessage(int sender, ByteReader message) {
+      switch (message.readEnum(KINDS)) {
+        case CONSENSUS -> {
+          RaftMessage received = RaftMessage.readFrom(message);
+          environment.closedPositions().recordMessage(received, environment.loop().nanoTime());
+          receiver.onMessage(sender, received);
         }
+        case CLOCK_PROBE -> receiver.onProbe(sender, ClockProbe.readFrom(message));
+        case HEALTH_REPORT -> receiver.onHealthReport(sender, HealthReport.readFrom(message));
+        case CLOSED_POSITIONS ->
+            environment.closedPositions().receiveBatch(ClosedPositionBatch.readFrom(message));
       }
     }
 
-    private void establishConnection(Connection greeting, int version) {
-      if (stopped) {
-        greeting.close();
-        return;
-      }
-      if (replica < 0 || version != PROTOCOL_VERSION) {
+    private void onGreeting(int version, ByteReader message) {
+      ReplicaSpec sender =
+          version == PROTOCOL_VERSION && message.readBoolean()
+              ? ReplicaSpec.readFrom(message)
+              : null;
+      if (sender == null
+          || sender.shard() != environment.spec().shard()
+          || !sender.id().equals(getConnection().getPeerId())) {
         LOGGER.warn(
-            "Refusing {} with replication protocol {}: expected one of {} with protocol {}",
-            greeting.getPeerId(),
+            "Refusing {} with replication protocol {}: expected a replica of shard {} with protocol {}",
+            getConnection().getPeerId(),
             version,
-            replicaIds,
+            environment.spec().shard(),
             PROTOCOL_VERSION);
-        greeting.close();
-        return;
+        getConnection().close();
+      } else if (stopped) {
+        getConnection().close();
+      } else {
+        peer = peer == null ? getPeer(table.register(sender)) : peer;
+        establishConnection(peer);
       }
-      Connection replaced = established[replica];
-      if (replaced != null) {
-        replaced.close();
-      }
-      established[replica] = greeting;
-      backoffNanos = MIN_BACKOFF_NANOS;
-      // A reverted peer gets this evidence before any request for its vote.
-      send(replica, prober.createRequest(environment.getNodeId(replica)));
     }
 
-    private boolean isCurrent() {
-      return replica >= 0 && Objects.equals(established[replica], connection);
+    private void establishConnection(Peer target) {
+      Link replaced = target.established;
+      if (replaced != null && replaced.dialed == target.dialsFirst && dialed != target.dialsFirst) {
+        getConnection().close();
+        return;
+      }
+      if (replaced != null) {
+        replaced.getConnection().close();
+      }
+      target.established = this;
+      target.backoffNanos = MIN_BACKOFF_NANOS;
+      target.updateRoutes();
+      receiver.onConnected(target.index);
     }
 
     @Override
     public void onClose() {
-      if (isCurrent()) {
-        established[replica] = null;
+      if (peer == null) {
+        return;
       }
-      if (replica > environment.getReplicaIndex()) {
-        long nextBackoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
-        environment
-            .loop()
-            .schedule(backoffNanos, () -> connectToReplica(replica, nextBackoffNanos));
+      if (equals(peer.established)) {
+        peer.established = null;
+        peer.updateRoutes();
       }
+      peer.isDialing &= !dialed;
+      peer.scheduleDial(peer.backoffNanos);
+      peer.backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * peer.backoffNanos);
     }
   }
 }

@@ -3,17 +3,18 @@ package io.cellgate.replication.peer;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.SnapshotStore;
+import io.cellgate.replication.consensus.PeerTable;
 import io.cellgate.transport.Connection;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Receives one image at a time from a {@link SnapshotSender}, and installs it. */
 public final class SnapshotReceiver {
-  private final List<String> replicaIds;
+  private final PeerTable peers;
   private final SnapshotStore store;
   private final BiPredicate<Long, EntryId> acceptsSnapshot;
   private final Consumer<EntryId> onInstalled;
@@ -26,11 +27,11 @@ public final class SnapshotReceiver {
    *     and just before the installation
    */
   public SnapshotReceiver(
-      List<String> replicaIds,
+      PeerTable peers,
       SnapshotStore store,
       BiPredicate<Long, EntryId> acceptsSnapshot,
       Consumer<EntryId> onInstalled) {
-    this.replicaIds = replicaIds;
+    this.peers = peers;
     this.store = store;
     this.acceptsSnapshot = acceptsSnapshot;
     this.onInstalled = onInstalled;
@@ -43,6 +44,7 @@ public final class SnapshotReceiver {
   private final class Transfer implements Connection.Handler {
     private final Connection connection;
     private final Deque<byte[]> chunks = new ArrayDeque<>();
+    private final ByteArrayOutputStream partialChunk = new ByteArrayOutputStream();
     private SnapshotStore.@Nullable Sink sink;
     private long term;
     private EntryId last = EntryId.NONE;
@@ -61,10 +63,19 @@ public final class SnapshotReceiver {
       if (sink == null) {
         onOffer(message.readVarLong(), EntryId.readFrom(message));
       } else if (chunks.size() < SnapshotSender.MAX_UNACKNOWLEDGED_CHUNKS) {
-        chunks.addLast(message.readBytes());
-        startNextOperation();
+        addPart(message);
       } else {
         closeTransfer();
+      }
+    }
+
+    private void addPart(ByteReader part) {
+      int chunkBytes = part.readVarInt();
+      partialChunk.writeBytes(part.readRaw(part.getRemaining()));
+      if (partialChunk.size() >= chunkBytes) {
+        chunks.addLast(partialChunk.toByteArray());
+        partialChunk.reset();
+        startNextOperation();
       }
     }
 
@@ -72,7 +83,7 @@ public final class SnapshotReceiver {
       term = offerTerm;
       last = offerLast;
       if (active != null
-          || !replicaIds.contains(connection.getPeerId())
+          || !peers.contains(connection.getPeerId())
           || !acceptsSnapshot.test(term, last)) {
         closeTransfer();
         return;

@@ -11,14 +11,16 @@ import io.cellgate.replication.ReplicationEnvironment;
 import io.cellgate.replication.SnapshotStore;
 import io.cellgate.replication.consensus.ConsensusHost;
 import io.cellgate.replication.consensus.RateLimiter;
+import io.cellgate.replication.health.BulkPacer;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Service;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Streams the state machine's image to one follower, at a limited rate. It sends an offer (term and
- * last entry), the chunks, and an empty chunk. The receiver acknowledges each of them once it has
- * accepted, written or installed it, and closes the connection to refuse.
+ * last entry), the chunks, and an empty chunk. A chunk travels in parts that fit the link's pace.
+ * The receiver acknowledges each of them once it has accepted, written or installed it, and closes
+ * the connection to refuse.
  */
 public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
   static final int MAX_UNACKNOWLEDGED_CHUNKS = 8;
@@ -31,6 +33,7 @@ public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
   private final SnapshotStore.Source source;
   private final EntryId last;
   private final RateLimiter limiter;
+  private final BulkPacer pacer;
   private final LongAdder sentBytes;
   private final Connection connection;
   private Cancellable timer = Cancellable.NONE;
@@ -40,6 +43,7 @@ public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
 
   private int unacknowledgedCount = 1;
   private boolean reading;
+  private boolean sending;
   private boolean sentEnd;
   private boolean installed;
   private boolean finished;
@@ -49,7 +53,9 @@ public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
       SnapshotStore.Source source,
       String receiverId,
       long term,
-      long bytesPerSecond) {
+      long bytesPerSecond,
+      BulkPacer pacer) {
+    this.pacer = pacer;
     this.loop = environment.loop();
     this.source = source;
     this.last = source.getLastEntry();
@@ -61,7 +67,7 @@ public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
   }
 
   private void sendNextChunk() {
-    if (finished || reading) {
+    if (finished || reading || sending) {
       return;
     }
     timer.cancel();
@@ -79,9 +85,27 @@ public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
     reading = false;
     if (finished) {
       source.close();
-      return;
+    } else {
+      sending = true;
+      sendParts(chunk, 0);
     }
-    connection.send(writer -> writer.writeBytes(chunk));
+  }
+
+  private void sendParts(byte[] chunk, int firstOffset) {
+    int nextOffset = firstOffset;
+    do {
+      int offset = nextOffset;
+      long waitNanos = pacer.getWaitNanos(loop.nanoTime());
+      if (waitNanos > 0) {
+        timer = loop.schedule(waitNanos, () -> sendParts(chunk, offset));
+        return;
+      }
+      int length = Math.min(BulkPacer.MAX_MESSAGE_BYTES, chunk.length - offset);
+      connection.send(writer -> writer.writeVarInt(chunk.length).writeRaw(chunk, offset, length));
+      pacer.recordSend(length, loop.nanoTime());
+      nextOffset += length;
+    } while (nextOffset < chunk.length);
+    sending = false;
     limiter.consume(chunk.length);
     sentBytes.add(chunk.length);
     unacknowledgedCount++;

@@ -80,7 +80,8 @@ final class ConsensusTest {
       long term, long matchIndex, long leaseTime, RecoveryState state) {
     for (int sender = 1; sender <= 2; sender++) {
       node.receive(
-          sender, new Acknowledgement(term, matchIndex, leaseTime, new Stamp(0, 0), state, false));
+          sender,
+          new Acknowledgement(term, matchIndex, leaseTime, new Stamp(0, 0), state, false, 5));
     }
   }
 

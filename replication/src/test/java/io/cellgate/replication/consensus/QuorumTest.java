@@ -2,6 +2,7 @@ package io.cellgate.replication.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.replication.ShardConfiguration;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -18,7 +19,10 @@ final class QuorumTest {
     for (int round = 0; round < 5000; round++) {
       long[] values = random.longs(5, 0, 4).toArray();
       List<RecoveryState> recoveryStates = random.ints(5, 0, 3).mapToObj(choices::get).toList();
-      Quorum quorum = new Quorum(5);
+      Quorum quorum =
+          new Quorum(
+              new Membership(
+                  new ShardConfiguration(0, ScriptedReplica.VOTERS, null), new PeerTable()));
       for (int replica = 0; replica < 5; replica++) {
         quorum.set(replica, recoveryStates.get(replica), values[replica]);
       }

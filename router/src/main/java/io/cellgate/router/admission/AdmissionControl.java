@@ -65,7 +65,7 @@ public final class AdmissionControl {
       return null;
     }
     if (queueDelayLimit.isOverloaded() && !isClusterRecovering.getAsBoolean()) {
-      return queueDelayLimit.tryAdmit(getElapsedNanos()) ? null : refusal;
+      return queueDelayLimit.tryAdmit(writes, getElapsedNanos()) ? null : refusal;
     }
     boolean exceedsBudget =
         backlogNanos >= BURST_NANOS

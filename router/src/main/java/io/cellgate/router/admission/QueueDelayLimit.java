@@ -42,8 +42,10 @@ public final class QueueDelayLimit {
   /** Overload ends when the limit has risen to this. */
   private static final long MAX_LIMIT_NANOS = MILLISECONDS.toNanos(20);
 
-  /** One in this many late requests is admitted, so that writes and cache fills never starve. */
+  /** One in this many late reads is admitted, to fill the cache, and at most as many writes. */
   private static final int LATE_REQUESTS_PER_ADMISSION = 16;
+
+  private static final double MAX_WRITE_QUOTA = 16;
 
   /** The weight of a window in {@link #requestRate}. */
   private static final double WINDOW_WEIGHT = 0.25;
@@ -59,7 +61,9 @@ public final class QueueDelayLimit {
   private int requestCount;
   private int loginCount;
   private int congestedWindowCount;
-  private int lateRequestCount;
+  private int lateReadCount;
+  private double writeCredit;
+  private double writeQuota;
   private long limitNanos = MAX_LIMIT_NANOS;
 
   /** Requests per nanosecond, refused ones included. */
@@ -67,6 +71,9 @@ public final class QueueDelayLimit {
 
   /** The highest recent {@link #requestRate} outside an overload and its reentry time. */
   private double peakServedRate;
+
+  /** The request rate of the last congested window without shedding: the loop's capacity. */
+  private double saturatedRate;
 
   QueueDelayLimit(long nanoTime) {
     this.openLoopDetector = new OpenLoopDetector(nanoTime);
@@ -87,12 +94,30 @@ public final class QueueDelayLimit {
   }
 
   /** Under overload, decides on a request that is read {@code elapsedNanos} into its batch. */
-  boolean tryAdmit(long elapsedNanos) {
+  boolean tryAdmit(boolean writes, long elapsedNanos) {
     if (lastBatchNanos + elapsedNanos <= limitNanos) {
       return true;
     }
-    lateRequestCount = (lateRequestCount + 1) % LATE_REQUESTS_PER_ADMISSION;
-    return lateRequestCount == 0;
+    writeQuota = Math.min(MAX_WRITE_QUOTA, writeQuota + 1.0 / LATE_REQUESTS_PER_ADMISSION);
+    if (writes) {
+      return tryAdmitLateWrite();
+    }
+    lateReadCount = (lateReadCount + 1) % LATE_REQUESTS_PER_ADMISSION;
+    return lateReadCount == 0;
+  }
+
+  /**
+   * The cache answers many late reads, but no write. So late writes are admitted at the rate that
+   * was served before the overload, as long as they are few among the late requests.
+   */
+  private boolean tryAdmitLateWrite() {
+    writeCredit = Math.min(2, writeCredit + Math.min(1, saturatedRate / requestRate));
+    if (writeCredit < 1 || writeQuota < 1) {
+      return false;
+    }
+    writeCredit--;
+    writeQuota--;
+    return true;
   }
 
   void recordBatch(int batchRequestCount, long durationNanos, long now) {
@@ -120,6 +145,9 @@ public final class QueueDelayLimit {
     long longBatchPercent = isOpenLoop ? 100 * longBatchSumNanos / durationNanos : 0;
     boolean isCongested =
         longBatchPercent >= CONGESTED_LONG_BATCH_PERCENT && loginCount < LOGIN_BURST_COUNT;
+    if (isCongested && !isOverloaded()) {
+      saturatedRate = (double) requestCount / durationNanos;
+    }
     congestedWindowCount = isCongested ? congestedWindowCount + 1 : 0;
     limitNanos = computeNextLimitNanos(longBatchPercent, wasOverloaded);
     windowStartNanoTime = now;

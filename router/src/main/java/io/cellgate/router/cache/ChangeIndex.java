@@ -42,15 +42,15 @@ final class ChangeIndex {
   }
 
   private static final class ShardState {
-    final AtomicBoolean refreshing = new AtomicBoolean();
     volatile Window window = new Window(0, 0, 0, 0, 0, KeyPositions.EMPTY, KeyPositions.EMPTY);
 
-    /** Since the last refresh. Unsynchronized: a lost update only moves the next refresh. */
+    /** Since the last poll. Unsynchronized: a lost update only moves the next refresh. */
     int readCount;
   }
 
   private final List<ShardState> shards;
   private final int readsPerRefresh;
+  private final AtomicBoolean isPolled = new AtomicBoolean();
 
   /** By hash of shard and key, the position of the last change. A collision only causes a miss. */
   private final AtomicLongArray changePositions;
@@ -83,18 +83,27 @@ final class ChangeIndex {
         || changePositions.get(getBucket(shard, keyHash)) > lowerPosition;
   }
 
-  /**
-   * Returns whether the caller is to fetch the shard's changes, and then call {@link #endRefresh}.
-   */
-  boolean tryStartRefresh(int shard) {
+  int getReadsPerRefresh() {
+    return readsPerRefresh;
+  }
+
+  /** Returns and resets the number of the shard's reads, which stops at {@code readsPerRefresh}. */
+  int takeReadCount(int shard) {
     ShardState state = shards.get(shard);
-    if (state.readCount < readsPerRefresh
-        || state.refreshing.get()
-        || !state.refreshing.compareAndSet(false, true)) {
-      return false;
+    int readCount = state.readCount;
+    if (readCount > 0) {
+      state.readCount = 0;
     }
-    state.readCount = 0;
-    return true;
+    return readCount;
+  }
+
+  /** Returns whether the caller is now the only one to add changes, until {@link #stopPolling}. */
+  boolean tryStartPolling() {
+    return !isPolled.get() && isPolled.compareAndSet(false, true);
+  }
+
+  void stopPolling() {
+    isPolled.set(false);
   }
 
   /** Adds the {@code changes} that a refresh fetched for the end of the shard's present window. */
@@ -124,12 +133,8 @@ final class ChangeIndex {
             changes.freshnessFloor(),
             expiryProofTime,
             changes.recoveryEpoch(),
-            new KeyPositions(recentChanges),
-            new KeyPositions(changes.inDoubt()));
-  }
-
-  void endRefresh(int shard) {
-    shards.get(shard).refreshing.set(false);
+            KeyPositions.copyOf(recentChanges),
+            KeyPositions.copyOf(changes.inDoubt()));
   }
 
   private int getBucket(int shard, int keyHash) {

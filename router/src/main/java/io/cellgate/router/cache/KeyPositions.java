@@ -10,12 +10,16 @@ final class KeyPositions {
   private final List<KeyChange> entries;
   private final int[] keyHashes;
 
-  KeyPositions(List<KeyChange> entries) {
+  private KeyPositions(List<KeyChange> entries) {
     this.entries = entries;
     this.keyHashes = new int[entries.size()];
     for (int index = 0; index < keyHashes.length; index++) {
       keyHashes[index] = entries.get(index).keyHash();
     }
+  }
+
+  static KeyPositions copyOf(List<KeyChange> entries) {
+    return entries.isEmpty() ? EMPTY : new KeyPositions(List.copyOf(entries));
   }
 
   List<KeyChange> getEntries() {

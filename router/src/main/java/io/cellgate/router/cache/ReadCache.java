@@ -1,17 +1,12 @@
 package io.cellgate.router.cache;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.router.cache.ChangeIndex.Window;
 import io.cellgate.router.cluster.ClusterClient;
-import io.cellgate.router.cluster.ReplicaCall;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -23,22 +18,16 @@ import org.jspecify.annotations.Nullable;
  * the freshness of C. See journal/read-cache.md.
  */
 public final class ReadCache {
-  /**
-   * The replica's proof may be this old, and is then trusted for {@link #PROOF_VALIDITY_NANOS}
-   * more.
-   */
-  private static final long MAX_PROOF_AGE_NANOS = SECONDS.toNanos(4);
-
-  private static final long PROOF_VALIDITY_NANOS = MILLISECONDS.toNanos(800);
-
   private final ClusterClient client;
   private final ResultStore results;
   private final ChangeIndex changes;
+  private final ChangePoller poller;
 
   public ReadCache(ClusterClient client, ResultStore results) {
     this.client = client;
     this.results = results;
     this.changes = results.getChanges();
+    this.poller = new ChangePoller(client, changes);
   }
 
   /** Returns the result of {@code request} at the cut {@code position}, or null. */
@@ -49,13 +38,11 @@ public final class ReadCache {
     int shard = request.shard();
     Window window = changes.getWindow(shard);
     changes.recordRead(shard);
-    boolean hasProof = hasValidProof(shard, window);
-    // Cuts rise to the router's latest write, so the window follows that before they ask for it.
-    long latestCut = client.chooseCut(1);
-    if (!hasProof || latestCut > window.end()) {
-      refreshWindow(shard, hasProof ? latestCut : client.raiseToSiteCut(1));
-    }
-    ByteReader result = hasProof && window.provesFreshness(position) ? results.find(request) : null;
+    poller.ensurePolling();
+    ByteReader result =
+        hasValidProof(shard, window) && window.provesFreshness(position)
+            ? results.find(request)
+            : null;
     if (result == null || result.readVarLong() != window.recoveryEpoch()) {
       return null;
     }
@@ -121,30 +108,5 @@ public final class ReadCache {
     return window.end() > 0
         && window.recoveryEpoch() >= client.getMonitor().getRoute(shard).recoveryEpoch()
         && client.getMonitor().getClock().getProofTime() - window.expiryProofTime() < 0;
-  }
-
-  /** The replica answers once it has closed {@code position}. */
-  private void refreshWindow(int shard, long position) {
-    if (!changes.tryStartRefresh(shard)) {
-      return;
-    }
-    long startNanoTime = client.getLoop().nanoTime();
-    long expiryProofTime = client.getMonitor().getClock().getProofTime() + PROOF_VALIDITY_NANOS;
-    long knownPosition = changes.getWindow(shard).end();
-    ReplicaCall.Target target =
-        new ReplicaCall.Target(position, MAX_PROOF_AGE_NANOS, startNanoTime);
-    new ReplicaCall(
-            client,
-            shard,
-            target,
-            0,
-            options -> new Request.GetChanges(options, knownPosition),
-            (reply, _) -> {
-              if (reply instanceof Reply.Changes fetched) {
-                changes.addChanges(shard, fetched, client.raiseToSiteCut(1), expiryProofTime);
-              }
-              changes.endRefresh(shard);
-            })
-        .start();
   }
 }

@@ -40,8 +40,8 @@ public final class ResultStore {
   /**
    * Creates a store.
    *
-   * @param readsPerRefresh a shard's changes are fetched at most once in this many of its reads,
-   *     which bounds what caching can cost on a shard that is seldom read
+   * @param readsPerRefresh a node is asked for changes at most once in this many reads of its
+   *     shards, which bounds what caching can cost at a low read rate
    */
   public ResultStore(int shardCount, long capacityBytes, int readsPerRefresh) {
     this.capacityBytes = capacityBytes;

@@ -1,31 +1,33 @@
 package io.cellgate.router.cluster;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
+import io.cellgate.core.shard.NamedCut;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.router.cache.ReadCache;
 import io.cellgate.router.cache.ResultStore;
+import io.cellgate.router.commit.CommitSubscriptions;
 import io.cellgate.router.commit.DirectCommits;
 import io.cellgate.router.commit.OpenTransactions;
 import io.cellgate.router.commit.OutcomeLookup;
 import io.cellgate.router.commit.PrimaryTransaction;
 import io.cellgate.router.routing.ClusterMonitor;
+import io.cellgate.router.routing.NodeLatency;
+import io.cellgate.router.routing.ReadMetrics.RefusalCause;
 import io.cellgate.router.routing.RecentWrites;
-import io.cellgate.router.routing.ShardRoute;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +48,19 @@ public final class ClusterClient implements Cluster {
           ClusterError.OUTCOME_UNKNOWN.getCode(),
           "router_unknown_outcomes_total");
 
-  /** How long a starting router holds its reads back for a strong cut. */
-  private static final long START_ROUND_TIMEOUT_NANOS = SECONDS.toNanos(2);
+  /**
+   * After this, with 5% for clock drift, the staleness bound covers what the router acknowledged
+   * before it started. Its start round then need not be complete.
+   */
+  private static final long START_ROUND_TIMEOUT_NANOS = MAX_STALENESS_NANOS * 105 / 100;
+
+  private static final Map<Integer, RefusalCause> CAUSE_BY_ERROR_CODE =
+      Map.of(
+          ClusterError.NOT_FRESH.getCode(), RefusalCause.NOT_FRESH,
+          ClusterError.OVERLOADED.getCode(), RefusalCause.OVERLOADED,
+          ClusterError.NO_PRIMARY.getCode(), RefusalCause.NO_PRIMARY);
+
+  private static final int READS_PER_SAMPLE = 64;
 
   private final ClusterMonitor monitor;
   private final EventLoop loop;
@@ -56,32 +69,40 @@ public final class ClusterClient implements Cluster {
   private final RetryBudget retryBudget = new RetryBudget();
   private final SlowCallDetector slowCalls;
   private final DirectCommits directCommits;
+  private final CommitSubscriptions commitSubscriptions;
   private final ReadCache readCache;
   private final StrongCuts strongCuts;
+  private final ProgressWaiters progressWaiters;
+  private final LatencyProber prober = new LatencyProber(this);
   private final ClientMetrics metrics;
+  private long readCount;
 
   public ClusterClient(
       ClusterMonitor monitor, EventLoop loop, Network network, ResultStore results) {
     this.monitor = monitor;
     this.loop = loop;
+    this.progressWaiters = new ProgressWaiters(loop, monitor);
+    Function<String, NodeLatency> latencies = monitor.getNodeLatencies().addLoop(loop.nanoTime());
     this.shards =
         IntStream.range(0, monitor.getTopology().getShardCount())
-            .mapToObj(shard -> new ShardLinks(shard, monitor, loop, network, this::onNotification))
+            .mapToObj(shard ->
+                new ShardLinks(shard, monitor, loop, network, latencies, this::onNotification))
             .toList();
     this.readCache = new ReadCache(this, results);
     this.transactions = new OpenTransactions(this);
+    this.commitSubscriptions = new CommitSubscriptions(this);
     this.directCommits = new DirectCommits(this, loop.nanoTime());
     this.slowCalls = new SlowCallDetector(loop);
     this.strongCuts = new StrongCuts(this);
     this.metrics = ClientMetrics.register(monitor.getCounters());
+    COUNTER_BY_ERROR_CODE.values().forEach(monitor.getCounters()::getCounter);
     // Calls to the old primary then move to its successor without the connection's timeout.
     monitor.addFailoverListener(
         (shard, replicaIndex) -> loop.execute(() -> getLinks(shard).getLink(replicaIndex).close()));
     RecentWrites writes = monitor.getRecentWrites();
     if (writes.tryClaimStart()) {
       strongCuts.repeatRound(
-          START_ROUND_TIMEOUT_NANOS,
-          cut -> writes.recordStartCut(cut.position(), cut.isComplete()));
+          START_ROUND_TIMEOUT_NANOS, cut -> writes.recordStartCut(cut.position()));
     }
   }
 
@@ -98,6 +119,11 @@ public final class ClusterClient implements Cluster {
   @Override
   public void openLongSnapshot(CutOptions options, Callback<ShardSession> callback) {
     CutSession.openLongSnapshot(this, options, callback);
+  }
+
+  @Override
+  public void findNamedCut(String name, Callback<NamedCut> callback) {
+    NamedCutReader.findCut(this, name, callback);
   }
 
   @Override
@@ -152,7 +178,7 @@ public final class ClusterClient implements Cluster {
     int replicaIndex =
         primary
             ? monitor.getRoute(shard).primaryIndex()
-            : getLinks(shard).chooseReplica(monitor.getSiteCut(), 0);
+            : getLinks(shard).findBestRanked(monitor.getSiteCut(), 0);
     return replicaIndex < 0 ? null : getLinks(shard).getLink(replicaIndex).getNodeId();
   }
 
@@ -171,7 +197,10 @@ public final class ClusterClient implements Cluster {
   }
 
   public TransactionId createId() {
-    return new TransactionId(monitor.getClock().getPosition(), loop.getRandom().nextLong());
+    return TransactionId.create(
+        monitor.getClock().getPosition(),
+        commitSubscriptions.getClientId(),
+        loop.getRandom().nextInt());
   }
 
   public OpenTransactions getOpenTransactions() {
@@ -183,9 +212,7 @@ public final class ClusterClient implements Cluster {
    * futile.
    */
   boolean isUnreadable(int shard) {
-    return monitor.hasAllReports()
-        && monitor.getRoute(shard).replicas().stream()
-            .allMatch(ShardRoute.Replica.UNUSABLE::equals);
+    return monitor.hasAllReports() && !monitor.getRoute(shard).isReadable();
   }
 
   void recordRead(int shard, int replicaIndex) {
@@ -195,6 +222,26 @@ public final class ClusterClient implements Cluster {
       metrics.localReplicaReads().increment();
     } else {
       metrics.remoteReplicaReads().increment();
+    }
+  }
+
+  /** Records how old the cut {@code position} is, for one read in {@link #READS_PER_SAMPLE}. */
+  void sampleStaleness(long position) {
+    if (readCount++ % READS_PER_SAMPLE == 0) {
+      monitor.getReadMetrics().recordStaleness(monitor.getClock().getPosition() - position);
+    }
+  }
+
+  /** Counts the final {@code reply} to a read of {@code shard}, if it is a refusal. */
+  void recordRefusal(int shard, Reply reply) {
+    RefusalCause cause =
+        switch (reply) {
+          case Reply.TooOld _ -> RefusalCause.OLD_CUT;
+          case Reply.Failed failed -> CAUSE_BY_ERROR_CODE.get(failed.error().getCode());
+          default -> null;
+        };
+    if (cause != null) {
+      monitor.getReadMetrics().recordRefusal(shard, cause);
     }
   }
 
@@ -219,6 +266,10 @@ public final class ClusterClient implements Cluster {
     return loop;
   }
 
+  public CommitSubscriptions getCommitSubscriptions() {
+    return commitSubscriptions;
+  }
+
   public DirectCommits getDirectCommits() {
     return directCommits;
   }
@@ -229,6 +280,14 @@ public final class ClusterClient implements Cluster {
 
   ReadCache getReadCache() {
     return readCache;
+  }
+
+  public ProgressWaiters getProgressWaiters() {
+    return progressWaiters;
+  }
+
+  LatencyProber getProber() {
+    return prober;
   }
 
   RetryBudget getRetryBudget() {
@@ -246,6 +305,8 @@ public final class ClusterClient implements Cluster {
   private void onNotification(Request request) {
     if (request instanceof Request.DeadlockProbe probe) {
       transactions.onProbe(probe);
+    } else if (request instanceof Request.CommitApplied applied) {
+      commitSubscriptions.onNotification(applied);
     } else if (request instanceof Request.InDoubt inDoubt) {
       new OutcomeLookup(this, inDoubt).start();
     }

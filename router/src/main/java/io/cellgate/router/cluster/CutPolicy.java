@@ -12,12 +12,21 @@ import java.util.function.LongConsumer;
 interface CutPolicy {
   CutPolicy BOUNDED_STALENESS = (_, _, callback) -> callback.accept(0);
 
-  static CutPolicy create(ClusterClient client, CutOptions.Recency recency) {
-    return switch (recency) {
+  static CutPolicy create(ClusterClient client, CutOptions options) {
+    return switch (options.recency()) {
       case BOUNDED_STALENESS -> BOUNDED_STALENESS;
-      case ROUTER_WRITES -> new RouterWritesPolicy(client);
+      // A router that has just started does not know which writes it has acknowledged.
+      case ROUTER_WRITES ->
+          client.getMonitor().getRecentWrites().hasStartCut()
+              ? new RouterWritesPolicy(client, options.minPosition())
+              : new StrongReadPolicy(client);
       case STRONG -> new StrongReadPolicy(client);
     };
+  }
+
+  /** Returns whether a cached result at the cut may answer a read. */
+  default boolean allowsCache() {
+    return true;
   }
 
   /**

@@ -7,7 +7,6 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
-import io.cellgate.core.shard.CutOptions.Recency;
 import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.Footprint.Scope;
 import io.cellgate.core.shard.Page;
@@ -46,7 +45,7 @@ final class CutSession implements ShardSession {
     this.client = client;
     this.options = options;
     this.maxStalenessNanos = Math.min(options.maxStalenessNanos(), Cluster.MAX_STALENESS_NANOS);
-    this.policy = CutPolicy.create(client, options.recency());
+    this.policy = CutPolicy.create(client, options);
     this.retention = new CutRetention(client, options.owner());
   }
 
@@ -220,6 +219,9 @@ final class CutSession implements ShardSession {
       } else {
         running = null;
         position = target.position();
+        if (!longSnapshot) {
+          client.sampleStaleness(position);
+        }
         callback.onSuccess(createResult(replies, target));
       }
     }
@@ -239,7 +241,7 @@ final class CutSession implements ShardSession {
   private DatabaseException createOldCutError() {
     return ClusterError.NOT_FRESH.toException(
         "Refused: the transaction's cut is older than max_staleness"
-            + (options.recency() == Recency.STRONG ? ", or lacks a write of a failover" : "")
+            + (policy instanceof StrongReadPolicy ? ", or lacks a write of a failover" : "")
             + "; restart it, or use START TRANSACTION WITH CONSISTENT SNAPSHOT");
   }
 
@@ -249,7 +251,7 @@ final class CutSession implements ShardSession {
         request.continuation() == null
             && !longSnapshot
             && maxStalenessNanos == Cluster.MAX_STALENESS_NANOS
-            && options.recency() != Recency.STRONG;
+            && policy.allowsCache();
     Reply.Rows cached = cacheable ? client.getReadCache().find(request, target.position()) : null;
     if (cached != null) {
       client.getMetrics().cachedReads().increment();
@@ -278,13 +280,15 @@ final class CutSession implements ShardSession {
                   client.getLinks(request.shard()).getLink(replicaIndex).getNodeId(),
                   target.position());
             }
+          } else if (position != 0 || !(reply instanceof Reply.TooOld)) {
+            client.recordRefusal(request.shard(), reply);
           }
           callback.accept(reply);
         };
     policy.findUncertaintyLimit(
         request.shard(),
         limit -> readShard(request, target.withUncertaintyLimit(limit), listener),
-        callback);
+        refusal -> listener.onReply(refusal, -1));
   }
 
   private void readShard(

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.shard.Cluster;
 import io.cellgate.router.routing.ShardRoute.Rank;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
@@ -73,6 +74,8 @@ public final class ReplicaCall {
   private int latestReplicaIndex;
   private @Nullable Reply refusal;
   private boolean isCutFixed;
+  private boolean isRead;
+  private boolean isCountedAsWaiting;
 
   public ReplicaCall(
       ClusterClient client,
@@ -127,6 +130,10 @@ public final class ReplicaCall {
     if (!isPending()) {
       return;
     }
+    if (isRead && !isCountedAsWaiting && links.isWaitingForPrimary(target.position())) {
+      isCountedAsWaiting = true;
+      client.getMetrics().readsWaitingForPrimary().increment();
+    }
     long elapsedNanos = getElapsedNanos();
     if (outstandingCount == 0) {
       failOver();
@@ -175,7 +182,8 @@ public final class ReplicaCall {
       links.chargePrimaryRead();
     }
     // The bound counts from the start of the batch, so that a retry needs no newer proof.
-    long elapsedNanos = getElapsedNanos();
+    long now = client.getLoop().nanoTime();
+    long elapsedNanos = now - target.startNanoTime();
     long maxStalenessNanos =
         target.maxStalenessNanos() == Request.ReadOptions.UNCHECKED
             ? Request.ReadOptions.UNCHECKED
@@ -187,9 +195,30 @@ public final class ReplicaCall {
             Math.max(0, TIMEOUT_NANOS - elapsedNanos),
             target.statementAgeNanos(),
             target.uncertaintyLimit());
+    Request request = createRequest.apply(options);
+    isRead = request instanceof Request.Read;
+    boolean isTimed = isRead && isAnsweredAtOnce(replicaIndex);
+    if (isTimed) {
+      links.getLatency(replicaIndex).recordSend(now);
+    }
     links
         .getLink(replicaIndex)
-        .call(createRequest.apply(options), reply -> onReply(reply, replicaIndex));
+        .call(
+            request,
+            reply -> {
+              if (isRead) {
+                client.getProber().recordReply(links.getLatency(replicaIndex), isTimed, now, reply);
+                client.getProber().considerProbe(links, reply, createRequest);
+              }
+              onReply(reply, replicaIndex);
+            });
+  }
+
+  /** A strong read or a tight bound on staleness can wait for the primary at any cut. */
+  private boolean isAnsweredAtOnce(int replicaIndex) {
+    return target.uncertaintyLimit() == 0
+        && target.maxStalenessNanos() == Cluster.MAX_STALENESS_NANOS
+        && links.isAnsweredAtOnce(replicaIndex, target.position());
   }
 
   private void onReply(Reply reply, int replicaIndex) {
@@ -235,12 +264,21 @@ public final class ReplicaCall {
       if (!overloaded
           || client.isRecovering()
           || (links.getRank(replicaIndex, target.position()).isBetterThan(Rank.LAGGING)
-              && client.getRetryBudget().tryWithdraw())) {
+              && mayRetryAfterOverload(replicaIndex))) {
         sendRequest(replicaIndex);
       } else {
         refuseCall();
       }
     }
+  }
+
+  /**
+   * One slow disk can refuse most of a site's reads, which is far more than the retry budget. But
+   * if another site refuses reads too, asking it would only delay the refusal by a round trip.
+   */
+  private boolean mayRetryAfterOverload(int replicaIndex) {
+    return !links.getLatency(replicaIndex).hasRefusedRecently(client.getLoop().nanoTime())
+        || (links.isLocal(replicaIndex) && client.getRetryBudget().tryWithdraw());
   }
 
   private void refuseCall() {
@@ -261,7 +299,8 @@ public final class ReplicaCall {
   }
 
   private int chooseUntriedReplica() {
-    return links.chooseReplica(target.position(), triedMask | excludedMask);
+    return links.chooseReplica(
+        target.position(), triedMask | excludedMask, client.getLoop().nanoTime());
   }
 
   private long getElapsedNanos() {

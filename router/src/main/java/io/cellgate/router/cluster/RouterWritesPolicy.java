@@ -1,7 +1,5 @@
 package io.cellgate.router.cluster;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.shard.Footprint.Scope;
 import io.cellgate.core.shard.ShardRequest;
@@ -16,16 +14,18 @@ import java.util.function.LongConsumer;
  * journal/read-your-writes.md.
  */
 final class RouterWritesPolicy implements CutPolicy {
-  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
-
   private final ClusterClient client;
   private final ClusterMonitor monitor;
   private final RecentWrites writes;
+  private final long token;
 
   /** No write above this must be seen: it was acknowledged later, or the guarantee yields. */
   private long maxPosition;
 
-  RouterWritesPolicy(ClusterClient client) {
+  private boolean isYielding;
+
+  RouterWritesPolicy(ClusterClient client, long token) {
+    this.token = token;
     this.client = client;
     this.monitor = client.getMonitor();
     this.writes = monitor.getRecentWrites();
@@ -33,15 +33,9 @@ final class RouterWritesPolicy implements CutPolicy {
 
   @Override
   public void findMinPosition(List<ShardRequest> requests, Scope scope, LongConsumer callback) {
-    if (writes.getStartState() == RecentWrites.StartState.PENDING) {
-      // The start round has its own timeout.
-      client
-          .getLoop()
-          .schedule(POLL_INTERVAL_NANOS, () -> findMinPosition(requests, scope, callback));
-      return;
-    }
     if (maxPosition == 0) {
-      maxPosition = monitor.getVisibleWritePosition();
+      maxPosition = writes.getHighestPosition();
+      applyFailoverLimit();
     }
     long position = scope == Scope.CLUSTER ? writes.getHighestPosition() : 0;
     for (int index = 0; index < requests.size() && scope != Scope.CLUSTER; index++) {
@@ -53,15 +47,27 @@ final class RouterWritesPolicy implements CutPolicy {
                   ? writes.getKeyPosition(request.shard(), ByteKey.computeHash(request.arguments()))
                   : writes.getShardPosition(request.shard()));
     }
-    if (position > monitor.getFailoverLimit()) {
-      client.getMetrics().readsBehindOwnWrites().increment();
-    }
-    position = Math.min(position, maxPosition);
     if (monitor.isRaisingWhenClosed()) {
       waitUntilClosed(position, callback);
     } else {
-      callback.accept(position);
+      callback.accept(limitPosition(position));
     }
+  }
+
+  /** A token that is above the limit already waits for the failed shard, so yielding is futile. */
+  private void applyFailoverLimit() {
+    long limit = monitor.getFailoverLimit();
+    if (limit < maxPosition && token <= limit) {
+      maxPosition = limit;
+      isYielding = true;
+    }
+  }
+
+  private long limitPosition(long position) {
+    if (isYielding && position > maxPosition) {
+      client.getMetrics().readsBehindOwnWrites().increment();
+    }
+    return Math.min(position, maxPosition);
   }
 
   /** The arguments only predict the keys of a lookup, whose reply names those that it did read. */
@@ -92,14 +98,16 @@ final class RouterWritesPolicy implements CutPolicy {
     return keyHashes.length == 0;
   }
 
-  /** The wait ends, because a shard that does not advance lowers the limit or leaves the cut. */
+  /** After the timeout the cut is raised anyway, so the read is refused and misses no write. */
   private void waitUntilClosed(long position, LongConsumer callback) {
-    maxPosition = Math.min(maxPosition, monitor.getFailoverLimit());
-    long limitedPosition = Math.min(position, maxPosition);
-    if (limitedPosition <= monitor.getLowestClosedPosition()) {
-      callback.accept(limitedPosition);
-    } else {
-      client.getLoop().schedule(POLL_INTERVAL_NANOS, () -> waitUntilClosed(position, callback));
-    }
+    client
+        .getProgressWaiters()
+        .runWhen(
+            () -> {
+              applyFailoverLimit();
+              return Math.min(position, maxPosition)
+                  <= Math.max(token, monitor.getLowestClosedPosition());
+            },
+            () -> callback.accept(limitPosition(position)));
   }
 }

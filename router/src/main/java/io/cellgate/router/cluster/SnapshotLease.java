@@ -9,6 +9,8 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.CutOwner;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.router.cluster.SnapshotRead.Holder;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
@@ -18,25 +20,29 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A router's handle on one cut that replicas keep readable for it, under a lease that it renews.
  */
-final class SnapshotLease {
+final class SnapshotLease implements SnapshotRead.Holders {
   private static final long LEASE_NANOS = SECONDS.toNanos(30);
 
-  /** A lost connection, such as after a pause of this router, does not mean a lost holder. */
-  private static final long RECONNECT_TIMEOUT_NANOS = SECONDS.toNanos(3);
+  /** Other sites may be down or lag, which must not refuse the snapshot. */
+  private static final long SECOND_SITE_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  /** A scan has sent rows already, so it asks again for as long as the history surely lasts. */
+  private static final int MAX_SCAN_RETRIES = 7;
+
+  private static final long SCAN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
   private final ClusterClient client;
   private final long id;
   private final RetentionOptions terms;
-  private final Map<Integer, List<Integer>> replicaIndexesByShard = new TreeMap<>();
+  private final Map<Integer, List<Holder>> holdersByShard = new TreeMap<>();
   private final Map<Integer, Long> recoveryEpochsByShard = new HashMap<>();
   private Cancellable renewal;
   private boolean released;
@@ -61,22 +67,40 @@ final class SnapshotLease {
     this.renewal = client.getLoop().schedule(LEASE_NANOS / 6, this::renewLeases);
   }
 
-  /** Retains {@code shard} on one replica, and then, if it can, on one in another site. */
+  /**
+   * Retains {@code shard} on the nearest follower, and then on a replica in each other site. {@code
+   * callback} waits briefly for a second site, so that the snapshot outlives the loss of either.
+   */
   void retain(int shard, ReplicaCall.Target target, Consumer<Reply> callback) {
+    tryRetain(shard, target, terms.kind() == SnapshotKind.SCAN ? MAX_SCAN_RETRIES : 0, callback);
+  }
+
+  private void tryRetain(
+      int shard, ReplicaCall.Target target, int retryCount, Consumer<Reply> callback) {
+    int primaryIndex = client.getMonitor().getRoute(shard).primaryIndex();
     retainOnReplica(
         shard,
         target,
-        -1,
+        primaryIndex < 0 ? 0 : 1 << primaryIndex,
         (reply, replicaIndex) -> {
           if (reply instanceof Reply.Reached && !released) {
-            retainOnReplica(shard, target.withoutFreshnessCheck(), replicaIndex, (_, _) -> {});
+            new OtherSites(() -> callback.accept(reply)).retain(shard, target, replicaIndex);
+          } else if (retryCount > 0
+              && !released
+              && SnapshotRead.hasError(reply, ClusterError.OVERLOADED)) {
+            client
+                .getLoop()
+                .schedule(
+                    SCAN_RETRY_DELAY_NANOS,
+                    () -> tryRetain(shard, target, retryCount - 1, callback));
+          } else {
+            callback.accept(reply);
           }
-          callback.accept(reply);
         });
   }
 
   boolean hasShard(int shard) {
-    return replicaIndexesByShard.containsKey(shard);
+    return holdersByShard.containsKey(shard);
   }
 
   void read(ShardRequest request, ReplicaCall.Listener callback) {
@@ -90,19 +114,18 @@ final class SnapshotLease {
           -1);
       return;
     }
-    new SnapshotRead(request, callback).tryAllHolders();
+    new SnapshotRead(client, this, new Request.ReadSnapshot(id, request), callback).tryAllHolders();
   }
 
   void release() {
     released = true;
     renewal.cancel();
     sendLeases(0);
-    replicaIndexesByShard.clear();
+    holdersByShard.clear();
   }
 
   private void retainOnReplica(
-      int shard, ReplicaCall.Target target, int otherReplicaIndex, ReplicaCall.Listener listener) {
-    int excludedMask = client.getLinks(shard).getPrimaryAndSiteMask(otherReplicaIndex);
+      int shard, ReplicaCall.Target target, int excludedMask, ReplicaCall.Listener listener) {
     new ReplicaCall(
             client,
             shard,
@@ -120,14 +143,18 @@ final class SnapshotLease {
   private void recordHolder(int shard, Reply reply, int replicaIndex) {
     if (reply instanceof Reply.Reached) {
       recoveryEpochsByShard.putIfAbsent(shard, getRecoveryEpoch(shard));
-      List<Integer> replicaIndexes =
-          replicaIndexesByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
-      if (!replicaIndexes.contains(replicaIndex)) {
-        replicaIndexes.add(replicaIndex);
-      }
+      List<Holder> holders = holdersByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
+      addIfAbsent(holders, shard, replicaIndex);
       if (released) {
         release();
       }
+    }
+  }
+
+  private void addIfAbsent(List<Holder> holders, int shard, int replicaIndex) {
+    ShardLinks.Member member = client.getLinks(shard).getMember(replicaIndex);
+    if (holders.stream().noneMatch(holder -> holder.link().equals(member.link()))) {
+      holders.add(new Holder(replicaIndex, member.spec().site(), member.link()));
     }
   }
 
@@ -141,79 +168,92 @@ final class SnapshotLease {
   }
 
   private void sendLeases(long leaseNanos) {
-    replicaIndexesByShard.forEach((shard, replicaIndexes) ->
-        replicaIndexes.forEach(replicaIndex ->
-            client
-                .getLinks(shard)
-                .getLink(replicaIndex)
-                .send(new Request.RenewSnapshot(id, leaseNanos, false))));
+    for (int shard : holdersByShard.keySet()) {
+      Request renewal = new Request.RenewSnapshot(id, leaseNanos, isReplicated(shard));
+      getPossibleHolders(shard).forEach(holder -> holder.link().send(renewal));
+    }
   }
 
-  /** One request, which tries each holder in turn, and again while one is only unreachable. */
-  private final class SnapshotRead {
-    private final ShardRequest request;
-    private final ReplicaCall.Listener callback;
-    private boolean hasUnreachableHolder;
+  /** Returns whether the holders are to copy the snapshot to the sites that could not retain it. */
+  private boolean isReplicated(int shard) {
+    List<Holder> holders = holdersByShard.getOrDefault(shard, List.of());
+    return terms.kind() == SnapshotKind.TRANSACTION
+        && holders.stream().map(Holder::site).distinct().count() == 1;
+  }
 
-    /** Counts from the first failure of all holders, so a pause before it uses none of the time. */
-    private OptionalLong deadlineNanoTime = OptionalLong.empty();
+  /** Returns the known holders first, and then the replicas that may have received a copy. */
+  @Override
+  public List<Holder> getPossibleHolders(int shard) {
+    List<Holder> holders = new ArrayList<>(holdersByShard.getOrDefault(shard, List.of()));
+    if (isReplicated(shard)) {
+      IntStream.range(0, getReplicas(shard).size())
+          .forEach(index -> addIfAbsent(holders, shard, index));
+    }
+    return holders;
+  }
 
-    SnapshotRead(ShardRequest request, ReplicaCall.Listener callback) {
-      this.request = request;
+  @Override
+  public void demoteHolder(int shard, Holder holder) {
+    if (hasShard(shard)) {
+      requireNonNull(holdersByShard.get(shard)).sort(Comparator.comparing(holder::equals));
+    }
+  }
+
+  @Override
+  public void explainFailure(int shard, Consumer<DatabaseException> callback) {
+    callback.accept(
+        ClusterError.SNAPSHOT_UNAVAILABLE.toException(
+            "The replicas that retained the snapshot of shard "
+                + shard
+                + " are unreachable or have released it"));
+  }
+
+  private List<ReplicaSpec> getReplicas(int shard) {
+    return client.getLinks(shard).getMembers().stream().map(ShardLinks.Member::spec).toList();
+  }
+
+  /**
+   * Retains a shard outside its first holder's site, and reports the first success or a timeout.
+   */
+  private final class OtherSites {
+    private final Cancellable timeout;
+    private @Nullable Runnable callback;
+
+    OtherSites(Runnable callback) {
       this.callback = callback;
+      this.timeout = client.getLoop().schedule(SECOND_SITE_TIMEOUT_NANOS, this::finishWait);
     }
 
-    void tryAllHolders() {
-      hasUnreachableHolder = false;
-      tryHolders(List.copyOf(replicaIndexesByShard.getOrDefault(request.shard(), List.of())));
-    }
-
-    private void tryHolders(List<Integer> replicaIndexes) {
-      if (replicaIndexes.isEmpty()) {
-        retryOrFail();
-        return;
-      }
-      Integer replicaIndex = replicaIndexes.getFirst();
-      client
-          .getLinks(request.shard())
-          .getLink(replicaIndex)
-          .call(
-              new Request.ReadSnapshot(id, request),
-              reply -> {
-                if (reply instanceof Reply.Unavailable
-                    || (reply instanceof Reply.Failed(DatabaseException error)
-                        && error.hasCode(ClusterError.SNAPSHOT_UNAVAILABLE))) {
-                  hasUnreachableHolder |= reply instanceof Reply.Unavailable;
-                  // Later pages start with the other replica.
-                  replicaIndexesByShard.computeIfPresent(
-                      request.shard(),
-                      (_, indexes) -> {
-                        indexes.sort(Comparator.comparing(replicaIndex::equals));
-                        return indexes;
-                      });
-                  tryHolders(replicaIndexes.subList(1, replicaIndexes.size()));
-                } else {
-                  callback.onReply(reply, replicaIndex);
+    void retain(int shard, ReplicaCall.Target target, int holderIndex) {
+      String holderSite = client.getLinks(shard).getMember(holderIndex).spec().site();
+      List<ReplicaSpec> replicas = getReplicas(shard);
+      for (String site : client.getMonitor().getTopology().getSites()) {
+        if (!site.equals(holderSite)) {
+          int excludedMask =
+              IntStream.range(0, replicas.size())
+                  .filter(index -> !replicas.get(index).site().equals(site))
+                  .map(index -> 1 << index)
+                  .sum();
+          retainOnReplica(
+              shard,
+              target.withoutFreshnessCheck(),
+              excludedMask,
+              (reply, _) -> {
+                if (reply instanceof Reply.Reached) {
+                  finishWait();
                 }
               });
+        }
+      }
     }
 
-    private void retryOrFail() {
-      long now = client.getLoop().nanoTime();
-      if (deadlineNanoTime.isEmpty()) {
-        deadlineNanoTime = OptionalLong.of(now + RECONNECT_TIMEOUT_NANOS);
+    private void finishWait() {
+      Runnable waiting = callback;
+      callback = null;
+      timeout.cancel();
+      if (waiting != null) {
+        waiting.run();
       }
-      if (hasUnreachableHolder && now - deadlineNanoTime.getAsLong() < 0) {
-        client.getLoop().schedule(RETRY_DELAY_NANOS, this::tryAllHolders);
-        return;
-      }
-      callback.onReply(
-          new Reply.Failed(
-              ClusterError.SNAPSHOT_UNAVAILABLE,
-              "The replicas that retained the snapshot of shard "
-                  + request.shard()
-                  + " are unreachable or have released it"),
-          -1);
     }
   }
 }

@@ -27,6 +27,11 @@ final class StrongReadPolicy implements CutPolicy {
   }
 
   @Override
+  public boolean allowsCache() {
+    return false;
+  }
+
+  @Override
   public void findMinPosition(List<ShardRequest> requests, Scope scope, LongConsumer callback) {
     Consumer<StrongCut> onCut =
         result -> {
@@ -67,7 +72,7 @@ final class StrongReadPolicy implements CutPolicy {
               onRefusal.accept(
                   new Reply.Failed(
                       ClusterError.NO_PRIMARY,
-                      "Refused: shard %d has no reachable primary, which read_mode = 'strong' needs"
+                      "Refused: shard %d has no reachable primary, which a strong read needs"
                           .formatted(shard)));
             } else {
               onLimit.accept(limitByShard.merge(shard, late.getLimit(shard), Math::min));

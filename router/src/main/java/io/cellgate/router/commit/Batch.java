@@ -1,6 +1,7 @@
 package io.cellgate.router.commit;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
@@ -30,6 +31,7 @@ import java.util.function.Consumer;
  */
 final class Batch {
   private static final int MAX_ATTEMPTS = 64;
+  private static final long CLOCK_POLL_NANOS = MILLISECONDS.toNanos(20);
 
   /** From this attempt on READ COMMITTED locks ranges, or steady writes could repeat it forever. */
   private static final int FIRST_ATTEMPT_WITH_RANGES = 4;
@@ -53,10 +55,10 @@ final class Batch {
   private final long startNanoTime;
 
   /** The requests of each shard whose result a later cut can change. */
-  private final Map<Participant, List<ShardRequest>> repeatableWorks = new LinkedHashMap<>();
+  private final Map<Participant, List<ShardRequest>> repeatableWorks = new LinkedHashMap<>(2);
 
-  private final Set<Participant> awaitedParticipants = new LinkedHashSet<>();
-  private final Map<Integer, List<Page>> pagesByShard = new HashMap<>();
+  private final Set<Participant> awaitedParticipants = new LinkedHashSet<>(2);
+  private final Map<Integer, List<Page>> pagesByShard = new HashMap<>(2);
   private final List<Participant> rangeHolders = new ArrayList<>(0);
   private int attemptCount;
   private boolean hasStartedRound;
@@ -94,7 +96,7 @@ final class Batch {
       snapshot.startBatch(number, clockPosition);
       sendFirstAttempt();
     } else if (client.getLoop().nanoTime() - startNanoTime < ReplicaCall.TIMEOUT_NANOS) {
-      client.getLoop().schedule(PrimaryCall.RETRY_DELAY_NANOS, () -> start(minPosition));
+      client.getLoop().schedule(CLOCK_POLL_NANOS, () -> start(minPosition));
     } else {
       abortWith(
           ClusterError.NOT_FRESH.toException(
@@ -127,9 +129,13 @@ final class Batch {
     if (!snapshot.isPerStatement() && !transaction.isAutocommit()) {
       startRound();
     }
-    Set<Participant> targets = new LinkedHashSet<>(repeatableWorks.keySet());
-    targets.addAll(transaction.getUnconfirmedParticipants());
-    send(List.copyOf(targets));
+    List<Participant> targets = new ArrayList<>(repeatableWorks.keySet());
+    for (Participant participant : transaction.getUnconfirmedParticipants()) {
+      if (!repeatableWorks.containsKey(participant)) {
+        targets.add(participant);
+      }
+    }
+    send(targets);
   }
 
   /** A snapshot that outlasts its first batch cannot move freely, so it must be a strong cut. */
@@ -174,24 +180,28 @@ final class Batch {
     if (locksRanges) {
       rangeHolders.add(participant);
     }
+    // Without works it only confirms a page that has a continuation, so the statement is not over.
+    boolean commits = ending == Ending.COMMIT && !works.isEmpty();
     participant.lastBatch = number;
     awaitedParticipants.add(participant);
     new PrimaryCall(
             client,
             transaction,
             participant,
-            ending == Ending.COMMIT,
+            commits,
             commitId ->
                 new Request.Execute(
                     transaction.id,
-                    !participant.opened,
+                    !participant.hasLocks,
+                    participant.getEarlierReads(
+                        snapshot.getCut(), snapshot.getFirstValidatedBatch()),
                     // Repeating this batch's number would discard what the shard has done for it.
                     works.isEmpty() ? number + 1 : number,
                     participant.firstDiscardedBatch,
                     snapshot.getCut(),
                     snapshot.getOptions(locksRanges),
                     transaction.getLockWaitTimeoutNanos(),
-                    ending != Ending.NONE,
+                    commits || ending == Ending.CONFIRM_LOCKS,
                     commitId,
                     works),
             reply -> onReply.accept(recordReply(participant, reply)))
@@ -202,7 +212,7 @@ final class Batch {
   private Reply recordReply(Participant participant, Reply reply) {
     awaitedParticipants.remove(participant);
     if (reply instanceof Reply.Executed executed) {
-      participant.update(executed);
+      participant.update(executed, snapshot.getFirstValidatedBatch());
       snapshot.raiseCut(executed.snapshot());
       DatabaseException error = executed.error();
       if (error != null) {
@@ -226,7 +236,10 @@ final class Batch {
       pagesByShard.put(participant.shard, List.of(new Page(outcome.output(), null)));
       return reply;
     }
-    if (reply instanceof Reply.Failed(DatabaseException error)) {
+    if (reply instanceof Reply.RowChanged(DatabaseException error, byte[] key)) {
+      transaction.recordChangedRow(participant.shard, key);
+      transaction.abort(error);
+    } else if (reply instanceof Reply.Failed(DatabaseException error)) {
       transaction.abort(error);
       if (error.hasCode(ClusterError.OUTCOME_UNKNOWN)) {
         return reply;
@@ -239,9 +252,14 @@ final class Batch {
   }
 
   private boolean hasContinuation() {
-    return pagesByShard.values().stream()
-        .flatMap(List::stream)
-        .anyMatch(page -> page.continuation() != null);
+    for (List<Page> pages : pagesByShard.values()) {
+      for (Page page : pages) {
+        if (page.continuation() != null) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void continueBatch() {
@@ -272,15 +290,22 @@ final class Batch {
   }
 
   private void succeed(boolean hasEnded) {
-    Map<Integer, Iterator<Page>> iterators = new HashMap<>();
-    pagesByShard.forEach((shard, pages) -> iterators.put(shard, pages.iterator()));
-    List<Page> pages =
-        requests.stream()
-            .map(request -> requireNonNull(iterators.get(request.shard())).next())
-            .toList();
+    List<Page> pages = listPages();
     unlockRanges();
     transaction.finishBatch(requests, hasEnded);
     callback.onSuccess(pages);
+  }
+
+  /** Returns the pages in the order of the requests. */
+  private List<Page> listPages() {
+    if (requests.size() == 1) {
+      return requireNonNull(pagesByShard.get(requests.getFirst().shard()));
+    }
+    Map<Integer, Iterator<Page>> iterators = new HashMap<>();
+    pagesByShard.forEach((shard, pages) -> iterators.put(shard, pages.iterator()));
+    return requests.stream()
+        .map(request -> requireNonNull(iterators.get(request.shard())).next())
+        .toList();
   }
 
   private void abortWith(DatabaseException cause) {

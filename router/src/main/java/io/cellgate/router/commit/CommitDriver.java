@@ -59,6 +59,7 @@ final class CommitDriver {
   }
 
   void commit(TransactionId owner, List<Participant> participants) {
+    subscribeToRecords();
     for (Participant participant : participants) {
       callShard(
           participant.shard,
@@ -71,6 +72,7 @@ final class CommitDriver {
   /** Has each shard's primary run its requests and prepare. Both maps have a key for each shard. */
   void executeAndPrepare(
       long snapshot, Map<Integer, List<ShardRequest>> requests, Map<Integer, NodeLink> primaries) {
+    subscribeToRecords();
     requests.forEach((shard, works) ->
         callShard(
             shard,
@@ -101,16 +103,25 @@ final class CommitDriver {
         reply -> {
           outstanding.remove(shard, link);
           if (reply instanceof Outcome outcome) {
-            votes.record(shard, outcome);
-            keyHashesByShard.put(shard, outcome.keyHashes());
+            recordVote(shard, outcome);
           } else if (reply instanceof Reply.Failed(DatabaseException error)) {
             rejection = error;
           }
-          Outcome decision = votes.getDecision();
-          if (decision != null) {
-            finishCommit(decision);
-          }
         });
+  }
+
+  private void subscribeToRecords() {
+    shards.forEach(
+        shard -> client.getCommitSubscriptions().addListener(commitId, shard, this::recordVote));
+  }
+
+  private void recordVote(int shard, Outcome outcome) {
+    votes.record(shard, outcome);
+    keyHashesByShard.put(shard, outcome.keyHashes());
+    Outcome decision = votes.getDecision();
+    if (decision != null) {
+      finishCommit(decision);
+    }
   }
 
   private void finishCommit(Outcome decision) {
@@ -120,6 +131,7 @@ final class CommitDriver {
     }
     callback = null;
     timer.cancel();
+    client.getCommitSubscriptions().removeListener(commitId);
     switch (decision.state()) {
       case COMMITTED -> {
         RecentWrites writes = client.getMonitor().getRecentWrites();
@@ -136,7 +148,7 @@ final class CommitDriver {
                 : ClusterError.CONFLICT.toException(
                     "Rolled back: a primary failed during the commit; try restarting transaction"));
       }
-      case PREPARED, EXPIRED ->
+      case PREPARED, EXPIRED, WITHDRAWN ->
           finished.onFailure(
               ClusterError.OUTCOME_UNKNOWN.toException(
                   "Commit outcome unknown: shards "

@@ -3,6 +3,7 @@ package io.cellgate.router.commit;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.ShardLinks;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
@@ -11,13 +12,17 @@ import java.util.Map;
 
 /**
  * One event loop's open transactions. Every primary keeps the history for their oldest snapshot,
- * since a transaction can read a shard for the first time long after it took that.
+ * since a transaction can read a shard for the first time long after it took that. So do the
+ * followers, which can become primaries.
  */
 public final class OpenTransactions {
   /** Every replica keeps several times this much history unasked. */
   private static final long MIN_RETAINED_AGE_NANOS = SECONDS.toNanos(1);
 
-  /** Primaries keep no more than this, so an older snapshot must not hide the others. */
+  /** Still well within that history, and it spares most transactions four messages per shard. */
+  private static final long MIN_FOLLOWER_AGE_NANOS = SECONDS.toNanos(3);
+
+  /** Replicas keep no more than this, so an older snapshot must not hide the others. */
   private static final long MAX_RETAINED_AGE_NANOS = SECONDS.toNanos(60);
 
   private final ClusterClient client;
@@ -65,10 +70,14 @@ public final class OpenTransactions {
     if (now - oldestCut < MIN_RETAINED_AGE_NANOS) {
       return;
     }
+    Request request = new Request.RetainHistory(oldestCut);
     for (int shard = 0; shard < client.getShardCount(); shard++) {
-      NodeLink primary = client.getLinks(shard).findPrimary();
-      if (primary != null) {
-        primary.send(new Request.RetainHistory(oldestCut));
+      ShardLinks links = client.getLinks(shard);
+      NodeLink primary = links.findPrimary();
+      if (now - oldestCut >= MIN_FOLLOWER_AGE_NANOS) {
+        links.sendToAll(request);
+      } else if (primary != null) {
+        primary.send(request);
       }
     }
   }

@@ -1,13 +1,11 @@
 package io.cellgate.router.commit;
 
-import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ReplicaCall;
 import io.cellgate.transport.protocol.PrepareVotes;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
-import java.util.List;
 
 /**
  * Finds out from nearby replicas whether a transaction that blocks a read is committed, and tells
@@ -51,12 +49,9 @@ public final class OutcomeLookup {
     if (votes.getDecision() instanceof Outcome(Outcome.State state, long commitPosition, _, _)
         && state == Outcome.State.COMMITTED) {
       client.getMonitor().getCounters().getCounter("router_commits_looked_up_total").increment();
-      List<ReplicaSpec> replicas = client.getMonitor().getTopology().getReplicas(inDoubt.shard());
-      int replicaIndex = replicas.stream().map(ReplicaSpec::id).toList().indexOf(inDoubt.nodeId());
       client
           .getLinks(inDoubt.shard())
-          .getLink(replicaIndex)
-          .send(new Request.Committed(inDoubt.commitId(), commitPosition));
+          .sendTo(inDoubt.nodeId(), new Request.Committed(inDoubt.commitId(), commitPosition));
     }
   }
 }

@@ -12,11 +12,14 @@ final class Participant {
   final int shard;
 
   /**
-   * The link that carried the last request. Once {@link #opened}, the transaction is tied to it.
+   * The link that carried the last request. While it {@link #hasLocks}, it is tied to that link.
    */
   @Nullable NodeLink link;
 
-  boolean opened;
+  /** What a primary that has lost the transaction must assume, or null before the first reply. */
+  private Request.@Nullable EarlierReads earlierReads;
+
+  private int lastAnsweredBatch;
 
   /** The highest cut at which its reads and locks are known to hold. */
   long validPosition;
@@ -34,8 +37,31 @@ final class Participant {
     this.shard = shard;
   }
 
-  void update(Reply.Executed reply) {
-    opened = true;
+  boolean isOpened() {
+    return earlierReads != null;
+  }
+
+  /**
+   * Returns the reads that must still hold if the cut moves beyond {@code cut}, or null if there
+   * are none.
+   *
+   * @param firstValidatedBatch the reads of earlier batches belong to other snapshots
+   */
+  Request.@Nullable EarlierReads getEarlierReads(long cut, int firstValidatedBatch) {
+    return earlierReads == null || hasLocks || lastAnsweredBatch < firstValidatedBatch
+        ? null
+        : new Request.EarlierReads(
+            earlierReads.firstBatch(), Math.min(cut, earlierReads.position()));
+  }
+
+  void update(Reply.Executed reply, int firstValidatedBatch) {
+    int firstBatch =
+        earlierReads == null || lastAnsweredBatch < firstValidatedBatch
+            ? lastBatch
+            : earlierReads.firstBatch();
+    earlierReads =
+        new Request.EarlierReads(firstBatch, Math.max(reply.snapshot(), reply.validPosition()));
+    lastAnsweredBatch = lastBatch;
     validPosition = reply.validPosition();
     hasLocks = reply.hasLocks();
     hasWrites = reply.hasWrites();

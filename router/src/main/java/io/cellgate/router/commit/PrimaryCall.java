@@ -7,6 +7,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.ShardLinks;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
@@ -18,9 +19,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One Execute request. Until the transaction has state on the shard, it follows the primary through
+ * One Execute request. Until the transaction has locks on the shard, it follows the primary through
  * a failover. Its reply is {@link Reply.Executed}, a committed {@link Outcome}, {@link
- * Reply.Failed}, or {@link Reply.Unavailable} if it was interrupted before a primary ran it.
+ * Reply.Failed}, {@link Reply.RowChanged}, or {@link Reply.Unavailable} if it was interrupted
+ * before a primary ran it.
  */
 final class PrimaryCall {
   /** How long a statement waits for an election. */
@@ -32,7 +34,8 @@ final class PrimaryCall {
   /** The time that a failover gets after such a request. */
   private static final long MIN_FAILOVER_NANOS = SECONDS.toNanos(3);
 
-  static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
+  /** Before the same primary is asked again: it may have been reconnecting, or not yet serving. */
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(60);
 
   /** Larger requests wait for a full connection, whose overflow would end all its transactions. */
   private static final int MAX_SMALL_ARGUMENT_BYTES = 64 << 10;
@@ -47,6 +50,7 @@ final class PrimaryCall {
   private final Consumer<Reply> callback;
   private @Nullable Long deadlineNanoTime;
   private boolean isDeadlineExtended;
+  private boolean isAnsweredByFollower;
 
   PrimaryCall(
       ClusterClient client,
@@ -68,39 +72,66 @@ final class PrimaryCall {
       callback.accept(new Reply.Unavailable(false));
       return;
     }
-    NodeLink link =
-        participant.opened ? participant.link : client.getLinks(participant.shard).findPrimary();
+    NodeLink link = chooseLink();
     if (link == null) {
       retryOrFail();
       return;
     }
+    if (participant.isOpened() && !link.equals(participant.link)) {
+      // The previous replica may still be primary, and would keep the transaction open.
+      participant.send(new Request.Rollback(transaction.id));
+    }
     participant.link = link;
     TransactionId commitId = commits ? client.createId() : null;
     Request.Execute request = createRequest.apply(commitId);
-    if (isLarge(request) && !link.isWritable()) {
+    if (!link.isWritable() && isLarge(request)) {
       waitForConnection();
       return;
     }
     long sendNanoTime = client.getLoop().nanoTime();
-    link.call(
-        request,
-        reply -> {
-          if (!(reply instanceof Reply.Unavailable(boolean mayHaveEffect))) {
-            callback.accept(reply);
-            return;
-          }
-          extendDeadline(sendNanoTime);
-          if (mayHaveEffect && commitId != null) {
-            new CommitDriver(
-                    client,
-                    commitId,
-                    List.of(participant.shard),
-                    Callback.<Outcome>of(callback::accept, this::onNotCommitted))
-                .queryStatus();
-          } else {
-            retryOrFail();
-          }
-        });
+    if (commitId != null) {
+      client
+          .getCommitSubscriptions()
+          .addListener(commitId, participant.shard, (_, outcome) -> onCommitApplied(outcome));
+    }
+    link.call(request, reply -> onReply(reply, commitId, sendNanoTime));
+  }
+
+  private void onCommitApplied(Outcome outcome) {
+    if (!isAnsweredByFollower) {
+      isAnsweredByFollower = true;
+      callback.accept(outcome);
+    }
+  }
+
+  private void onReply(Reply reply, @Nullable TransactionId commitId, long sendNanoTime) {
+    if (commitId != null) {
+      client.getCommitSubscriptions().removeListener(commitId);
+    }
+    if (isAnsweredByFollower) {
+      return;
+    }
+    if (!(reply instanceof Reply.Unavailable(boolean mayHaveEffect))) {
+      callback.accept(reply);
+      return;
+    }
+    extendDeadline(sendNanoTime);
+    if (mayHaveEffect && commitId != null) {
+      new CommitDriver(
+              client,
+              commitId,
+              List.of(participant.shard),
+              Callback.<Outcome>of(callback::accept, this::onNotCommitted))
+          .queryStatus();
+    } else {
+      retryOrFail();
+    }
+  }
+
+  private @Nullable NodeLink chooseLink() {
+    NodeLink primary =
+        participant.hasLocks ? null : client.getLinks(participant.shard).findPrimary();
+    return primary == null && participant.isOpened() ? participant.link : primary;
   }
 
   /** Extends it only once, because a request to a silent primary is also pending for long. */
@@ -121,10 +152,10 @@ final class PrimaryCall {
   }
 
   private void waitForConnection() {
-    retryUntilTimeout(
-        WRITABLE_POLL_NANOS,
-        ClusterError.OVERLOADED,
-        "has more requests from this router than the network carries");
+    if (checkDeadline(
+        ClusterError.OVERLOADED, "has more requests from this router than the network carries")) {
+      client.getLoop().schedule(WRITABLE_POLL_NANOS, this::send);
+    }
   }
 
   private void onNotCommitted(DatabaseException error) {
@@ -136,30 +167,46 @@ final class PrimaryCall {
   }
 
   private void retryOrFail() {
-    if (participant.opened) {
+    if (participant.hasLocks) {
       callback.accept(
           new Reply.Failed(
               ClusterError.CONFLICT,
               "Rolled back: the primary of shard "
                   + participant.shard
                   + " failed or moved; try restarting transaction"));
-    } else {
-      retryUntilTimeout(RETRY_DELAY_NANOS, ClusterError.NO_PRIMARY, "has no reachable primary");
+    } else if (checkDeadline(ClusterError.NO_PRIMARY, "has no reachable primary")) {
+      waitForPrimary();
     }
   }
 
-  private void retryUntilTimeout(long delayNanos, ClusterError timeoutError, String cause) {
+  /** Sends again as soon as the route names another primary. */
+  private void waitForPrimary() {
+    ShardLinks links = client.getLinks(participant.shard);
+    long retryNanoTime = client.getLoop().nanoTime() + RETRY_DELAY_NANOS;
+    client
+        .getProgressWaiters()
+        .runWhen(
+            () -> {
+              NodeLink primary = links.findPrimary();
+              return (primary != null && !primary.equals(participant.link))
+                  || client.getLoop().nanoTime() - retryNanoTime >= 0;
+            },
+            this::send);
+  }
+
+  /** Returns whether there is time for another attempt, and otherwise fails the call. */
+  private boolean checkDeadline(ClusterError timeoutError, String cause) {
     long now = client.getLoop().nanoTime();
     if (deadlineNanoTime == null) {
       deadlineNanoTime = now + TIMEOUT_NANOS;
     }
-    if (now - deadlineNanoTime > 0) {
-      callback.accept(
-          new Reply.Failed(
-              timeoutError,
-              "Refused: shard " + participant.shard + " " + cause + "; nothing was written"));
-    } else {
-      client.getLoop().schedule(delayNanos, this::send);
+    if (now - deadlineNanoTime <= 0) {
+      return true;
     }
+    callback.accept(
+        new Reply.Failed(
+            timeoutError,
+            "Refused: shard " + participant.shard + " " + cause + "; nothing was written"));
+    return false;
   }
 }

@@ -1,23 +1,29 @@
 package io.cellgate.router.commit;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.RetryState;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.CommitWait;
 import io.cellgate.router.commit.Batch.Ending;
+import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +31,19 @@ import org.jspecify.annotations.Nullable;
  * requests, and {@link SnapshotState} chooses their cut.
  */
 public final class PrimaryTransaction implements Transaction {
+  /** A transaction that starts later than this after a conflict is not taken for a retry. */
+  private static final long MAX_RETRY_DELAY_NANOS = SECONDS.toNanos(2);
+
+  /** After a single conflict, a pool may have given the connection to unrelated work. */
+  private static final int MIN_CONFLICTS_FOR_RESERVATION = 2;
+
   final TransactionId id;
   final SnapshotState snapshot;
   private final ClusterClient client;
   private final long minPosition;
   private final Map<Integer, Participant> participants = new TreeMap<>();
-  private final ProbeFilter probeFilter = new ProbeFilter();
+  private final @Nullable RetryState previousAttempt;
+  private RetryState.@Nullable ChangedRow changedRow;
   private long lockWaitTimeoutNanos;
   private long position;
   private int nextBatch;
@@ -50,7 +63,16 @@ public final class PrimaryTransaction implements Transaction {
     this.minPosition = options.minPosition();
     this.lockWaitTimeoutNanos = options.lockWaitTimeoutNanos();
     this.snapshot = new SnapshotState(options.isolation());
-    this.id = client.createId();
+    RetryState retry = options.retryState();
+    this.previousAttempt =
+        retry != null && client.getLoop().nanoTime() - retry.abortNanoTime() < MAX_RETRY_DELAY_NANOS
+            ? retry
+            : null;
+    TransactionId newId = client.createId();
+    this.id =
+        previousAttempt == null
+            ? newId
+            : new TransactionId(previousAttempt.startPosition(), newId.nonce());
   }
 
   @Override
@@ -81,10 +103,11 @@ public final class PrimaryTransaction implements Transaction {
     }
     boolean singleShard =
         requests.size() == 1
-            && participants.keySet().stream()
-                .allMatch(shard -> shard == requests.getFirst().shard());
+            && (participants.isEmpty()
+                || (participants.size() == 1
+                    && participants.containsKey(requests.getFirst().shard())));
     if (singleShard) {
-      startBatch(requests, Ending.COMMIT, callback);
+      startBatch(requests, Ending.COMMIT, CommitWait.delaySuccess(client, this, callback));
       return;
     }
     execute(
@@ -101,7 +124,8 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   @Override
-  public void tryCommitDirectly(List<ShardRequest> requests, Callback<Boolean> callback) {
+  public void tryCommitDirectly(List<ShardRequest> requests, Callback<Boolean> onResult) {
+    Callback<Boolean> callback = CommitWait.delaySuccess(client, this, onResult);
     Callback<Outcome> onOutcome =
         Callback.of(
             outcome -> {
@@ -138,7 +162,8 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   @Override
-  public void commit(Callback<Long> callback) {
+  public void commit(Callback<Long> onResult) {
+    Callback<Long> callback = CommitWait.delaySuccess(client, this, onResult);
     if (!active) {
       callback.onFailure(getAbortCause());
     } else if (participants.values().stream().anyMatch(participant -> participant.hasWrites)) {
@@ -186,13 +211,28 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   @Override
+  public @Nullable RetryState getRetryState() {
+    if (abortCause == null || !abortCause.hasCode(ClusterError.CONFLICT)) {
+      return null;
+    }
+    int attemptCount = previousAttempt == null ? 1 : previousAttempt.attemptCount() + 1;
+    return new RetryState(id.position(), client.getLoop().nanoTime(), attemptCount, changedRow);
+  }
+
+  void recordChangedRow(int shard, byte[] key) {
+    changedRow = new RetryState.ChangedRow(shard, key);
+  }
+
+  @Override
   public boolean isActive() {
     return active;
   }
 
   @Override
   public void close() {
-    abort(ClusterClient.createInterruptedError());
+    if (active) {
+      abort(ClusterClient.createInterruptedError());
+    }
   }
 
   @Override
@@ -212,11 +252,9 @@ public final class PrimaryTransaction implements Transaction {
     if (running == null) {
       return;
     }
-    if (probe.initiator().equals(id)) {
-      abort(
-          ClusterError.CONFLICT.toException(
-              "Deadlock found when trying to get lock; try restarting transaction"));
-    } else if (probeFilter.shouldForward(probe.initiator(), client.getLoop().nanoTime())) {
+    if (probe.hasFoundCycle()) {
+      abort(ClusterError.CONFLICT.toException(Request.DeadlockProbe.ERROR_MESSAGE));
+    } else {
       running.sendToWaitingShards(probe);
     }
   }
@@ -242,8 +280,30 @@ public final class PrimaryTransaction implements Transaction {
       return;
     }
     client.getOpenTransactions().add(this);
-    running = new Batch(client, this, nextBatch++, requests, ending, callback);
-    running.start(minPosition);
+    Batch batch = new Batch(client, this, nextBatch++, requests, ending, callback);
+    running = batch;
+    if (nextBatch > 1 || !tryReserveRow(() -> batch.start(minPosition))) {
+      batch.start(minPosition);
+    }
+  }
+
+  /**
+   * Keeps other writers off the row that has failed the previous attempts. Without that, the site
+   * with the shortest time from read to write always wins. Returns whether {@code next} will run.
+   */
+  private boolean tryReserveRow(Runnable next) {
+    if (previousAttempt == null
+        || previousAttempt.attemptCount() < MIN_CONFLICTS_FOR_RESERVATION
+        || isAutocommit
+        || !(previousAttempt.changedRow()
+            instanceof RetryState.ChangedRow(int shard, byte[] key))) {
+      return false;
+    }
+    NodeLink primary = client.getLinks(shard).findPrimary();
+    if (primary != null) {
+      primary.call(new Request.ReserveRow(id, key), _ -> next.run());
+    }
+    return primary != null;
   }
 
   /**
@@ -291,11 +351,22 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   List<Participant> getLockHolders() {
-    return participants.values().stream().filter(participant -> participant.hasLocks).toList();
+    return listParticipants(participant -> participant.hasLocks);
   }
 
   List<Participant> getUnconfirmedParticipants() {
-    return participants.values().stream().filter(snapshot::isUnconfirmed).toList();
+    return listParticipants(snapshot::isUnconfirmed);
+  }
+
+  /** Every write passes here, where a stream cost as much as encoding its request. */
+  private List<Participant> listParticipants(Predicate<Participant> filter) {
+    List<Participant> selected = new ArrayList<>();
+    for (Participant participant : participants.values()) {
+      if (filter.test(participant)) {
+        selected.add(participant);
+      }
+    }
+    return selected;
   }
 
   void sendToAll(Request request) {

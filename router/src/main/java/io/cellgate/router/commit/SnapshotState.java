@@ -81,9 +81,14 @@ final class SnapshotState {
 
   /** Returns whether {@code participant} must confirm that its reads and locks hold at the cut. */
   boolean isUnconfirmed(Participant participant) {
-    return participant.opened
+    return participant.isOpened()
         && participant.validPosition < cut
-        && (!isPerStatement() || participant.lastBatch >= statementBatch);
+        && participant.lastBatch >= getFirstValidatedBatch();
+  }
+
+  /** Returns the first batch whose reads must hold at the cut. */
+  int getFirstValidatedBatch() {
+    return isPerStatement() ? statementBatch : 0;
   }
 
   long getCut() {
@@ -96,7 +101,15 @@ final class SnapshotState {
 
   StatementOptions getOptions(boolean locksRanges) {
     boolean repeatsSnapshot = !locksRows && snapshotBatch < statementBatch;
+    boolean followsLocks =
+        locksRows && readsWithoutLocks && isRepeatable() && snapshotBatch >= statementBatch;
     return new StatementOptions(
-        isolation, statementBatch, snapshotBatch, isStrongCut, repeatsSnapshot, locksRanges);
+        isolation,
+        statementBatch,
+        snapshotBatch,
+        isStrongCut,
+        repeatsSnapshot,
+        locksRanges,
+        followsLocks);
   }
 }

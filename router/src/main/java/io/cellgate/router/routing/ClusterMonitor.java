@@ -12,9 +12,11 @@ import io.cellgate.router.routing.ShardRoute.Rank;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.ReplicaReport;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * A router's knowledge of the cluster: each shard's route, and the site cut. It runs on one event
@@ -39,26 +41,27 @@ public final class ClusterMonitor {
     void onPrimaryReplaced(int shard, int replicaIndex);
   }
 
-  private final Topology topology;
   private final RouterSpec spec;
   private final EventLoop loop;
   private final PositionClock clock;
   private final Counters counters;
   private final List<ShardHealth> shards;
 
-  /** By index in the topology, a replica's shard and its index in that shard. */
-  private final int[] shardIndexes;
-
-  private final int[] replicaIndexes;
-  private final @Nullable SiteTracker tracker;
+  private final SiteTracker tracker;
+  private final Subscriptions trackers;
   private final List<FailoverListener> failoverListeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> dataLossListeners = new CopyOnWriteArrayList<>();
+  private final Queue<Runnable> updateTasks = new ConcurrentLinkedQueue<>();
+  private final NodeLatencies nodeLatencies = new NodeLatencies();
   private final RecoveryDetector recoveryDetector;
+  private final AvailabilityDetector availability;
   private final CutDelayLog delayLog = new CutDelayLog();
   private final RecentWrites recentWrites;
+  private final ReadMetrics readMetrics;
   private long updateCount;
   private long lastUpdateNanoTime;
   private long firstReportNanoTime;
+  private volatile Topology topology;
   private volatile List<ShardRoute> routes;
   private volatile long siteCut;
   private volatile long lowestClosedPosition;
@@ -90,52 +93,60 @@ public final class ClusterMonitor {
     this.counters = counters;
     this.shards =
         IntStream.range(0, topology.getShardCount())
-            .mapToObj(
-                shard -> new ShardHealth(topology.getReplicas(shard), spec.site(), loop.nanoTime()))
+            .mapToObj(shard -> new ShardHealth(topology, shard, spec.site(), loop.nanoTime()))
             .toList();
-    this.shardIndexes = topology.getReplicas().stream().mapToInt(ReplicaSpec::shard).toArray();
-    this.replicaIndexes =
-        topology.getReplicas().stream()
-            .mapToInt(node -> topology.getReplicas(node.shard()).indexOf(node))
-            .toArray();
+
     this.routes = computeRoutes();
+    this.readMetrics = new ReadMetrics(shards.size());
     this.recentWrites = new RecentWrites(shards.size());
+    this.availability = new AvailabilityDetector(loop.nanoTime());
     this.recoveryDetector = new RecoveryDetector(topology, spec.site(), loop.nanoTime());
-    this.tracker =
-        topology.getTrackers(spec.site()).contains(spec)
-            ? new SiteTracker(topology, spec.site(), loop, network, clock, this::recordReport)
-            : null;
-    for (String site : topology.getSites()) {
-      for (RouterSpec other : topology.getTrackers(site)) {
-        if (!other.equals(spec)) {
-          var _ =
-              new Subscription(
-                  other.id(),
-                  loop,
-                  network,
-                  batch -> SiteTracker.readBatch(batch, clock, this::recordReport),
-                  () -> {});
-        }
-      }
-    }
+    this.tracker = new SiteTracker(topology, spec, loop, network, clock, this::recordReport);
+    this.trackers =
+        new Subscriptions(id ->
+            new Subscription(
+                id,
+                loop,
+                network,
+                batch -> SiteTracker.readBatch(batch, clock, this::recordReport),
+                () -> {}));
+    updateSubscriptions();
     loop.schedule(UPDATE_INTERVAL_NANOS, this::updateRoutes);
+  }
+
+  /**
+   * Follows added and removed replicas and routers, from the next update. Runs on the monitor's
+   * loop.
+   */
+  public void setTopology(Topology newTopology) {
+    topology = newTopology;
+    shards.forEach(shard -> shard.setTopology(newTopology, loop.nanoTime()));
+    recoveryDetector.setTopology(newTopology);
+    updateSubscriptions();
+  }
+
+  private void updateSubscriptions() {
+    tracker.setTopology(topology);
+    trackers.setPeers(
+        topology.getSites().stream()
+            .flatMap(site -> topology.getTrackers(site).stream())
+            .map(RouterSpec::id)
+            .filter(id -> !id.equals(spec.id()))
+            .toList());
   }
 
   public RouterStatus getStatus() {
     long cut = siteCut;
     List<RouterStatus.Shard> statuses =
-        routes.stream()
-            .map(route ->
-                new RouterStatus.Shard(
-                    route.primaryIndex(),
-                    route.replicas().stream().map(ShardRoute.Replica::closedPosition).toList()))
-            .toList();
-    List<String> avoidedReplicaIds =
-        IntStream.range(0, replicaIndexes.length)
-            .filter(this::isAvoidedLocalReplica)
-            .mapToObj(topologyIndex -> topology.getReplicas().get(topologyIndex).id())
-            .toList();
-    return new RouterStatus(cut, clock.getPosition() - cut, statuses, avoidedReplicaIds);
+        IntStream.range(0, shards.size()).mapToObj(this::getShardStatus).toList();
+    List<String> avoidedReplicaIds = routes.stream().flatMap(this::streamAvoidedLocalIds).toList();
+    return new RouterStatus(
+        cut,
+        clock.getPosition() - cut,
+        statuses,
+        avoidedReplicaIds,
+        nodeLatencies.getStatuses(loop.nanoTime()),
+        readMetrics.getStaleness());
   }
 
   /** Injects a fault: RESOLVE follows a decision only after {@code delayNanos}. 0 removes it. */
@@ -150,6 +161,19 @@ public final class ClusterMonitor {
   /** Runs {@code listener} on the monitor's loop whenever a shard's recovery epoch rises. */
   public void addDataLossListener(Runnable listener) {
     dataLossListeners.add(listener);
+  }
+
+  /** Runs {@code task} once on the monitor's loop, when it has next updated its positions. */
+  public void runAfterNextUpdate(Runnable task) {
+    updateTasks.add(task);
+  }
+
+  public ReadMetrics getReadMetrics() {
+    return readMetrics;
+  }
+
+  public NodeLatencies getNodeLatencies() {
+    return nodeLatencies;
   }
 
   public long getResolveDelayNanos() {
@@ -171,15 +195,16 @@ public final class ClusterMonitor {
   }
 
   /**
-   * Returns the highest cut that no shard in a failover would stall, or {@link Long#MAX_VALUE}. A
-   * shard that the site cut has left behind does not count.
+   * Returns the highest cut that no shard without a primary would stall, or {@link Long#MAX_VALUE}.
+   * A shard that the site cut has left behind does not count.
    */
   public long getFailoverLimit() {
     return failoverLimit;
   }
 
-  public boolean isInFailover(int shard) {
-    return shards.get(shard).isInFailover();
+  /** Returns whether the replicas of {@code shard} report, but have stopped advancing. */
+  public boolean isStalled(int shard) {
+    return shards.get(shard).isStalled();
   }
 
   /** Returns a position that every shard in the site cut has closed. */
@@ -198,6 +223,11 @@ public final class ClusterMonitor {
   /** Returns whether reports have arrived for so long that every running replica has sent one. */
   public boolean hasAllReports() {
     return hasAllReports;
+  }
+
+  /** Returns why this router cannot serve clients, or an empty string. */
+  public String getAvailabilityProblem() {
+    return recentWrites.hasStartCut() ? availability.getProblem() : AvailabilityDetector.STARTING;
   }
 
   public boolean isRecovering() {
@@ -224,16 +254,24 @@ public final class ClusterMonitor {
     return counters;
   }
 
-  private boolean isAvoidedLocalReplica(int topologyIndex) {
-    ReplicaSpec node = topology.getReplicas().get(topologyIndex);
-    Rank rank = getRoute(node.shard()).replicas().get(replicaIndexes[topologyIndex]).rankIfBehind();
-    return node.site().equals(spec.site()) && !rank.isBetterThan(Rank.LAGGING);
+  private RouterStatus.Shard getShardStatus(int shard) {
+    long closedPosition = shards.get(shard).getClosedPosition();
+    return new RouterStatus.Shard(
+        getRoute(shard).primaryIndex() >= 0 && getRoute(shard).isReadable(),
+        closedPosition == 0 ? -1 : Math.max(0, clock.getPosition() - closedPosition),
+        readMetrics.getRefusalCounts(shard));
   }
 
-  private void recordReport(int topologyIndex, ReplicaReport report) {
-    shards
-        .get(shardIndexes[topologyIndex])
-        .record(replicaIndexes[topologyIndex], report, loop.nanoTime());
+  private Stream<String> streamAvoidedLocalIds(ShardRoute route) {
+    return IntStream.range(0, route.specs().size())
+        .filter(index -> !route.getReplica(index).rankIfBehind().isBetterThan(Rank.LAGGING))
+        .mapToObj(route.specs()::get)
+        .filter(replica -> replica.site().equals(spec.site()))
+        .map(ReplicaSpec::id);
+  }
+
+  private void recordReport(int shard, int replicaNumber, ReplicaReport report) {
+    shards.get(shard).record(replicaNumber, report, loop.nanoTime());
   }
 
   private void updateRoutes() {
@@ -244,13 +282,19 @@ public final class ClusterMonitor {
     siteCut = computeSiteCut();
     updateWriteLimits();
     isRecovering = recoveryDetector.checkRecovery(routes, loop.nanoTime());
+    availability.update(
+        (int) routes.stream().filter(ShardRoute::isReadable).count(),
+        routes.size(),
+        hasAllReports,
+        lastUpdateNanoTime);
+    for (int count = updateTasks.size(); count > 0; count--) {
+      updateTasks.remove().run();
+    }
     reportFailovers();
     reportDataLoss(previousRoutes);
-    if (tracker != null) {
-      tracker.publish();
-      if (updateCount++ % UPDATES_PER_BROADCAST == 0) {
-        tracker.broadcastClock();
-      }
+    tracker.publish();
+    if (updateCount++ % UPDATES_PER_BROADCAST == 0) {
+      tracker.broadcastClock();
     }
   }
 
@@ -272,10 +316,12 @@ public final class ClusterMonitor {
     long limit = Long.MAX_VALUE;
     for (int shard = 0; shard < shards.size(); shard++) {
       ShardHealth health = shards.get(shard);
-      health.checkFailover(getRoute(shard), lastUpdateNanoTime);
+      health.checkStall(lastUpdateNanoTime);
       if (health.getClosedPosition() >= siteCut) {
         lowestClosed = Math.min(lowestClosed, health.getClosedPosition());
-        limit = health.isInFailover() ? Math.min(limit, health.getClosedPosition()) : limit;
+        if (health.isStalled() && health.hasNoPrimary(lastUpdateNanoTime)) {
+          limit = Math.min(limit, health.getClosedPosition());
+        }
       }
     }
     lowestClosedPosition = lowestClosed;
@@ -314,6 +360,7 @@ public final class ClusterMonitor {
     long lowestAllowed = leadingPosition - MAX_HOLD_BACK_NANOS;
     long cut = leadingPosition;
     int slowestShard = 0;
+    int lowestShard = 0;
     for (int shard = 0; shard < shards.size(); shard++) {
       ShardHealth health = shards.get(shard);
       long position =
@@ -324,9 +371,16 @@ public final class ClusterMonitor {
         cut = position;
         slowestShard = shard;
       }
+      if (health.getClosedPosition() < shards.get(lowestShard).getClosedPosition()) {
+        lowestShard = shard;
+      }
     }
     delayLog.recordDelay(
         slowestShard, leadingPosition - cut, shards.get(slowestShard).getClosedPosition() - cut);
+    long lowestPosition = shards.get(lowestShard).getClosedPosition();
+    if (lowestPosition > 0) {
+      delayLog.recordLag(lowestShard, leadingPosition - lowestPosition);
+    }
     return Math.max(siteCut, cut);
   }
 }

@@ -18,6 +18,16 @@ final class CutDelayLog {
   private int slowestShard;
   private long maxDelayNanos;
   private long inDoubtNanosAtMax;
+  private int laggingShard;
+  private long maxLagNanos;
+
+  /** Records the shard whose closed position is lowest, even if the site cut has left it behind. */
+  void recordLag(int shard, long lagNanos) {
+    if (lagNanos > maxLagNanos) {
+      laggingShard = shard;
+      maxLagNanos = lagNanos;
+    }
+  }
 
   /**
    * Records that {@code shard} keeps the site cut {@code delayNanos} below the leading shard.
@@ -31,7 +41,14 @@ final class CutDelayLog {
       inDoubtNanosAtMax = inDoubtNanos;
     }
     if (++sampleCount == SAMPLES_PER_PERIOD) {
-      if (maxDelayNanos >= MIN_LOGGED_DELAY_NANOS) {
+      // Other shards then wait for their transactions with that one, and are not the cause.
+      if (maxLagNanos >= Math.max(MIN_LOGGED_DELAY_NANOS, maxDelayNanos / 2)) {
+        LOGGER.info(
+            "Shard {} is {} ms behind the leading shard, and the site cut {} ms",
+            laggingShard,
+            NANOSECONDS.toMillis(maxLagNanos),
+            NANOSECONDS.toMillis(maxDelayNanos));
+      } else if (maxDelayNanos >= MIN_LOGGED_DELAY_NANOS) {
         LOGGER.info(
             "Shard {} delayed the site cut by {} ms, {} ms of it for an undecided transaction",
             slowestShard,
@@ -40,6 +57,7 @@ final class CutDelayLog {
       }
       sampleCount = 0;
       maxDelayNanos = 0;
+      maxLagNanos = 0;
     }
   }
 }

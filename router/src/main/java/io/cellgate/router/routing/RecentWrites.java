@@ -14,15 +14,6 @@ public final class RecentWrites {
   /** 1 MiB. With 2,500 written keys above the site cut, 2% of other keys collide with one. */
   private static final int BUCKET_COUNT = 1 << 17;
 
-  /** What the router knows about the writes that it acknowledged before it was restarted. */
-  public enum StartState {
-    /** The first strong cut is still being taken. */
-    PENDING,
-    /** A shard had no primary, so that cut may lack some of them. */
-    PARTIAL,
-    COMPLETE
-  }
-
   private final AtomicLongArray positionByKey = new AtomicLongArray(BUCKET_COUNT);
   private final AtomicLongArray positionByShard;
 
@@ -30,8 +21,10 @@ public final class RecentWrites {
   private final AtomicLongArray wildcardPositionByShard;
 
   private final AtomicLong highestPosition = new AtomicLong();
+  private final AtomicLong acknowledgedPosition = new AtomicLong();
+  private volatile boolean isCommitWaitEnabled;
   private final AtomicBoolean isStartClaimed = new AtomicBoolean();
-  private volatile StartState startState = StartState.PENDING;
+  private volatile boolean hasStartCut;
 
   RecentWrites(int shardCount) {
     this.positionByShard = new AtomicLongArray(shardCount);
@@ -64,8 +57,25 @@ public final class RecentWrites {
     return positionByShard.get(shard);
   }
 
+  /** Returns a position at or above every write that a client has been told of. */
   public long getHighestPosition() {
-    return highestPosition.get();
+    return isCommitWaitEnabled ? acknowledgedPosition.get() : highestPosition.get();
+  }
+
+  /** From now on, a commit counts only after {@link #recordAcknowledgement}. */
+  public void enableCommitWait() {
+    if (!isCommitWaitEnabled) {
+      recordAcknowledgement(highestPosition.get());
+      isCommitWaitEnabled = true;
+    }
+  }
+
+  public boolean isCommitWaitEnabled() {
+    return isCommitWaitEnabled;
+  }
+
+  public void recordAcknowledgement(long position) {
+    acknowledgedPosition.accumulateAndGet(position, Math::max);
   }
 
   /** Returns true to one caller, which takes a strong cut and calls {@link #recordStartCut}. */
@@ -74,15 +84,17 @@ public final class RecentWrites {
   }
 
   /** Treats every key as written at {@code position}. */
-  public void recordStartCut(long position, boolean isComplete) {
+  public void recordStartCut(long position) {
     for (int shard = 0; shard < positionByShard.length(); shard++) {
       recordCommit(shard, position, null);
     }
-    startState = isComplete ? StartState.COMPLETE : StartState.PARTIAL;
+    recordAcknowledgement(position);
+    hasStartCut = true;
   }
 
-  public StartState getStartState() {
-    return startState;
+  /** Returns whether the writes that this router acknowledged before its restart are covered. */
+  public boolean hasStartCut() {
+    return hasStartCut;
   }
 
   private static int getBucket(int shard, int keyHash) {

@@ -42,17 +42,24 @@ final class RecoveryDetector {
   RecoveryDetector(Topology topology, String localSite, long nanoTime) {
     List<String> sites = topology.getSites();
     this.siteIndexes = new int[topology.getShardCount()][];
-    Arrays.setAll(
-        siteIndexes,
-        shard ->
-            topology.getReplicas(shard).stream()
-                .mapToInt(replica -> sites.indexOf(replica.site()))
-                .toArray());
+    setTopology(topology);
     this.localSiteIndex = sites.indexOf(localSite);
     this.isReachable = new boolean[topology.getSites().size()];
     this.differingCheckCounts = new int[isReachable.length];
     this.nextCheckNanoTime = nanoTime;
     this.recoveryEndNanoTime = nanoTime;
+  }
+
+  void setTopology(Topology topology) {
+    List<String> sites = topology.getSites();
+    // An incoming replica is unusable while it copies, which is no fault.
+    Arrays.setAll(
+        siteIndexes,
+        shard ->
+            topology.getReplicas(shard).stream()
+                .limit(topology.getInitialReplicas(shard).size())
+                .mapToInt(replica -> sites.indexOf(replica.site()))
+                .toArray());
   }
 
   /** Examines {@code routes}, and returns whether such a period is in progress. */

@@ -1,6 +1,7 @@
 package io.cellgate.router.routing;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * A router's view of the cluster, for operators.
@@ -11,12 +12,34 @@ import java.util.List;
  *     reads
  */
 public record RouterStatus(
-    long siteCut, long siteCutAgeNanos, List<Shard> shards, List<String> avoidedReplicaIds) {
+    long siteCut,
+    long siteCutAgeNanos,
+    List<Shard> shards,
+    List<String> avoidedReplicaIds,
+    Map<String, Node> nodesById,
+    Staleness staleness) {
   /**
    * One shard, in shard order.
    *
-   * @param primaryIndex an index into the shard's replicas, or -1
-   * @param closedPositions by replica; 0 for one that cannot serve reads
+   * @param available whether it has a known primary and a readable replica
+   * @param stalenessNanos the age of the newest cut that the router can read there, or -1
+   * @param refusals of reads since the router started, by cause
    */
-  public record Shard(int primaryIndex, List<Long> closedPositions) {}
+  public record Shard(boolean available, long stalenessNanos, Map<String, Long> refusals) {}
+
+  /**
+   * A node that has served this router's recent reads.
+   *
+   * @param readLatencyNanos the 98th percentile of its key lookups; a refusal counts as 1 s
+   * @param readShare the part of the reads for which it ranks first that it gets
+   * @param refusal the message with which it refused a read in the last seconds, or an empty string
+   */
+  public record Node(long readLatencyNanos, double readShare, String refusal) {}
+
+  /**
+   * A histogram of the age of a sample of reads' cuts.
+   *
+   * @param counts by bucket of {@link ReadMetrics#STALENESS_BOUNDS_NANOS}, not cumulative
+   */
+  public record Staleness(List<Long> counts, long sumMicros) {}
 }

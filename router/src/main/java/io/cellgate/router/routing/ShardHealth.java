@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.core.topology.Topology;
 import io.cellgate.router.routing.ShardRoute.Rank;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.protocol.ReplicaReport;
@@ -28,21 +29,27 @@ final class ShardHealth {
   /**
    * Two idle intervals. A primary that only looks silent, as its tracker is down, advances more.
    */
-  private static final long FAILOVER_STALL_NANOS = MILLISECONDS.toNanos(200);
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(200);
 
-  /** A primary that reports but has lost its quorum is about to be replaced after this. */
-  private static final long QUORUM_STALL_NANOS = SECONDS.toNanos(1);
+  /** A tracker repeats DOWN after each attempt to connect, which can take a liveness timeout. */
+  private static final long DOWN_VALIDITY_NANOS = 2 * Connection.LIVENESS_TIMEOUT_NANOS;
+
+  /** A replica after these is incoming. */
+  private static final int VOTER_COUNT = 5;
 
   private static final class ReplicaState {
+    final int number;
     final boolean local;
     ReplicaReport report = ReplicaReport.DOWN;
+    boolean hasReported;
     boolean reportedDown;
     boolean isReportedPrimary;
     long reportNanoTime;
     long lastCurrentNanoTime;
     long primaryGraceEndNanoTime;
 
-    ReplicaState(boolean local, long nanoTime) {
+    ReplicaState(int number, boolean local, long nanoTime) {
+      this.number = number;
       this.local = local;
       this.reportNanoTime = nanoTime;
       this.lastCurrentNanoTime = nanoTime;
@@ -50,25 +57,65 @@ final class ShardHealth {
     }
   }
 
-  private final List<ReplicaState> replicas;
-  private final boolean hasOneLocalReplica;
+  private final int shard;
+  private final String site;
+  private List<ReplicaSpec> specs = List.of();
+  private List<ReplicaState> replicas = List.of();
+  private boolean hasOneLocalReplica;
   private long closedPosition;
   private long resolvedPosition;
   private long recoveryEpoch;
   private long lastAdvancedPosition;
   private long lastAdvanceNanoTime;
   private long lastReportNanoTime;
-  private volatile boolean isInFailover;
+  private volatile boolean isStalled;
 
-  ShardHealth(List<ReplicaSpec> specs, String site, long nanoTime) {
-    replicas =
-        specs.stream().map(spec -> new ReplicaState(spec.site().equals(site), nanoTime)).toList();
+  ShardHealth(Topology topology, int shard, String site, long nanoTime) {
+    this.shard = shard;
+    this.site = site;
     lastAdvanceNanoTime = nanoTime;
     lastReportNanoTime = nanoTime;
-    hasOneLocalReplica = replicas.stream().filter(replica -> replica.local).count() == 1;
+    setTopology(topology, nanoTime);
   }
 
-  void record(int replicaIndex, ReplicaReport report, long nanoTime) {
+  /** Adopts the shard's replicas in {@code topology}, and keeps the reports of those that stay. */
+  void setTopology(Topology topology, long nanoTime) {
+    if (specs.equals(topology.getReplicas(shard))) {
+      return;
+    }
+    specs = topology.getReplicas(shard);
+    List<ReplicaState> states = new ArrayList<>();
+    for (ReplicaSpec spec : specs) {
+      int number = topology.getReplicaNumber(spec);
+      int index = findIndex(number);
+      states.add(
+          index >= 0
+              ? replicas.get(index)
+              : new ReplicaState(number, spec.site().equals(site), nanoTime));
+    }
+    replicas = states;
+    hasOneLocalReplica = getVoters().stream().filter(replica -> replica.local).count() == 1;
+  }
+
+  private List<ReplicaState> getVoters() {
+    return replicas.size() > VOTER_COUNT ? replicas.subList(0, VOTER_COUNT) : replicas;
+  }
+
+  private int findIndex(int replicaNumber) {
+    for (int index = 0; index < replicas.size(); index++) {
+      if (replicas.get(index).number == replicaNumber) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** Ignores the report of a replica that is not in the topology. */
+  void record(int replicaNumber, ReplicaReport report, long nanoTime) {
+    int replicaIndex = findIndex(replicaNumber);
+    if (replicaIndex < 0) {
+      return;
+    }
     ReplicaState replica = replicas.get(replicaIndex);
     recoveryEpoch = Math.max(recoveryEpoch, report.recoveryEpoch());
     // With two trackers, the slower one repeats older reports, or has lost its own connection.
@@ -77,8 +124,9 @@ final class ShardHealth {
       return;
     }
     replica.report = report;
+    replica.hasReported = true;
     replica.reportedDown = report.equals(ReplicaReport.DOWN);
-    replica.isReportedPrimary = report.primaryIndex() == replicaIndex;
+    replica.isReportedPrimary = report.primaryNumber() == replicaNumber;
     replica.reportNanoTime = nanoTime;
     if (!replica.reportedDown) {
       lastReportNanoTime = nanoTime;
@@ -96,27 +144,41 @@ final class ShardHealth {
   }
 
   /**
-   * Returns whether the closed position has stopped for lack of a primary. That lasts until it
-   * advances again. Any thread may call it.
+   * Returns whether replicas report, but the closed position has stopped. Any thread may call it.
    */
-  boolean isInFailover() {
-    return isInFailover;
+  boolean isStalled() {
+    return isStalled;
   }
 
-  /** Updates {@link #isInFailover}. */
-  void checkFailover(ShardRoute route, long now) {
+  /** Updates {@link #isStalled}. */
+  void checkStall(long now) {
     if (closedPosition > lastAdvancedPosition) {
       lastAdvancedPosition = closedPosition;
       lastAdvanceNanoTime = now;
-      isInFailover = false;
-    } else {
-      // Up to the last report: a router that hears nothing, as after a pause, knows of no stall.
-      long stallNanos = lastReportNanoTime - lastAdvanceNanoTime;
-      if (stallNanos
-          >= (route.hasResponsivePrimary() ? QUORUM_STALL_NANOS : FAILOVER_STALL_NANOS)) {
-        isInFailover = true;
+    }
+    // Up to the last report: a router that hears nothing, as after a pause, knows of no stall.
+    isStalled = lastReportNanoTime - lastAdvanceNanoTime >= STALL_NANOS;
+  }
+
+  /**
+   * Returns whether a majority of the replicas reports that it has no primary. Those that are down
+   * count too, unless a replica reports a lease. Silence is no evidence, since a slow primary or
+   * tracker looks the same.
+   */
+  boolean hasNoPrimary(long now) {
+    int witnessCount = 0;
+    int downCount = 0;
+    boolean hasLease = false;
+    for (ReplicaState replica : getVoters()) {
+      long ageNanos = now - replica.reportNanoTime;
+      if (replica.reportedDown) {
+        downCount += ageNanos < DOWN_VALIDITY_NANOS ? 1 : 0;
+      } else if (replica.hasReported && ageNanos < UNRESPONSIVE_AFTER_NANOS) {
+        witnessCount += replica.report.hasPrimaryContact() ? 0 : 1;
+        hasLease |= replica.report.hasPrimaryContact() && replica.isReportedPrimary;
       }
     }
+    return witnessCount + (hasLease ? 0 : downCount) > getVoters().size() / 2;
   }
 
   ShardRoute computeRoute(long now) {
@@ -129,7 +191,7 @@ final class ShardHealth {
         highestClosed = Math.max(highestClosed, report.closedPosition());
         if (report.term() > term || (report.term() == term && primaryIndex < 0)) {
           term = report.term();
-          primaryIndex = report.primaryIndex();
+          primaryIndex = findIndex(report.primaryNumber());
         }
       }
     }
@@ -155,6 +217,7 @@ final class ShardHealth {
     return new ShardRoute(
         primaryIndex >= 0 && isDown(replicas.get(primaryIndex), now) ? -1 : primaryIndex,
         ranked,
+        specs,
         recoveryEpoch);
   }
 

@@ -1,14 +1,17 @@
 package io.cellgate.router.routing;
 
+import io.cellgate.core.topology.ReplicaSpec;
 import java.util.List;
 
 /**
  * Where one shard's requests should go, as seen from this router's site. Immutable.
  *
  * @param primaryIndex an index into {@code replicas}, or -1
+ * @param specs the identity of each of {@code replicas}
  * @param recoveryEpoch the highest that a replica has reported
  */
-public record ShardRoute(int primaryIndex, List<Replica> replicas, long recoveryEpoch) {
+public record ShardRoute(
+    int primaryIndex, List<Replica> replicas, List<ReplicaSpec> specs, long recoveryEpoch) {
   /** What a read at some cut would cost on a replica, best first. */
   public enum Rank {
     LOCAL_REPLICA,
@@ -41,8 +44,23 @@ public record ShardRoute(int primaryIndex, List<Replica> replicas, long recovery
         && replicas.get(primaryIndex).rankIfBehind().isBetterThan(Rank.UNRESPONSIVE);
   }
 
+  /** Returns whether some replica is known to have a freshness proof. */
+  public boolean isReadable() {
+    for (Replica replica : replicas) {
+      if (replica.rankIfReached() != Rank.UNUSABLE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A call can outlast a move, and with it the index of the incoming replica. */
+  public Replica getReplica(int replicaIndex) {
+    return replicaIndex < replicas.size() ? replicas.get(replicaIndex) : Replica.UNUSABLE;
+  }
+
   public Rank getRank(int replicaIndex, long position) {
-    Replica replica = replicas.get(replicaIndex);
+    Replica replica = getReplica(replicaIndex);
     return position <= replica.closedPosition() ? replica.rankIfReached() : replica.rankIfBehind();
   }
 }

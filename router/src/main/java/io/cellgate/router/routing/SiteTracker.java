@@ -5,69 +5,83 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.core.topology.RouterSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.Service;
 import io.cellgate.transport.protocol.ReplicaReport;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The tracker role: collects the reports of one site's nodes and republishes them in batches, so
  * that a node reports to two routers instead of all. It keeps only soft state.
  */
 final class SiteTracker {
-  /** Receives the report of the replica at {@code topologyIndex} in the topology. */
+  /** Receives the report of the replica with that {@link Topology#getReplicaNumber}. */
   @FunctionalInterface
   interface ReportListener {
-    void onReport(int topologyIndex, ReplicaReport report);
+    void onReport(int shard, int replicaNumber, ReplicaReport report);
   }
 
   private final PositionClock clock;
-  private final List<Subscription> nodes = new ArrayList<>();
+  private final RouterSpec router;
+  private final Subscriptions nodes;
   private final List<Connection> subscribers = new ArrayList<>();
   private final ByteWriter unpublished = new ByteWriter();
 
+  private Topology topology;
+
+  /** Every router has one, which is idle unless {@link #setTopology} makes it a tracker. */
   SiteTracker(
       Topology topology,
-      String site,
+      RouterSpec router,
       EventLoop loop,
       Network network,
       PositionClock clock,
       ReportListener listener) {
     this.clock = clock;
+    this.router = router;
+    this.topology = topology;
     ReportListener relay =
-        (topologyIndex, report) -> {
-          report.writeTo(unpublished.writeVarInt(topologyIndex));
-          listener.onReport(topologyIndex, report);
+        (shard, replicaNumber, report) -> {
+          report.writeTo(unpublished.writeVarInt(shard).writeVarInt(replicaNumber));
+          listener.onReport(shard, replicaNumber, report);
         };
-    List<ReplicaSpec> replicas = topology.getReplicas();
-    IntStream.range(0, replicas.size())
-        .filter(index -> replicas.get(index).site().equals(site))
-        .boxed()
-        .collect(
-            Collectors.groupingBy(
-                index -> replicas.get(index).nodeId(), LinkedHashMap::new, Collectors.toList()))
-        .forEach((nodeId, indexes) ->
-            nodes.add(
-                new Subscription(
-                    nodeId,
-                    loop,
-                    network,
-                    message -> readBatch(message, clock, relay),
-                    () -> indexes.forEach(index -> relay.onReport(index, ReplicaReport.DOWN)))));
+    nodes =
+        new Subscriptions(nodeId ->
+            new Subscription(
+                nodeId,
+                loop,
+                network,
+                message -> readBatch(message, clock, relay),
+                () -> reportDown(nodeId, relay)));
     network.listen(Service.TRACKING, this::acceptSubscriber);
+  }
+
+  void setTopology(Topology newTopology) {
+    topology = newTopology;
+    boolean isTracker = topology.getTrackers(router.site()).contains(router);
+    nodes.setPeers(
+        topology.getReplicas().stream()
+            .filter(replica -> isTracker && replica.site().equals(router.site()))
+            .map(ReplicaSpec::nodeId)
+            .distinct()
+            .toList());
+  }
+
+  private void reportDown(String nodeId, ReportListener listener) {
+    for (ReplicaSpec replica : topology.getHostedReplicas(nodeId)) {
+      listener.onReport(replica.shard(), topology.getReplicaNumber(replica), ReplicaReport.DOWN);
+    }
   }
 
   /** Decodes a batch that a node or {@link #publish} sent. */
   static void readBatch(ByteReader batch, PositionClock clock, ReportListener listener) {
     clock.observe(batch.readLong());
     while (batch.getRemaining() > 0) {
-      listener.onReport(batch.readVarInt(), ReplicaReport.readFrom(batch));
+      listener.onReport(batch.readVarInt(), batch.readVarInt(), ReplicaReport.readFrom(batch));
     }
   }
 
@@ -88,9 +102,7 @@ final class SiteTracker {
 
   /** Keeps the shards' clocks together. */
   void broadcastClock() {
-    for (Subscription node : nodes) {
-      node.send(writer -> writer.writeLong(clock.getPosition()));
-    }
+    nodes.sendToAll(writer -> writer.writeLong(clock.getPosition()));
   }
 
   private Connection.Handler acceptSubscriber(Connection subscriber) {

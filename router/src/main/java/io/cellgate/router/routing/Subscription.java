@@ -11,7 +11,7 @@ import io.cellgate.transport.Service;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A tracking connection to one peer that reconnects for as long as the router runs. */
+/** A tracking connection to one peer that reconnects until it is cancelled. */
 final class Subscription implements Connection.Handler {
   private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(250);
 
@@ -21,6 +21,7 @@ final class Subscription implements Connection.Handler {
   private final Consumer<ByteReader> onMessage;
   private final Runnable onDisconnected;
   private @Nullable Connection connection;
+  private boolean isCancelled;
 
   Subscription(
       String peerId,
@@ -34,6 +35,13 @@ final class Subscription implements Connection.Handler {
     this.onMessage = onMessage;
     this.onDisconnected = onDisconnected;
     loop.execute(this::openConnection);
+  }
+
+  void cancel() {
+    isCancelled = true;
+    if (connection != null) {
+      connection.close();
+    }
   }
 
   void send(Message message) {
@@ -50,11 +58,15 @@ final class Subscription implements Connection.Handler {
   @Override
   public void onClose() {
     connection = null;
-    onDisconnected.run();
-    loop.schedule(RECONNECT_DELAY_NANOS, this::openConnection);
+    if (!isCancelled) {
+      onDisconnected.run();
+      loop.schedule(RECONNECT_DELAY_NANOS, this::openConnection);
+    }
   }
 
   private void openConnection() {
-    connection = network.connect(peerId, Service.TRACKING, this);
+    if (!isCancelled) {
+      connection = network.connect(peerId, Service.TRACKING, this);
+    }
   }
 }

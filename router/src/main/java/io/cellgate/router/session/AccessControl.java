@@ -29,8 +29,21 @@ public final class AccessControl {
     if (state.transaction.isReadOnly()
         && getRequiredLevel(statement, state.getUser()) == AccessLevel.READ_WRITE
         && !(statement instanceof Select select && takesOnlySharedLocks(select))) {
-      throw TransactionState.createReadOnlyError();
+      throw state.transaction.readCut.isSet()
+          ? ReadCut.createWriteError()
+          : TransactionState.createReadOnlyError();
     }
+  }
+
+  /** Returns whether {@code statement} depends on the cached accounts, whose lease has expired. */
+  static boolean needsLeaseRenewal(Statement statement, SessionState state) {
+    return needsLeaseRenewal(state.getUser(), state)
+        && (getRequiredLevel(statement, state.getUser()) != null
+            || statement instanceof SessionStatement.ShowProcessList);
+  }
+
+  static boolean needsLeaseRenewal(String user, SessionState state) {
+    return !user.equals(Account.ROOT_USER) && !state.server.accountLease.isValid();
   }
 
   /**
@@ -47,7 +60,7 @@ public final class AccessControl {
   }
 
   private static boolean takesOnlySharedLocks(Select select) {
-    return select.lock().clauses().stream()
+    return select.getLockClauses().stream()
         .allMatch(clause -> clause.locking().mode() == LockMode.SHARED);
   }
 
@@ -74,6 +87,7 @@ public final class AccessControl {
           SqlError.DATABASE_ACCESS_DENIED;
       case DdlStatement.CreateUser _,
           DdlStatement.AlterUser _,
+          DdlStatement.SetUserDefault _,
           DdlStatement.DropUsers _,
           DdlStatement.Grant _,
           DdlStatement.Revoke _,
@@ -88,8 +102,11 @@ public final class AccessControl {
   /** Returns null if even the connection of a dropped account may run {@code statement}. */
   private static @Nullable AccessLevel getRequiredLevel(Statement statement, String user) {
     return switch (statement) {
-      case Select select when !select.lock().clauses().isEmpty() -> AccessLevel.READ_WRITE;
-      case Select select -> select.from() == null ? null : AccessLevel.READ_ONLY;
+      case Select select when !select.getLockClauses().isEmpty() -> AccessLevel.READ_WRITE;
+      case Select select -> select.hasTables() ? AccessLevel.READ_ONLY : null;
+      case Statement.Explain(Select select, boolean analyzes)
+          when analyzes && !select.getLockClauses().isEmpty() ->
+          AccessLevel.READ_WRITE;
       case Statement.Insert _, Statement.Update _, Statement.Delete _ -> AccessLevel.READ_WRITE;
       case SessionStatement.Begin begin when begin.consistentSnapshot() -> AccessLevel.READ_ONLY;
       case SessionStatement.ShowCut _, Statement.Explain _ -> AccessLevel.READ_ONLY;
@@ -97,6 +114,7 @@ public final class AccessControl {
       case ShowStatement show when show.subject() == ShowStatement.Subject.GRANTS ->
           getAccountLevel(show.name(), user);
       case ShowStatement _ -> AccessLevel.READ_ONLY;
+      case DdlStatement.SetUserDefault set -> getAccountLevel(set.user(), user);
       case DdlStatement.AlterUser alter -> getAccountLevel(alter.user(), user);
       case DdlStatement _ -> AccessLevel.ADMIN;
     };

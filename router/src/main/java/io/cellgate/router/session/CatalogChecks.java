@@ -38,6 +38,8 @@ final class CatalogChecks {
           SqlError.UNKNOWN_DATABASE,
           SqlError.UNKNOWN_TABLE,
           SqlError.UNKNOWN_COLUMN,
+          SqlError.TABLE_LOCKED,
+          SqlError.INVALID_VIEW,
           SqlError.UNKNOWN_INDEX);
 
   private final SessionState state;
@@ -58,6 +60,7 @@ final class CatalogChecks {
   /** Returns whether a different catalog could change the outcome of {@code statement}. */
   static boolean dependsOnCatalog(Statement statement) {
     return !(statement instanceof Select select)
+        || !select.extensions().nested().tables().isEmpty()
         || !(select.from() == null || select.from() instanceof TableSource.Inline);
   }
 
@@ -209,7 +212,7 @@ final class CatalogChecks {
 
   private boolean needsPrimary(Statement statement) {
     return readsNewestRows()
-        || !(statement instanceof Select select && select.lock().clauses().isEmpty());
+        || !(statement instanceof Select select && select.getLockClauses().isEmpty());
   }
 
   private boolean readsNewestRows() {

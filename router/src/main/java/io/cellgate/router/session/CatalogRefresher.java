@@ -1,33 +1,46 @@
 package io.cellgate.router.session;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.CutOptions;
+import io.cellgate.sql.catalog.BuildMonitor;
+import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.DdlExecutor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a router's catalog recent while no statement does, and repairs it after data loss. */
+/** Keeps a router's catalog recent, renews its account lease, and repairs it after data loss. */
 final class CatalogRefresher {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogRefresher.class);
 
-  /** Bounds how long this router honours an account that another router dropped or restricted. */
-  private static final long INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final CutOptions RECENT_CUT = new CutOptions(0, MILLISECONDS.toNanos(500));
+
+  /** A lease of this age has missed a renewal from replicas, so a primary is asked too. */
+  private static final long OVERDUE_LEASE_AGE_NANOS = MILLISECONDS.toNanos(1250);
 
   private final EventLoop loop;
   private final Cluster cluster;
   private final CatalogCache catalogs;
+  private final AccountLease lease;
+  private final AtomicBoolean isReadingOnRequest = new AtomicBoolean();
+  private final BuildMonitor builds;
   private boolean isRepairNeeded;
   private boolean isRepairing;
   private volatile boolean isStopped;
 
-  CatalogRefresher(EventLoop loop, Cluster cluster, CatalogCache catalogs) {
+  CatalogRefresher(EventLoop loop, Cluster cluster, CatalogCache catalogs, AccountLease lease) {
     this.loop = loop;
     this.cluster = cluster;
     this.catalogs = catalogs;
+    this.lease = lease;
+    this.builds = new BuildMonitor(cluster, loop, catalogs);
   }
 
   void start() {
@@ -45,20 +58,38 @@ final class CatalogRefresher {
     isStopped = true;
   }
 
+  /** Starts to read the catalog at {@code position}, unless such a read is running. Thread-safe. */
+  void requestCatalog(long position) {
+    if (isReadingOnRequest.compareAndSet(false, true)) {
+      loop.execute(() ->
+          catalogs.refreshFromReplicas(
+              cluster,
+              loop,
+              new CutOptions(position, Cluster.MAX_STALENESS_NANOS),
+              Callback.of(_ -> isReadingOnRequest.set(false), _ -> isReadingOnRequest.set(false))));
+    }
+  }
+
+  /** Reads overlap, so that one which waits for a failed shard does not cost the lease. */
   private void refreshCatalog() {
     if (isStopped) {
       return;
     }
     repairCatalog();
+    builds.checkBuilds();
+    loop.schedule(INTERVAL_NANOS, this::refreshCatalog);
+    long startTime = lease.getTime();
+    Consumer<Catalog> renewLease = _ -> lease.renewFrom(startTime - RECENT_CUT.maxStalenessNanos());
     catalogs.refreshFromReplicas(
         cluster,
         loop,
+        RECENT_CUT,
         Callback.of(
-            _ -> loop.schedule(INTERVAL_NANOS, this::refreshCatalog),
-            error -> {
-              LOGGER.debug("Periodic catalog refresh failed: {}", error.getMessage());
-              loop.schedule(INTERVAL_NANOS, this::refreshCatalog);
-            }));
+            renewLease,
+            error -> LOGGER.debug("Periodic catalog refresh failed: {}", error.getMessage())));
+    if (lease.getAgeNanos() > OVERDUE_LEASE_AGE_NANOS) {
+      catalogs.readFromPrimary(cluster, loop, _ -> lease.renewFrom(startTime), () -> {});
+    }
   }
 
   /** A repair needs every shard's primary, so one that fails is repeated with each refresh. */

@@ -16,10 +16,12 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.execution.Execution;
 import io.cellgate.sql.execution.ExecutionContext;
 import io.cellgate.sql.execution.RowSink;
 import io.cellgate.sql.execution.StatementResult;
+import io.cellgate.sql.expression.MalformedText;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.type.TypeFamily;
 import java.time.Duration;
@@ -199,7 +201,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     if (hasSentRows || attemptCount >= MAX_ATTEMPTS || transaction.isLost()) {
       sendError(error);
     } else if ((isRestartable && error.hasCode(ClusterError.CONFLICT))
-        || error.hasCode(SqlError.GENERATED_ID_TAKEN)) {
+        || StatementIds.isRefusal(error)) {
       retryStatement();
     } else if (error.hasCode(ClusterError.SCHEMA_CHANGED) && isRestartable) {
       // A new session can reach the catalog's position even if the catalog is unchanged.
@@ -251,14 +253,13 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     CompiledPlan compiled = bound.compiled();
     plan = compiled.plan();
     catalogChecks.checkUsedTables(plan);
+    state.tableLocks.checkPlan(plan, catalog);
     if (state.isStatementConverted && hasBinaryColumn(plan)) {
       // MySQL would store or compare the latin1 bytes.
       throw SessionState.createCharacterSetError("for a table with a binary column");
     }
-    if (state.exceedsUtf8mb3 && plan.getAccess() == Plan.Access.WRITE && !hasBinaryColumn(plan)) {
-      // The client would read '?' back. For a BLOB, the bytes need not be characters.
-      throw SqlError.unsupported(
-          "writing four-byte characters from a utf8mb3 connection; use SET NAMES utf8mb4");
+    if (state.exceedsUtf8mb3 && !hasBinaryColumn(plan)) {
+      throw MalformedText.createError();
     }
     columns = compiled.columns();
     Plan.Access access = compiled.plan().getAccess();

@@ -133,6 +133,11 @@ public final class Responder {
         this::sendError);
   }
 
+  /** Runs {@code step} once the router's account lease is valid again, or sends error 9001. */
+  void continueAfterLeaseRenewal(Runnable step) {
+    state.server.accountLease.waitUntilValid(state.loop.loop, continueWith(_ -> step.run()));
+  }
+
   private long finishDiagnostics(long affectedRows) {
     return state.diagnostics.finishStatement(affectedRows, recordsNotes());
   }

@@ -26,6 +26,8 @@ final class ServerState {
   final SqlServerOptions options;
   final List<LoopState> loops;
   final SessionCounters counters;
+  final AccountLease accountLease;
+  final ClientGate gate = new ClientGate(this);
   final CatalogCache catalogs = new CatalogCache();
   final AutoIncrementAllocator allocator = new AutoIncrementAllocator(catalogs);
   final QueryResources queryResources = QueryResources.createDefault();
@@ -41,6 +43,7 @@ final class ServerState {
 
   ServerState(SqlServerOptions options, List<SqlLoop> sqlLoops, Counters processCounters) {
     this.options = options;
+    accountLease = new AccountLease(options.proofClock());
     rootAccount = new Account(Account.ROOT_USER, 0, options.rootPassword(), AccessLevel.ADMIN);
     loops =
         sqlLoops.stream().map(loop -> new LoopState(loop, options.clusterId(), catalogs)).toList();

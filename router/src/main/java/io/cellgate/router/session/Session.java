@@ -10,6 +10,8 @@ import io.cellgate.mysql.PreparedStatement;
 import io.cellgate.mysql.ResultColumns;
 import io.cellgate.mysql.StateChange;
 import io.cellgate.mysql.StatusFlags;
+import io.cellgate.router.variables.AccountDefaults;
+import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
@@ -49,6 +51,9 @@ final class Session implements CommandHandler {
   /** The account of the last password check, which {@link #logIn} follows. */
   private Principal verifiedPrincipal = Principal.NONE;
 
+  /** The user whose password check waits for the cluster. */
+  private @Nullable String pendingLoginUser;
+
   Session(ServerState server, LoopState loop, MysqlConnection connection) {
     this.server = server;
     this.connection = connection;
@@ -61,6 +66,16 @@ final class Session implements CommandHandler {
   @Override
   public void verifyPassword(
       String user, Predicate<PasswordHash> isMatch, Callback<Boolean> callback) {
+    DatabaseException refusal = server.gate.findLoginRefusal(user);
+    if (refusal != null) {
+      callback.onFailure(refusal);
+      return;
+    }
+    pendingLoginUser = user;
+    if (AccessControl.needsLeaseRenewal(user, state)) {
+      responder.continueAfterLeaseRenewal(() -> verifyPassword(user, isMatch, callback));
+      return;
+    }
     Function<Catalog, @Nullable Account> findMatch =
         catalog -> {
           Account account = server.findAccount(catalog, user);
@@ -68,6 +83,7 @@ final class Session implements CommandHandler {
         };
     Consumer<@Nullable Account> respond =
         account -> {
+          pendingLoginUser = null;
           verifiedPrincipal = account == null ? Principal.NONE : new Principal(user, account.id());
           server.counters.failedLogins.add(account == null ? 1 : 0);
           callback.onSuccess(account != null);
@@ -88,7 +104,7 @@ final class Session implements CommandHandler {
   public void logIn(String user, String database, int collationId) {
     state.loop.admission.recordLogin();
     try {
-      state.reset(verifiedPrincipal, server.defaultSettings.withClientCollation(collationId));
+      resetState(verifiedPrincipal, server.defaultSettings.withClientCollation(collationId));
     } catch (DatabaseException e) {
       responder.sendError(e);
       return;
@@ -101,10 +117,22 @@ final class Session implements CommandHandler {
     }
   }
 
+  private void resetState(Principal principal, SessionSettings settings) {
+    Account account = server.findAccount(state.getCatalog(), principal.user());
+    transaction.readCut.setBinding(null);
+    state.reset(
+        principal, account == null ? settings : AccountDefaults.applyDefaults(settings, account));
+  }
+
   @Override
   public void recordThinkTime(long thinkTimeNanos) {
     state.loop.pacer.recordCommand(thinkTimeNanos);
     state.loop.admission.recordCommand(thinkTimeNanos);
+  }
+
+  @Override
+  public @Nullable DatabaseException findCommandRefusal(boolean isPing) {
+    return server.gate.findCommandRefusal(state, isPing);
   }
 
   @Override
@@ -152,8 +180,13 @@ final class Session implements CommandHandler {
 
   @Override
   public void resetSession() {
-    state.reset(state.getPrincipal(), server.defaultSettings);
-    responder.sendOk();
+    // A pool may lend another connection as soon as it has this answer.
+    Callback<Long> reset =
+        responder.continueWith(_ -> {
+          resetState(state.getPrincipal(), server.defaultSettings);
+          responder.sendOk();
+        });
+    state.namedLocks.releaseAll(reset::onSuccess);
   }
 
   @Override
@@ -205,6 +238,8 @@ final class Session implements CommandHandler {
     server.connectionPermits.release();
     dispatcher.interruptQuery();
     transaction.end();
+    state.tableLocks.releaseInBackground();
+    state.namedLocks.releaseAll(_ -> {});
     state.userVariables.clear();
   }
 
@@ -216,6 +251,14 @@ final class Session implements CommandHandler {
   boolean isAbandoned() {
     return (transaction.isOpen() || dispatcher.isRunningWithoutCommit())
         && PeerLiveness.isUnresponsive(connection.getChannel());
+  }
+
+  @Nullable String getPendingLoginUser() {
+    return pendingLoginUser;
+  }
+
+  SessionState getState() {
+    return state;
   }
 
   Principal getPrincipal() {
@@ -317,6 +360,10 @@ final class Session implements CommandHandler {
   /** Plans {@code template} without parameter values, only to validate it and get its columns. */
   private void describeColumns(StatementTemplate template, Consumer<ResultColumns> respond) {
     Statement statement = template.getStatement();
+    if (AccessControl.needsLeaseRenewal(statement, state)) {
+      responder.continueAfterLeaseRenewal(() -> describeColumns(template, respond));
+      return;
+    }
     if (AccessControl.needsAccountsAtToken(statement, state)) {
       transaction.catalogChecks.readAccountsAtToken(
           responder.continueWith(_ -> describeColumns(template, respond)));
@@ -326,6 +373,10 @@ final class Session implements CommandHandler {
     AccessControl.checkAccessMode(statement, state);
     if (statement instanceof SessionStatement || statement instanceof DdlStatement) {
       respond.accept(ResultColumns.NONE);
+      return;
+    }
+    if (transaction.readCut.needsBinding(statement)) {
+      transaction.readCut.bind(responder.continueWith(_ -> describeColumns(template, respond)));
       return;
     }
     transaction.catalogChecks.readCatalogToPrepare(
@@ -370,7 +421,7 @@ final class Session implements CommandHandler {
     Prepared(byte[] text, StatementTemplate template) {
       this.text = text;
       this.database = template.getDatabase();
-      this.parameterCount = template.getParameterCount();
+      this.parameterCount = template.getArgumentCount();
       this.cachedTemplate = new WeakReference<>(template);
     }
 
@@ -396,7 +447,8 @@ final class Session implements CommandHandler {
           cachedTemplate = new WeakReference<>(template);
         }
         responder.beginStatement(template.getStatement(), text, 0, text.length);
-        dispatcher.execute(template, parameters, template.getPositionToken());
+        dispatcher.execute(
+            template, template.getParameters(parameters), template.getPositionToken(parameters));
       } catch (RuntimeException e) {
         responder.handleException(e);
       }

@@ -29,4 +29,17 @@ public record SessionLimits(
           Duration.ofSeconds(10),
           Duration.ofSeconds(600),
           Runtime.getRuntime().maxMemory() / 8);
+
+  /** Returns these limits with at most {@code connectionCount} connections. */
+  public SessionLimits limitConnections(long connectionCount) {
+    return new SessionLimits(
+        (int) Math.min(maxConnections, connectionCount),
+        maxPacketBytes,
+        maxPreparedStatements,
+        maxOpenTransactions,
+        maxLongSnapshots,
+        loginTimeout,
+        writeTimeout,
+        sharedMemoryBytes);
+  }
 }

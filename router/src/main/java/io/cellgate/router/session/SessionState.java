@@ -5,6 +5,7 @@ import io.cellgate.core.position.PositionToken;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.StateChange;
 import io.cellgate.router.variables.SessionSettings;
@@ -31,6 +32,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -47,9 +49,14 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   private final SessionToken token = new SessionToken();
   public final UserVariables userVariables;
   public final TransactionState transaction;
+  final HeldTableLocks tableLocks = new HeldTableLocks(this);
+  final NamedLocks namedLocks = new NamedLocks(this);
 
-  /** Whether a dump file's LOCK TABLES, which locks nothing, has not been unlocked yet. */
-  boolean isLoadingTable;
+  /** The calls on named locks of the running statement, if it has any. */
+  @Nullable LockCalls lockCalls;
+
+  /** Whether a statement is planned only to describe it, so that those calls have no results. */
+  boolean isDescribing;
 
   /** Whether the running statement had non-ASCII latin1 text, and is now UTF-8. */
   boolean isStatementConverted;
@@ -90,7 +97,8 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   /** Leaves nothing of the previous borrower but the database and the observed position. */
   void reset(Principal newPrincipal, SessionSettings newSettings) {
     transaction.end();
-    isLoadingTable = false;
+    tableLocks.releaseInBackground();
+    namedLocks.releaseAll(_ -> {});
     principal = newPrincipal;
     settings = newSettings;
     connection.getResponses().setCharacterSet(settings.getResultCharacterSet());
@@ -260,6 +268,12 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     if (variable instanceof Expression.UserVariable(String name)) {
       return userVariables.getValue(name);
     }
+    if (variable instanceof Expression.Call) {
+      if (lockCalls == null && !isDescribing) {
+        throw LockCalls.createPositionError();
+      }
+      return lockCalls == null || isDescribing ? null : lockCalls.getResult(variable);
+    }
     Expression.SystemVariable system = (Expression.SystemVariable) variable;
     return switch (system.name()) {
       case SystemVariables.POSITION_TOKEN -> getToken();
@@ -283,6 +297,8 @@ public final class SessionState implements StatementEnvironment, VariableReader 
       case USER -> getUser() + "@%";
       case VERSION -> SystemVariables.VERSION;
       case POSITION_TOKEN -> getToken();
+      case GROUP_CONCAT_MAX_LEN, CTE_MAX_RECURSION_DEPTH ->
+          settings.getValue(value.name().toLowerCase(Locale.ROOT));
       case CONNECTION_ID -> (long) connection.getId();
     };
   }
@@ -315,6 +331,11 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   @Override
   public long getSelectLimit() {
     return settings.selectLimit;
+  }
+
+  @Override
+  public boolean isReadCommitted() {
+    return transaction.getCharacteristics().getIsolation(settings) == IsolationLevel.READ_COMMITTED;
   }
 
   @Override

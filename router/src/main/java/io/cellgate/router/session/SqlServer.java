@@ -18,6 +18,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -45,12 +46,16 @@ public final class SqlServer implements AutoCloseable {
   public SqlServer(SqlServerOptions options, List<SqlLoop> loops, Counters counters) {
     server = new ServerState(options, loops, counters);
     catalogRefresher =
-        new CatalogRefresher(loops.getFirst().loop(), loops.getFirst().cluster(), server.catalogs);
+        new CatalogRefresher(
+            loops.getFirst().loop(),
+            loops.getFirst().cluster(),
+            server.catalogs,
+            server.accountLease);
     SessionLimits limits = options.limits();
     settings =
         new ServerSettings(
             SystemVariables.VERSION,
-            options.tls(),
+            createTls(options.tls(), loops.size()),
             options.requireTls(),
             limits.maxPacketBytes(),
             limits.maxPreparedStatements(),
@@ -64,6 +69,26 @@ public final class SqlServer implements AutoCloseable {
     for (int index = 0; index < loops.size(); index++) {
       loopsByChannelLoop.put(loops.get(index).loop().getExecutor(), server.loops.get(index));
     }
+  }
+
+  /**
+   * Half as many threads as query loops, so that a burst of logins leaves those most of the CPU.
+   */
+  private static ServerSettings.@Nullable Tls createTls(
+      @Nullable SslContext context, int loopCount) {
+    return context == null
+        ? null
+        : new ServerSettings.Tls(
+            context, new EventLoops("tls", Math.ceilDiv(loopCount, 2), _ -> {}).getGroup());
+  }
+
+  /** Returns the last refusal that a client got, or an empty string. */
+  public String describeLastRefusal() {
+    return server.counters.describeLastRefusal();
+  }
+
+  public ClientGate getGate() {
+    return server.gate;
   }
 
   /**
@@ -96,11 +121,25 @@ public final class SqlServer implements AutoCloseable {
     return (InetSocketAddress) channel.localAddress();
   }
 
-  /** Returns whether {@code user} may read and has {@code password}, by the cached accounts. */
+  /**
+   * Returns whether the cached catalog has reached {@code generation}. Otherwise starts to read the
+   * catalog at {@code position}, which has.
+   */
+  public boolean requestCatalog(long generation, long position) {
+    boolean isCached = server.catalogs.getCatalog().getGeneration() >= generation;
+    if (!isCached) {
+      catalogRefresher.requestCatalog(position);
+    }
+    return isCached;
+  }
+
+  /** Returns whether {@code user} is known to have read rights and {@code password}. */
   public boolean verifyReader(String user, String password) {
+    boolean isCurrent = user.equals(Account.ROOT_USER) || server.accountLease.isValid();
     Account account = server.findAccount(server.catalogs.getCatalog(), user);
     boolean isAccepted =
-        account != null
+        isCurrent
+            && account != null
             && account.level() != AccessLevel.NONE
             && account.passwordHash().verifyPassword(password);
     server.counters.failedLogins.add(isAccepted ? 0 : 1);
@@ -116,6 +155,9 @@ public final class SqlServer implements AutoCloseable {
     }
     loopsByChannelLoop.forEach(
         (channelLoop, loop) -> channelLoop.submit(loop::closeSessions).syncUninterruptibly());
+    if (settings.tls() != null) {
+      var _ = settings.tls().handshakeLoops().shutdownGracefully();
+    }
     if (server.readLog != null) {
       server.readLog.close();
     }

@@ -3,6 +3,7 @@ package io.cellgate.router.session;
 import io.cellgate.core.auth.PasswordHash;
 import io.netty.handler.ssl.SslContext;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls null if the server does not offer TLS
  * @param readLog the file that records each read, or null for none
+ * @param proofClock the time in nanoseconds on which leases expire; thread-safe
  */
 public record SqlServerOptions(
     long clusterId,
@@ -18,4 +20,6 @@ public record SqlServerOptions(
     @Nullable SslContext tls,
     boolean requireTls,
     SessionLimits limits,
-    @Nullable Path readLog) {}
+    @Nullable Path readLog,
+    LongSupplier proofClock,
+    RouterPeers peers) {}

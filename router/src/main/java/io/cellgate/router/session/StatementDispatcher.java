@@ -3,10 +3,13 @@ package io.cellgate.router.session;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.NamedCut;
+import io.cellgate.router.variables.AccountDefaults;
 import io.cellgate.router.variables.VariableAssignment;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.ShowStatement;
@@ -14,6 +17,8 @@ import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.catalog.DdlResult;
+import io.cellgate.sql.expression.MalformedText;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.type.Numbers;
@@ -50,10 +55,18 @@ final class StatementDispatcher {
   /** {@code hintToken} is the token in the statement's POSITION_TOKEN hint. */
   void execute(
       StatementTemplate template, @Nullable Object[] parameters, @Nullable String hintToken) {
+    if (!state.namedLocks.checkLeases()) {
+      return;
+    }
     if (hintToken != null) {
       state.requestPosition(state.decodeToken(hintToken));
     }
-    if (AccessControl.needsAccountsAtToken(template.getStatement(), state)) {
+    if (AccessControl.needsLeaseRenewal(template.getStatement(), state)) {
+      responder.continueAfterLeaseRenewal(() -> execute(template, parameters, null));
+    } else if (state.tableLocks.isRenewalDue()
+        && !(template.getStatement() instanceof SessionStatement)) {
+      state.tableLocks.renew(responder.continueWith(_ -> execute(template, parameters, null)));
+    } else if (AccessControl.needsAccountsAtToken(template.getStatement(), state)) {
       transaction.catalogChecks.readAccountsAtToken(
           responder.continueWith(_ -> authorizeAndExecute(template, parameters)));
     } else {
@@ -68,18 +81,52 @@ final class StatementDispatcher {
       AccessControl.checkStatement(statement, state);
     }
     AccessControl.checkAccessMode(statement, state);
-    if (state.isLoadingTable && readsRows(statement)) {
-      throw SqlError.unsupported("SELECT, UPDATE and DELETE between LOCK TABLES and UNLOCK TABLES");
+    if (state.exceedsUtf8mb3
+        && (statement instanceof DdlStatement || statement instanceof SessionStatement)) {
+      throw MalformedText.createError();
     }
+    if (transaction.readCut.needsBinding(statement)) {
+      transaction.readCut.bind(
+          responder.continueWith(_ -> authorizeAndExecute(template, parameters)));
+      return;
+    }
+    if (transaction.needsLongSnapshot()
+        && statement instanceof Select select
+        && select.hasTables()
+        && select.getLockClauses().isEmpty()
+        && !state.connection.isClosed()) {
+      beginLongSnapshot(() -> authorizeAndExecute(template, parameters));
+      return;
+    }
+    LockCalls lockCalls = LockCalls.find(statement, parameters, state, responder);
+    state.lockCalls = lockCalls;
+    if (lockCalls == null) {
+      runStatement(template, parameters);
+    } else {
+      lockCalls.runCalls(() -> runStatement(template, parameters));
+    }
+  }
+
+  private void runStatement(StatementTemplate template, @Nullable Object[] parameters) {
+    Statement statement = template.getStatement();
     ValueBudget.runLimited(() -> {
       switch (statement) {
         case SessionStatement session ->
             state.getWarnings().runCollecting(() -> executeSessionStatement(session, parameters));
+        case DdlStatement.SetUserDefault set -> {
+          DdlStatement ddl =
+              AccountDefaults.normalizeStatement(set, state.getSettings().getVariables());
+          commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
+        }
         case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
         case Statement query when MetadataQueries.showsNextIds(query, template.getDatabase()) ->
             new AutoIncrementStatements(state, responder)
                 .rewriteMetadataQuery(
-                    query, template.getDatabase(), select -> queries.run(select, parameters));
+                    query,
+                    template.getDatabase(),
+                    select ->
+                        queries.run(
+                            StatementTemplate.of(select, template.getDatabase()), parameters));
         case ShowStatement show when omitsSystemDatabase(show) ->
             queries.run(StatementTemplate.of(SHOW_USER_DATABASES), parameters);
         default -> queries.run(template, parameters);
@@ -95,6 +142,7 @@ final class StatementDispatcher {
 
   /** Leaves DDL running, as MySQL does when its client disconnects. */
   void interruptQuery() {
+    state.namedLocks.interruptAcquisition();
     queries.interrupt(ClusterError.INTERRUPTED.toException("Query execution was interrupted"));
   }
 
@@ -116,7 +164,7 @@ final class StatementDispatcher {
           if (state.connection.isDumpProgram() && !transaction.isOpen()) {
             // Whatever its options are, a dump reads one snapshot. It begins here, because
             // mysqldump ignores an error of the SHOW TABLES that follows.
-            transaction.beginLongSnapshot(responder.continueWith(_ -> responder.sendOk()));
+            beginLongSnapshot(responder::sendOk);
           } else {
             responder.sendOk();
           }
@@ -125,6 +173,10 @@ final class StatementDispatcher {
   }
 
   void killConnection(long id, boolean isQueryOnly) {
+    if (AccessControl.needsLeaseRenewal(state.getUser(), state)) {
+      responder.continueAfterLeaseRenewal(() -> killConnection(id, isQueryOnly));
+      return;
+    }
     Predicate<Principal> isPermitted = getConnectionFilter();
     Function<LoopState, List<Boolean>> killOnLoop =
         loop -> {
@@ -164,6 +216,8 @@ final class StatementDispatcher {
         killConnection(id == null ? 0 : Numbers.toSaturatedLong(id), kill.queryOnly());
       }
       case SessionStatement.LockTables lock -> lockTables(lock);
+      case SessionStatement.Do(List<Expression> values) ->
+          runAndSendOk(() -> values.forEach(new ConstantEvaluator(state, parameters)::evaluate));
       case SessionStatement.UnlockTables _ -> unlockTables();
       case SessionStatement.SetVariables set ->
           new VariableAssignment(state, responder).setVariables(set.settings(), parameters);
@@ -184,15 +238,20 @@ final class StatementDispatcher {
     if (begin.consistentSnapshot() && Boolean.FALSE.equals(begin.readOnly())) {
       throw SqlError.unsupported("READ WRITE with CONSISTENT SNAPSHOT, which runs on replicas");
     }
-    state.isLoadingTable = false;
-    transaction.commitKeepingCharacteristics(
-        responder.continueWith(_ -> {
+    Runnable start =
+        () -> {
           if (begin.consistentSnapshot()) {
-            transaction.beginLongSnapshot(responder.continueWith(_ -> recordLongSnapshotCut()));
-          } else {
-            runAndSendOk(() -> transaction.begin(begin.readOnly()));
+            beginLongSnapshot(responder::sendOk);
+            return;
           }
-        }));
+          transaction.begin(begin.readOnly());
+          if (transaction.needsLongSnapshot()) {
+            beginLongSnapshot(responder::sendOk);
+          } else {
+            responder.sendOk();
+          }
+        };
+    transaction.commitKeepingCharacteristics(responder.continueWith(_ -> releaseTableLocks(start)));
   }
 
   private void rollBack(boolean chain) {
@@ -204,15 +263,25 @@ final class StatementDispatcher {
     }
   }
 
-  private void recordLongSnapshotCut() {
+  private void beginLongSnapshot(Runnable next) {
+    if (transaction.readCut.isSet()) {
+      transaction.begin(true);
+      next.run();
+    } else {
+      transaction.beginLongSnapshot(responder.continueWith(_ -> recordLongSnapshotCut(next)));
+    }
+  }
+
+  private void recordLongSnapshotCut(Runnable next) {
     long position = transaction.getSnapshotPosition();
     Consumer<List<Long>> respond =
         logIndexes -> {
           longSnapshotCut = new Cut(position, logIndexes);
-          responder.sendOk();
+          responder.runGuarded(next);
         };
     // The snapshot is usable without the indexes; SHOW CUT then asks again.
-    state.loop.cluster.getLogIndexes(position, Callback.of(respond, _ -> responder.sendOk()));
+    state.loop.cluster.getLogIndexes(
+        position, Callback.of(respond, _ -> responder.runGuarded(next)));
   }
 
   /** Uses the newest accounts, so that an account that was just dropped cannot restore itself. */
@@ -234,24 +303,53 @@ final class StatementDispatcher {
   }
 
   private void executeDdl(DdlStatement statement, @Nullable String database) {
-    Consumer<Long> respond =
-        position -> {
-          state.raisePosition(position);
+    if (statement instanceof DdlStatement.AnalyzeTables analyze) {
+      runningDdl =
+          new TableAnalysis(state, responder, rows -> queries.run(rows, new Object[0]))
+              .start(analyze.tables(), database);
+      return;
+    }
+    Consumer<DdlResult> respond =
+        result -> {
+          state.raisePosition(result.position());
+          state.getWarnings().copyFrom(result.warnings());
           if (statement instanceof DdlStatement.DropDatabase drop
               && drop.name().equals(state.getDatabase())) {
             state.setDatabase(null);
           }
           new AutoIncrementStatements(state, responder)
-              .completeReset(statement, database, responder::sendOk);
+              .completeReset(statement, database, () -> acknowledgeDdl(statement, result));
         };
+    DdlStatement resolved =
+        statement instanceof DdlStatement.CreateView create
+            ? create.withCollation(state.getStatementCollation())
+            : statement;
     runningDdl =
         new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
-            .execute(statement, database, state.getUser(), responder.continueWith(respond));
+            .execute(resolved, database, state.getUser(), responder.continueWith(respond));
   }
 
-  /** A dump file locks each table only to load it faster. Other callers need real exclusion. */
+  private void acknowledgeDdl(DdlStatement statement, DdlResult result) {
+    String info = DdlResult.formatInfo(statement, result.warnings().getCount());
+    if (RevocationBarrier.isNeeded(statement)) {
+      Callback<Boolean> respond =
+          responder.continueWith(_ -> responder.sendOk(result.affectedRows(), 0, info));
+      new RevocationBarrier(
+              state.loop.loop,
+              state.server.options.peers(),
+              state.getCatalog(),
+              () -> respond.onSuccess(true))
+          .start();
+    } else {
+      responder.sendOk(result.affectedRows(), 0, info);
+    }
+  }
+
+  /** Only for dumps: other connections fail on a locked table, where MySQL makes them wait. */
   private void lockTables(SessionStatement.LockTables lock) {
-    if (!lock.write() && state.connection.isDumpProgram() && transaction.hasFixedCatalog()) {
+    if (!lock.write()
+        && state.connection.isDumpProgram()
+        && (transaction.hasFixedCatalog() || transaction.readCut.isSet())) {
       // The dump's snapshot gives it the consistency for which it locks.
       responder.sendOk();
       return;
@@ -260,7 +358,12 @@ final class StatementDispatcher {
       throw SqlError.unsupported(
           "LOCK TABLES; use SELECT ... FOR UPDATE, or START TRANSACTION WITH CONSISTENT SNAPSHOT");
     }
-    commitAndRun(() -> runAndSendOk(() -> state.isLoadingTable = true));
+    AccessControl.checkAccess(AccessLevel.READ_WRITE, state);
+    Runnable acquire =
+        () ->
+            state.tableLocks.acquire(
+                lock.tables(), responder.continueWith(_ -> responder.sendOk()));
+    commitAndRun(() -> releaseTableLocks(acquire));
   }
 
   /** Applications turn the checks off too, but only a dump file first saves them by these names. */
@@ -277,21 +380,21 @@ final class StatementDispatcher {
         && state.getCatalog().isVirtual(Catalog.SYSTEM_DATABASE.name());
   }
 
-  /** Such a statement could rely on the exclusion that {@link #lockTables} does not give. */
-  private static boolean readsRows(Statement statement) {
-    return statement instanceof Statement.Update
-        || statement instanceof Statement.Delete
-        || (statement instanceof Select select && select.from() != null);
-  }
-
   /** Commits only after {@link #lockTables}; a dump sends it inside its snapshot. */
   private void unlockTables() {
-    if (state.isLoadingTable) {
-      state.isLoadingTable = false;
-      commitAndRun(responder::sendOk);
-    } else {
+    if (state.tableLocks.isEmpty()) {
       responder.sendOk();
+    } else {
+      commitAndRun(() -> releaseTableLocks(responder::sendOk));
     }
+  }
+
+  private void releaseTableLocks(Runnable next) {
+    state.tableLocks.release(
+        responder.continueWith(position -> {
+          state.raisePosition(position);
+          next.run();
+        }));
   }
 
   private void showProcessList(boolean isFull, @Nullable Object[] parameters) {
@@ -310,7 +413,8 @@ final class StatementDispatcher {
   }
 
   private void showCut(@Nullable Object[] parameters) {
-    long snapshot = transaction.getSnapshotPosition();
+    NamedCut named = transaction.readCut.isSet() ? transaction.readCut.getCut() : null;
+    long snapshot = named == null ? transaction.getSnapshotPosition() : named.getPosition();
     long position = snapshot > 0 ? snapshot : state.loop.cluster.chooseCut(state.getPosition());
     Consumer<List<Long>> respond =
         logIndexes -> {
@@ -318,7 +422,9 @@ final class StatementDispatcher {
           queries.run(
               StatusQueries.showCut(position, state.encodeToken(position), logIndexes), parameters);
         };
-    if (longSnapshotCut != null && longSnapshotCut.position() == position) {
+    if (named != null) {
+      named.getLogIndexes(responder.continueWith(respond));
+    } else if (longSnapshotCut != null && longSnapshotCut.position() == position) {
       respond.accept(longSnapshotCut.logIndexes());
     } else {
       state.loop.cluster.getLogIndexes(position, responder.continueWith(respond));

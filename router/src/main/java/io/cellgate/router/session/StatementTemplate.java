@@ -1,9 +1,12 @@
 package io.cellgate.router.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cellgate.mysql.ResultColumns;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.MalformedText;
 import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.metadata.MetadataQueries;
@@ -13,7 +16,9 @@ import io.cellgate.sql.plan.PlanContext;
 import io.cellgate.sql.plan.Planner;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +88,11 @@ final class StatementTemplate {
   }
 
   static StatementTemplate of(Statement statement) {
-    return new StatementTemplate(new ParsedStatement(statement, 0, null), null);
+    return of(statement, null);
+  }
+
+  static StatementTemplate of(Statement statement, @Nullable String database) {
+    return new StatementTemplate(new ParsedStatement(statement, 0, null), database);
   }
 
   Statement getStatement() {
@@ -94,9 +103,30 @@ final class StatementTemplate {
     return parsed.parameterCount();
   }
 
-  /** Returns the token in the hint of a prepared statement. */
-  @Nullable String getPositionToken() {
-    return parsed.positionToken();
+  /** Returns the number of values that a client passes to the prepared statement. */
+  int getArgumentCount() {
+    return parsed.parameterCount() + (parsed.tokenParameterIndex() < 0 ? 0 : 1);
+  }
+
+  /** Returns the token in the hint of a prepared statement, which can be one of its arguments. */
+  @Nullable String getPositionToken(@Nullable Object[] arguments) {
+    if (parsed.tokenParameterIndex() < 0) {
+      return parsed.positionToken();
+    }
+    Object token = arguments[parsed.tokenParameterIndex()];
+    return token instanceof byte[] bytes ? new String(bytes, UTF_8) : Objects.toString(token, null);
+  }
+
+  /** Returns {@code arguments} without the token. */
+  @Nullable Object[] getParameters(@Nullable Object[] arguments) {
+    int tokenIndex = parsed.tokenParameterIndex();
+    if (tokenIndex < 0) {
+      return arguments;
+    }
+    @Nullable Object[] parameters = Arrays.copyOf(arguments, arguments.length - 1);
+    System.arraycopy(
+        arguments, tokenIndex + 1, parameters, tokenIndex, parameters.length - tokenIndex);
+    return parameters;
   }
 
   /** Returns the database that was current when the statement was parsed. */
@@ -106,11 +136,17 @@ final class StatementTemplate {
 
   /** Returns whether the statement reaches no shard whose guard would detect an old catalog. */
   boolean needsCurrentCatalog() {
-    return isMetadataQuery || getStatement() instanceof Statement.Explain;
+    return isMetadataQuery
+        || (getStatement() instanceof Statement.Explain explain && !explain.analyzes());
   }
 
   CompiledPlan getPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {
-    return bindPlan(catalog, parameters, state).compiled();
+    state.isDescribing = true;
+    try {
+      return bindPlan(catalog, parameters, state).compiled();
+    } finally {
+      state.isDescribing = false;
+    }
   }
 
   BoundPlan bindPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {
@@ -119,6 +155,17 @@ final class StatementTemplate {
             ? null
             : bindValues(getSignature(catalog, parameters.length, state), parameters, state);
     @Nullable Object[] values = binding == null ? parameters : binding.values();
+    if (state.exceedsUtf8mb3) {
+      List<BoundExpression> slots =
+          binding == null ? ParameterSlot.ofValues(values) : binding.expressions();
+      return new BoundPlan(
+          createPlan(
+              catalog,
+              MalformedText.markParameters(slots, values),
+              MalformedText.toMarkingCollation(state.getStatementCollation()),
+              state),
+          values);
+    }
     List<CompiledPlan> cachedPlans = plans;
     for (int index = 0; index < cachedPlans.size(); index++) {
       CompiledPlan cached = cachedPlans.get(index);
@@ -133,6 +180,7 @@ final class StatementTemplate {
         createPlan(
             catalog,
             binding == null ? ParameterSlot.ofValues(values) : binding.expressions(),
+            state.getStatementCollation(),
             state);
     if (compiled.plan().isCacheable() && !isMetadataQuery) {
       // The plan of a long snapshot's older catalog must not evict those of other connections.
@@ -156,7 +204,11 @@ final class StatementTemplate {
     CachedSignature cached = cachedSignature;
     if (cached == null || cached.catalogGeneration() != catalog.getGeneration()) {
       PlanContext context =
-          createContext(catalog, ParameterSlot.ofValues(new Object[parameterCount]), state);
+          createContext(
+              catalog,
+              ParameterSlot.ofValues(new Object[parameterCount]),
+              state.getStatementCollation(),
+              state);
       cached =
           new CachedSignature(
               Planner.deriveSignature(rewriteStatement(catalog, state), context),
@@ -167,8 +219,8 @@ final class StatementTemplate {
   }
 
   private CompiledPlan createPlan(
-      Catalog catalog, List<BoundExpression> parameters, SessionState state) {
-    PlanContext context = createContext(catalog, parameters, state);
+      Catalog catalog, List<BoundExpression> parameters, Collation collation, SessionState state) {
+    PlanContext context = createContext(catalog, parameters, collation, state);
     Plan plan = Planner.createPlan(rewriteStatement(catalog, state), context);
     state.server.counters.createdPlans.increment();
     return new CompiledPlan(
@@ -181,15 +233,9 @@ final class StatementTemplate {
   }
 
   private PlanContext createContext(
-      Catalog catalog, List<BoundExpression> parameters, SessionState state) {
-
+      Catalog catalog, List<BoundExpression> parameters, Collation collation, SessionState state) {
     return new PlanContext(
-        catalog,
-        database,
-        parameters,
-        state.getStatementCollation(),
-        state.getSettings().requiresFullGroupBy,
-        state);
+        catalog, database, parameters, collation, state.getSettings().requiresFullGroupBy, state);
   }
 
   private Statement rewriteStatement(Catalog catalog, SessionState state) {

@@ -9,11 +9,13 @@ import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.ast.TableSource.InlineColumn;
+import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the results of the SHOW statements that describe sessions and the router. */
@@ -115,6 +117,18 @@ final class StatusQueries {
             .mapToObj(shard -> createRow((long) shard, logIndexes.get(shard), position, token))
             .toList();
     return selectRows(columns, rows, null);
+  }
+
+  static Select showAnalyzedTables(List<TableDefinition> tables) {
+    return selectRows(
+        Stream.of("Table", "Op", "Msg_type", "Msg_text")
+            .map(StatusQueries::createTextColumn)
+            .toList(),
+        tables.stream()
+            .map(table ->
+                createRow(table.database() + "." + table.name(), "analyze", "status", "OK"))
+            .toList(),
+        null);
   }
 
   private static Select selectVariables(Map<String, Object> values, @Nullable Expression where) {

@@ -6,6 +6,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.CutOwner;
+import io.cellgate.core.shard.RetryState;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
@@ -36,6 +37,7 @@ public final class TransactionState {
   }
 
   final CatalogChecks catalogChecks;
+  public final ReadCut readCut;
 
   private final SessionState state;
   private final Savepoints savepoints = new Savepoints();
@@ -52,6 +54,8 @@ public final class TransactionState {
 
   /** The same object as {@link #session} if that runs on primaries, else null. */
   private @Nullable Transaction transaction;
+
+  private @Nullable RetryState retryState;
 
   /** The catalog at the cut of the open long snapshot, else null. Later DDL does not affect it. */
   private @Nullable Catalog snapshotCatalog;
@@ -80,6 +84,7 @@ public final class TransactionState {
   TransactionState(SessionState state) {
     this.state = state;
     this.catalogChecks = new CatalogChecks(state);
+    this.readCut = new ReadCut(state);
   }
 
   static DatabaseException createReadOnlyError() {
@@ -96,6 +101,10 @@ public final class TransactionState {
     return isPinned && transaction == null;
   }
 
+  boolean isLongSnapshot() {
+    return kind == Kind.LONG_SNAPSHOT;
+  }
+
   boolean hasUncommittedWrites() {
     return hasWritten && isOpen();
   }
@@ -107,11 +116,12 @@ public final class TransactionState {
 
   /** Returns the catalog with which the next statement is planned. */
   Catalog getCatalog() {
-    return snapshotCatalog == null ? state.getCatalog() : snapshotCatalog;
+    Catalog fixed = snapshotCatalog == null ? readCut.findCatalog() : snapshotCatalog;
+    return fixed == null ? state.getCatalog() : fixed;
   }
 
   boolean hasFixedCatalog() {
-    return snapshotCatalog != null;
+    return snapshotCatalog != null || readCut.findCatalog() != null;
   }
 
   int getStatusFlags() {
@@ -142,7 +152,7 @@ public final class TransactionState {
     if (isOpen()) {
       return kind != Kind.READ_WRITE;
     }
-    return characteristics.isReadOnly(state.getSettings());
+    return characteristics.isReadOnly(state.getSettings()) || readCut.isSet();
   }
 
   /** Returns whether a SELECT would now run on primaries. */
@@ -151,13 +161,14 @@ public final class TransactionState {
       return transaction != null;
     }
     SessionSettings settings = state.getSettings();
-    return settings.readsPrimaries || ((isOpen() || !settings.isAutocommit) && !isReadOnly());
+    return (settings.readsPrimaries || ((isOpen() || !settings.isAutocommit) && !isReadOnly()))
+        && !readCut.isSet();
   }
 
   /** Opens a transaction. {@code isReadOnly} is null if the statement names no access mode. */
   void begin(@Nullable Boolean isReadOnly) {
     boolean refusesWrites = isReadOnly == null ? isReadOnly() : isReadOnly;
-    if (refusesWrites || !state.hasAccess(AccessLevel.READ_WRITE)) {
+    if (refusesWrites || readCut.isSet() || !state.hasAccess(AccessLevel.READ_WRITE)) {
       kind = Kind.READ_ONLY;
     } else {
       acquirePermit(state.server.transactionPermits, "open read-write transactions");
@@ -168,7 +179,23 @@ public final class TransactionState {
             characteristics.getIsolation(state.getSettings()), refusesWrites);
   }
 
+  /** Returns whether {@code retain_snapshot} makes the open or next transaction a long snapshot. */
+  boolean needsLongSnapshot() {
+    SessionSettings settings = state.getSettings();
+    if (!settings.retainsSnapshot
+        || settings.readsPrimaries
+        || readCut.isSet()
+        || session != null
+        || isLost()) {
+      return false;
+    }
+    return isOpen()
+        ? kind == Kind.READ_ONLY && !hasSharedLocks
+        : !settings.isAutocommit && (isReadOnly() || !state.hasAccess(AccessLevel.READ_WRITE));
+  }
+
   void beginLongSnapshot(Callback<Long> callback) {
+
     acquirePermit(state.server.longSnapshotPermits, "long snapshots");
     kind = Kind.LONG_SNAPSHOT;
     Catalog cached = state.getCatalog();
@@ -207,6 +234,9 @@ public final class TransactionState {
     Plan.Access access = plan.getAccess();
     boolean writes = access != Plan.Access.READ;
     isQuery = access != Plan.Access.WRITE;
+    if (readCut.isSet()) {
+      readCut.checkStatement(plan);
+    }
     joinTransaction();
     if (access == Plan.Access.WRITE && isReadOnly()) {
       throw createReadOnlyError();
@@ -215,7 +245,11 @@ public final class TransactionState {
       prepareSharedLocks();
     }
     ShardSession current = session == null ? openSession(writes, catalog) : session;
-    if (state.getPosition() > Math.max(minPosition, current.getPosition())) {
+    ShardSession subset =
+        writes || state.getSettings().readShards.isEmpty()
+            ? null
+            : readCut.restrictToShards(plan, current);
+    if (state.getPosition() > Math.max(minPosition, current.getPosition()) && !readCut.isSet()) {
       throw ClusterError.NOT_FRESH.toException(
           "position_token is newer than this transaction's snapshot; start a new transaction");
     }
@@ -226,7 +260,7 @@ public final class TransactionState {
       transaction.setLockWaitTimeout(state.getSettings().lockWaitTimeoutNanos);
       statementSavepoint = transaction.createSavepoint();
     }
-    return current;
+    return subset == null ? current : subset;
   }
 
   /** Returns whether the statement that has begun must commit its own session. */
@@ -425,6 +459,12 @@ public final class TransactionState {
     SessionSettings settings = state.getSettings();
     Cluster cluster = state.loop.cluster;
     minPosition = Math.max(state.getPosition(), catalog.getPosition());
+    if (readCut.isSet()) {
+      if (refusal != null) {
+        throw refusal;
+      }
+      return attachSession(readCut.getCut().openSession());
+    }
     if (writes || readsPrimaries()) {
       if (refusal != null) {
         throw refusal;
@@ -434,7 +474,8 @@ public final class TransactionState {
               new TransactionOptions(
                   minPosition,
                   settings.lockWaitTimeoutNanos,
-                  characteristics.getIsolation(settings)));
+                  characteristics.getIsolation(settings),
+                  retryState));
       savepoints.setStartId(transaction.createSavepoint());
       return attachSession(transaction);
     }
@@ -470,6 +511,9 @@ public final class TransactionState {
 
   private void closeSession() {
     ShardSession closing = session;
+    if (transaction != null) {
+      retryState = transaction.getRetryState();
+    }
     session = null;
     transaction = null;
     snapshotCatalog = null;

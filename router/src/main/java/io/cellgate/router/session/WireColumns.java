@@ -76,8 +76,8 @@ final class WireColumns {
       case BIGINT -> type.length() > 0 ? type.length() : 20;
       case BIT -> type.getBitCount();
       case DECIMAL -> type.length() + pointLength + signLength;
-      case FLOAT -> 12;
-      case DOUBLE -> 22;
+      case FLOAT -> type.length() > 0 ? type.length() : 12;
+      case DOUBLE -> type.length() > 0 ? type.length() : 22;
       case CHAR, VARCHAR, TEXT, JSON -> (long) MAX_BYTES_PER_CHARACTER * type.length();
       case ENUM ->
           (long) MAX_BYTES_PER_CHARACTER

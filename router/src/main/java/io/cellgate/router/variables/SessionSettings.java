@@ -11,6 +11,7 @@ import io.cellgate.router.variables.SystemVariables.Definition;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Values;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,14 @@ public final class SessionSettings {
   public final IsolationLevel isolation;
   public final boolean readsPrimaries;
   public final Recency replicaRecency;
+  public final boolean retainsSnapshot;
+
+  /** Empty for none. */
+  public final String readCut;
+
+  /** Empty for all. Callers do not modify it. */
+  public final BitSet readShards;
+
   public final boolean keepsZeroAutoIncrement;
   public final boolean requiresFullGroupBy;
   public final long maxStalenessNanos;
@@ -58,6 +67,9 @@ public final class SessionSettings {
         getText(SystemVariables.READ_MODE).equals("strong")
             ? Recency.STRONG
             : Recency.ROUTER_WRITES;
+    retainsSnapshot = getLong(SystemVariables.RETAIN_SNAPSHOT) != 0;
+    readCut = getText(SystemVariables.READ_CUT);
+    readShards = CutVariables.parseShards(getText(SystemVariables.READ_SHARDS));
     keepsZeroAutoIncrement =
         getText(SystemVariables.SQL_MODE).contains(VariableValues.NO_AUTO_VALUE_ON_ZERO);
     requiresFullGroupBy =

@@ -31,9 +31,13 @@ public final class SystemVariables {
   static final String MAX_STALENESS = "max_staleness";
   static final String MAX_STATEMENT_TIME = "max_statement_time";
   public static final String POSITION_TOKEN = "position_token";
+  static final String READ_CUT = "read_cut";
   static final String READ_MODE = "read_mode";
+  static final String READ_SHARDS = "read_shards";
+  static final String RETAIN_SNAPSHOT = "retain_snapshot";
   static final String SELECT_LIMIT = "sql_select_limit";
   static final String SQL_MODE = "sql_mode";
+  static final String STATISTICS_RECALCULATION = "innodb_stats_auto_recalc";
   static final String TRACKED_VARIABLES = "session_track_system_variables";
   static final String TRANSACTION_ISOLATION = "transaction_isolation";
   static final String TRANSACTION_READ_ONLY = "transaction_read_only";
@@ -43,7 +47,7 @@ public final class SystemVariables {
   /**
    * Dump files set these for replication and statistics, which cellgate lacks. SET ignores them.
    */
-  static final Set<String> GLOBALS_OF_DUMPS = Set.of("gtid_purged", "innodb_stats_auto_recalc");
+  static final Set<String> GLOBALS_OF_DUMPS = Set.of("gtid_purged", STATISTICS_RECALCULATION);
 
   private static final long SECONDS_PER_YEAR = 31_536_000;
   private static final long EIGHT_HOURS_SECONDS = 28_800;
@@ -83,6 +87,9 @@ public final class SystemVariables {
         READ_MODE, "replica", VariableValues.acceptOneOf("replica", "strong", "primary"));
     defineVariable(MAX_STALENESS, "5s", VariableValues::convertStaleness);
     defineVariable(POSITION_TOKEN, "", VariableValues::convertText);
+    defineVariable(READ_CUT, "", CutVariables::convertName);
+    defineVariable(READ_SHARDS, "", CutVariables::convertShards);
+    defineBoolean(RETAIN_SNAPSHOT, false);
     defineBoolean(AUTOCOMMIT, true);
     defineBoolean(TRANSACTION_READ_ONLY, false);
     defineVariable(
@@ -96,6 +103,8 @@ public final class SystemVariables {
     defineInteger(MAX_EXECUTION_TIME, 0, 0, 1000 * SECONDS_PER_YEAR);
     defineVariable(MAX_STATEMENT_TIME, "0", VariableValues::convertSeconds);
     defineVariable(SELECT_LIMIT, VariableValues.NO_ROW_LIMIT, VariableValues::convertRowLimit);
+    defineInteger("group_concat_max_len", 1024, 4, Long.MAX_VALUE);
+    defineInteger("cte_max_recursion_depth", 1000, 0, 0xFFFF_FFFFL);
     defineInteger(WAIT_TIMEOUT, EIGHT_HOURS_SECONDS, 1, SECONDS_PER_YEAR);
     defineVariable(SQL_MODE, VariableValues.DEFAULT_SQL_MODE, VariableValues::convertSqlMode);
     defineVariable(
@@ -153,7 +162,7 @@ public final class SystemVariables {
     constants.put("collation_server", Collation.DEFAULT.getName());
     constants.put("connect_timeout", limits.loginTimeout().toSeconds());
     constants.put("gtid_mode", "OFF");
-    constants.put("innodb_stats_auto_recalc", 0L);
+    constants.put(STATISTICS_RECALCULATION, 0L);
     constants.put("have_ssl", options.tls() == null ? "DISABLED" : "YES");
     constants.put("hostname", options.routerId());
     constants.put("init_connect", "");

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.router.session.AccessControl;
 import io.cellgate.router.session.ConstantEvaluator;
+import io.cellgate.router.session.ReadCut;
 import io.cellgate.router.session.Responder;
 import io.cellgate.router.session.SessionState;
 import io.cellgate.router.session.TransactionCharacteristics;
@@ -70,6 +71,11 @@ public final class VariableAssignment {
 
   private void addSystemValue(String name, Scope scope, @Nullable Object value) {
     if (scope == Scope.GLOBAL && SystemVariables.GLOBALS_OF_DUMPS.contains(name)) {
+      AccessControl.checkAccess(AccessLevel.ADMIN, state);
+      if (name.equals(SystemVariables.STATISTICS_RECALCULATION)) {
+        VariableValues.acceptOnlyInteger(0)
+            .convert(name, VariableValues.convertBoolean(name, value));
+      }
       return;
     }
     if (scope == Scope.GLOBAL) {
@@ -145,7 +151,18 @@ public final class VariableAssignment {
 
   private void applyValues() {
     SessionSettings current = state.getSettings();
+    boolean assignsCut = assignedNames.contains(SystemVariables.READ_CUT);
+    if (!current.readCut.isEmpty() && "".equals(systemValues.get(SystemVariables.READ_CUT))) {
+      systemValues.putIfAbsent(SystemVariables.READ_SHARDS, "");
+    }
     SessionSettings changed = current.withValues(systemValues);
+    transaction.readCut.checkShards(changed.readShards);
+    if (assignsCut
+        && transaction.isOpen()
+        && !(current.readCut.isEmpty() && changed.readCut.isEmpty())) {
+      throw SqlError.TRANSACTION_IN_PROGRESS.toException(
+          "read_cut can't be set while a transaction is in progress; COMMIT or ROLLBACK first");
+    }
     if (changed.readsPrimaries && !current.readsPrimaries) {
       AccessControl.checkAccess(AccessLevel.READ_WRITE, state);
     }
@@ -157,15 +174,22 @@ public final class VariableAssignment {
       throw SqlError.TRANSACTION_IN_PROGRESS.toException(
           "read_mode and max_staleness can't be tightened after a transaction has chosen its cut");
     }
-    if (changed.isAutocommit && !current.isAutocommit) {
-      transaction.commitKeepingCharacteristics(responder.continueWith(_ -> storeValues(changed)));
+    if (assignsCut && !changed.readCut.isEmpty()) {
+      transaction.readCut.findBinding(
+          changed.readCut, responder.continueWith(binding -> storeValues(changed, binding)));
+    } else if (changed.isAutocommit && !current.isAutocommit) {
+      transaction.commitKeepingCharacteristics(
+          responder.continueWith(_ -> storeValues(changed, null)));
     } else {
-      storeValues(changed);
+      storeValues(changed, null);
     }
   }
 
-  private void storeValues(SessionSettings settings) {
+  private void storeValues(SessionSettings settings, ReadCut.@Nullable Binding binding) {
     state.userVariables.assignValues(userValues);
+    if (assignedNames.contains(SystemVariables.READ_CUT)) {
+      transaction.readCut.setBinding(binding);
+    }
     state.setSettings(settings, assignedNames);
     if (!transaction.isOpen()) {
       transaction.setCharacteristics(characteristics);

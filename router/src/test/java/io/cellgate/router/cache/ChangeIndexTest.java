@@ -54,16 +54,11 @@ class ChangeIndexTest {
   }
 
   @Test
-  void permitsOneRefreshOfShardAtOnce() {
-    index.recordRead(0);
-    assertThat(index.tryStartRefresh(0)).isFalse();
-    index.recordRead(0);
-    assertThat(index.tryStartRefresh(0)).isTrue();
-    index.recordRead(0);
-    index.recordRead(0);
-    assertThat(index.tryStartRefresh(0)).isFalse();
-    index.endRefresh(0);
-    assertThat(index.tryStartRefresh(0)).isTrue();
+  void permitsOnePollerAtOnce() {
+    assertThat(index.tryStartPolling()).isTrue();
+    assertThat(index.tryStartPolling()).isFalse();
+    index.stopPolling();
+    assertThat(index.tryStartPolling()).isTrue();
   }
 
   @Test

@@ -99,7 +99,8 @@ class RecoveryDetectorTest {
     for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis += 20) {
       isRecovering =
           detector.checkRecovery(
-              List.of(new ShardRoute(primaryIndex, replicas, 0)), MILLISECONDS.toNanos(nowMillis));
+              List.of(new ShardRoute(primaryIndex, replicas, REPLICAS, 0)),
+              MILLISECONDS.toNanos(nowMillis));
     }
     return isRecovering;
   }

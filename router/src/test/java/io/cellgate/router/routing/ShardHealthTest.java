@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.core.topology.Topology;
 import io.cellgate.router.routing.ShardRoute.Rank;
 import io.cellgate.transport.protocol.ReplicaReport;
 import java.util.List;
@@ -18,7 +19,7 @@ class ShardHealthTest {
 
   @Test
   void laggingOnlyReplicaIsLeftOutAfterAGracePeriod() {
-    ShardHealth health = new ShardHealth(REPLICAS, "c", 0);
+    ShardHealth health = new ShardHealth(new Topology(1, 1, REPLICAS, List.of()), 0, "c", 0);
     recordReport(health, 0, 1000, 1000, 1000, 1000, 1000);
     assertThat(recordReport(health, 100, 3000, 3000, 3000, 3000, 1000).getRank(4, toNanos(3000)))
         .isEqualTo(Rank.LOCAL_REPLICA_AFTER_WAIT);
@@ -32,7 +33,7 @@ class ShardHealthTest {
 
   @Test
   void siteCutFollowsTheLocalReplicaNotThePrimary() {
-    ShardHealth health = new ShardHealth(REPLICAS, "a", 0);
+    ShardHealth health = new ShardHealth(new Topology(1, 1, REPLICAS, List.of()), 0, "a", 0);
     ShardRoute route = recordReport(health, 0, 1020, 1000, 1000, 1000, 1000);
     assertThat(route.primaryIndex()).isZero();
     assertThat(route.getRank(0, 1)).isEqualTo(Rank.LOCAL_PRIMARY);
@@ -41,7 +42,7 @@ class ShardHealthTest {
 
   @Test
   void unresponsiveReplicasBecomeUnusableAndTheShardKeepsItsPosition() {
-    ShardHealth health = new ShardHealth(REPLICAS, "b", 0);
+    ShardHealth health = new ShardHealth(new Topology(1, 1, REPLICAS, List.of()), 0, "b", 0);
     recordReport(health, 0, 1000, 1000, 1000, 1000, 1000);
     assertThat(health.computeRoute(toNanos(500)).getRank(2, 1)).isEqualTo(Rank.UNRESPONSIVE);
     ShardRoute route = health.computeRoute(toNanos(2500));
@@ -54,7 +55,7 @@ class ShardHealthTest {
     for (int index = 0; index < closedMillis.length; index++) {
       long position = toNanos(closedMillis[index]);
       health.record(
-          index, new ReplicaReport(true, 1, 0, position, position, 0), toNanos(nowMillis));
+          index, new ReplicaReport(true, 1, 0, true, position, position, 0), toNanos(nowMillis));
     }
     return health.computeRoute(toNanos(nowMillis));
   }

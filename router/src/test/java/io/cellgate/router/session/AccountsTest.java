@@ -5,7 +5,6 @@ import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.Sql.queryRow;
 import static io.cellgate.router.session.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.mysql.cj.jdbc.JdbcConnection;
 import java.sql.Connection;
@@ -111,7 +110,6 @@ class AccountsTest extends SessionFixture {
   void droppedAccountLosesItsRightsOnOpenConnectionsOfAnotherRouter() throws SQLException {
     Connection reader = createAccount("SELECT");
     execute(server.connect(server.startRouter(SessionLimits.DEFAULT, null)), "DROP USER ann");
-    TestServer.waitUntil(() -> catchThrowable(() -> execute(reader, TOTAL)) != null);
     assertFails(reader, TOTAL, 1142);
     assertFails(reader, "SHOW TABLES", 1142);
   }

@@ -94,6 +94,10 @@ final class ObservedCluster implements Cluster {
         new Opening(Kind.TRANSACTION, options.minPosition(), options.lockWaitTimeoutNanos()));
   }
 
+  void advancePosition(long distance) {
+    cluster.advancePosition(distance);
+  }
+
   @Override
   public long chooseCut(long minPosition) {
     return cluster.chooseCut(minPosition);

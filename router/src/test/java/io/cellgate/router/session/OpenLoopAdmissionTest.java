@@ -32,6 +32,9 @@ class OpenLoopAdmissionTest {
   private int commandsPerIdleConnection = 10;
   private long thinkTimeNanos = MILLISECONDS.toNanos(1);
   private long commandCount;
+  private long requestNanos = REQUEST_NANOS;
+  private int requestsPerWrite = Integer.MAX_VALUE;
+  private long admittedWriteCount;
 
   @Test
   void refusesHalfASecondIntoASurgeButAdmitsOneInSixteen() {
@@ -114,6 +117,30 @@ class OpenLoopAdmissionTest {
   }
 
   @Test
+  void writesKeepTheirServedRateWhenTwiceAsMuchIsOffered() {
+    requestsPerWrite = 16;
+    runNormalLoad();
+    // Refusals are cheaper, so the loop that was saturated now handles twice as many requests.
+    runBatches(LONG_BATCH, 1000);
+    requestNanos /= 2;
+    runBatches(2 * LONG_BATCH, 2000);
+    long previousWriteCount = admittedWriteCount;
+
+    assertThat(runBatches(2 * LONG_BATCH, 1000)).isGreaterThan(88);
+    long servedWriteCount = MILLISECONDS.toNanos(1000) / REQUEST_NANOS / requestsPerWrite;
+    assertThat((double) (admittedWriteCount - previousWriteCount) / servedWriteCount)
+        .isBetween(0.9, 1.1);
+  }
+
+  @Test
+  void loadOfOnlyWritesIsShedLikeReads() {
+    requestsPerWrite = 1;
+    startOverload();
+
+    assertThat(runBatches(LONG_BATCH, 1000)).isBetween(93, 94);
+  }
+
+  @Test
   void queuesDuringARecovery() {
     startOverload();
     isClusterRecovering = true;
@@ -191,8 +218,11 @@ class OpenLoopAdmissionTest {
       for (int request = 0; request < batchSize; request++) {
         boolean wasIdle = ++commandCount % commandsPerIdleConnection == 0;
         admission.recordCommand(wasIdle ? MILLISECONDS.toNanos(5000) : thinkTimeNanos);
-        refusalCount += admission.findRefusal(false) == null ? 0 : 1;
-        loop.advanceTime(REQUEST_NANOS);
+        boolean writes = commandCount % requestsPerWrite == 0;
+        boolean isAdmitted = admission.findRefusal(writes) == null;
+        refusalCount += isAdmitted ? 0 : 1;
+        admittedWriteCount += writes && isAdmitted ? 1 : 0;
+        loop.advanceTime(requestNanos);
       }
       requestCount += batchSize;
       loop.runNextTask();

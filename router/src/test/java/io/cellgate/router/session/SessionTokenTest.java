@@ -6,12 +6,16 @@ import static io.cellgate.router.session.Sql.queryRow;
 import static io.cellgate.router.session.Sql.queryRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.mysql.cj.jdbc.JdbcConnection;
+import com.mysql.cj.protocol.ServerSessionStateController.SessionStateChangesListener;
 import io.cellgate.core.position.PositionToken;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +24,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SessionTokenTest extends SessionFixture {
   private static final String TOKEN = "SELECT @@position_token";
+
+  /** Connector/J references its listeners weakly, and fails once one has been collected. */
+  private final List<SessionStateChangesListener> listeners = new ArrayList<>();
 
   @Test
   void connectionReadsAtOrAboveItsOwnWrites() throws SQLException {
@@ -48,6 +55,29 @@ class SessionTokenTest extends SessionFixture {
     }
     assertThat(cluster.openings.stream().map(ObservedCluster.Opening::minPosition))
         .containsExactly(1000L, 2000L, 2001L, 2002L);
+  }
+
+  @Test
+  void preparedStatementTakesTokenAsParameter() throws SQLException {
+    String query = "SELECT /*+ POSITION_TOKEN(?) */ quantity FROM stock WHERE id = ?";
+    try (PreparedStatement statement =
+        server.connectWithOptions("mysql", "useServerPrepStmts=true").prepareStatement(query)) {
+      for (int id = 1; id <= 3; id++) {
+        statement.setString(1, id == 2 ? null : encodeToken(1000L * id));
+        statement.setInt(2, id);
+        try (ResultSet rows = statement.executeQuery()) {
+          assertThat(rows.next()).isTrue();
+          assertThat(rows.getInt(1)).isEqualTo(10 * id);
+        }
+      }
+      assertThat(cluster.openings.stream().map(ObservedCluster.Opening::minPosition))
+          .containsExactly(1000L, 1000L, 3000L);
+
+      statement.setInt(1, 5);
+      assertThatThrownBy(statement::executeQuery).hasMessageContaining("token");
+    }
+    assertThatThrownBy(() -> execute(connection, "SELECT /*+ POSITION_TOKEN(?) */ 1"))
+        .hasMessageContaining("token");
   }
 
   @Test
@@ -144,13 +174,15 @@ class SessionTokenTest extends SessionFixture {
     assertThat(contentOf(file.toFile(), UTF_8)).hasLineCount(5);
   }
 
-  private static List<List<String>> trackChanges(Connection connection) throws SQLException {
+  private List<List<String>> trackChanges(Connection connection) throws SQLException {
     List<List<String>> changes = new ArrayList<>();
+    SessionStateChangesListener listener =
+        state -> state.getSessionStateChangesList().forEach(c -> changes.add(c.getValues()));
+    listeners.add(listener);
     connection
         .unwrap(JdbcConnection.class)
         .getServerSessionStateController()
-        .addSessionStateChangesListener(
-            state -> state.getSessionStateChangesList().forEach(c -> changes.add(c.getValues())));
+        .addSessionStateChangesListener(listener);
     return changes;
   }
 

@@ -9,6 +9,7 @@ import io.cellgate.core.runtime.Counters;
 import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.netty.channel.ReflectiveChannelFactory;
+import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -32,7 +33,7 @@ final class TestServer implements AutoCloseable {
   final ObservedCluster cluster;
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final EventLoops loops = new EventLoops("sql-test", 1, fatalErrors::add);
-  private final List<SqlServer> routers = new ArrayList<>();
+  private final List<SqlServer> routers = new CopyOnWriteArrayList<>();
   private final List<Connection> connections = new ArrayList<>();
   private final int firstPort;
 
@@ -46,10 +47,22 @@ final class TestServer implements AutoCloseable {
 
   /** Starts another router, with its own catalog and plan caches, and returns its port. */
   int startRouter(SessionLimits limits, Path readLog) {
+    return startRouter(limits, readLog, null);
+  }
+
+  int startRouter(SessionLimits limits, Path readLog, SslContext tls) {
     NettyEventLoop loop = loops.getLoops().getFirst();
     SqlServerOptions options =
         new SqlServerOptions(
-            CLUSTER_ID, "router", PasswordHash.compute(PASSWORD), null, false, limits, readLog);
+            CLUSTER_ID,
+            "router",
+            PasswordHash.compute(PASSWORD),
+            tls,
+            tls != null,
+            limits,
+            readLog,
+            System::nanoTime,
+            this::confirmCatalog);
     SqlServer router = new SqlServer(options, List.of(new SqlLoop(loop, cluster)), counters);
     routers.add(router);
     return router
@@ -58,6 +71,14 @@ final class TestServer implements AutoCloseable {
             new ReflectiveChannelFactory<>(EventLoops.getServerChannelType()),
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
         .getPort();
+  }
+
+  ClientGate getGate() {
+    return routers.getFirst().getGate();
+  }
+
+  private boolean confirmCatalog(long generation, long position) {
+    return routers.stream().allMatch(router -> router.requestCatalog(generation, position));
   }
 
   Connection connect() throws SQLException {

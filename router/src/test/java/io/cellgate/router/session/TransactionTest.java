@@ -239,8 +239,6 @@ class TransactionTest extends SessionFixture {
         "SET @OLD_UNIQUE_CHECKS = @@UNIQUE_CHECKS, @OLD_FOREIGN_KEY_CHECKS = @@FOREIGN_KEY_CHECKS",
         "LOCK TABLES stock WRITE");
     execute(connection, "INSERT INTO stock VALUES (4, 40)");
-    assertFails(connection, TOTAL, 1235);
-    assertFails(connection, INCREMENT, 1235);
     execute(connection, "UNLOCK TABLES", INCREMENT);
     assertFails(connection, "LOCK TABLES stock READ", 1235);
   }

@@ -3,15 +3,22 @@ package io.cellgate.server.admin;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.cellgate.server.config.Faults;
+import io.cellgate.server.config.PlacementMap;
+import java.util.List;
 import java.util.Set;
 
 /**
  * A JSON message on {@code Service.ADMIN}. Each is answered in order by an {@link AdminReply}. Any
- * cluster member may ask for status; all else is for the operator only.
+ * cluster member may send those that are {@link FromAnyMember}; all else is for the operator only.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
   @JsonSubTypes.Type(AdminRequest.GetStatus.class),
+  @JsonSubTypes.Type(AdminRequest.ConfirmCatalog.class),
+  @JsonSubTypes.Type(AdminRequest.SyncPlacement.class),
+  @JsonSubTypes.Type(AdminRequest.StartMoves.class),
+  @JsonSubTypes.Type(AdminRequest.DeleteReplicas.class),
+  @JsonSubTypes.Type(AdminRequest.Repair.class),
   @JsonSubTypes.Type(AdminRequest.SetFaults.class),
   @JsonSubTypes.Type(AdminRequest.SetDraining.class),
   @JsonSubTypes.Type(AdminRequest.SetAddress.class),
@@ -19,7 +26,30 @@ import java.util.Set;
   @JsonSubTypes.Type(AdminRequest.AcceptDataLoss.class)
 })
 public sealed interface AdminRequest {
-  record GetStatus() implements AdminRequest {}
+  sealed interface FromAnyMember extends AdminRequest {}
+
+  record GetStatus() implements FromAnyMember {}
+
+  /** Fails, and starts a read at {@code position}, unless the router has {@code generation}. */
+  record ConfirmCatalog(long generation, long position) implements FromAnyMember {}
+
+  /**
+   * Merges {@code updates}. The reply has a {@link PlacementReport} instead of a status. {@code
+   * digest} is that of the sender's whole map.
+   */
+  record SyncPlacement(PlacementMap updates, long digest) implements FromAnyMember {}
+
+  /**
+   * The primaries on the node check and append those of {@code proposals} that are for their
+   * shards.
+   */
+  record StartMoves(List<PlacementMap.Shard> proposals) implements FromAnyMember {}
+
+  /** Permits the deletion of those of {@code ids} that the node knows to be retired. */
+  record DeleteReplicas(Set<String> ids) implements FromAnyMember {}
+
+  /** Makes the controller replace the nodes that are down now, without {@code replace_after}. */
+  record Repair() implements AdminRequest {}
 
   record SetFaults(Faults faults) implements AdminRequest {}
 
@@ -31,5 +61,5 @@ public sealed interface AdminRequest {
   record TransferPrimary(int shard, int replicaIndex) implements AdminRequest {}
 
   /** Applies to those of {@code shards} that the node hosts. */
-  record AcceptDataLoss(Set<Integer> shards) implements AdminRequest {}
+  record AcceptDataLoss(Set<Integer> shards, long clusterPosition) implements AdminRequest {}
 }

@@ -7,39 +7,106 @@ import io.cellgate.node.NodeStatus;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Faults;
+import io.cellgate.server.config.Placement;
 import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.transport.netty.Credentials;
+import io.cellgate.transport.netty.InjectedLinks.SiteLink;
+import io.cellgate.transport.netty.Peer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 
 /** Status, faults and operator commands for a running cluster. Calls block and are thread-safe. */
 public final class ClusterAdmin implements AutoCloseable {
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
 
-  private final ClusterConfig config;
+  /** A few are enough, since the processes' maps differ only for moments. */
+  private static final int MAX_PULL_COUNT = 8;
+
+  private final PlacementView view;
   private final AdminClient client;
+  private final PlacementExchange exchange;
   private final boolean isOperator;
 
   public ClusterAdmin(ClusterConfig config) {
-    this(config, config.createCredentials(Credentials.OPERATOR_ID));
+    this(new PlacementView(config));
   }
 
-  /** Connects as {@code credentials}. A cluster process can only read status. */
-  public ClusterAdmin(ClusterConfig config, Credentials credentials) {
-    this.config = config;
+  private ClusterAdmin(PlacementView view) {
+    this(view, createOperatorCredentials(view));
+  }
+
+  /**
+   * Connects as {@code credentials}. A cluster process can only send {@link
+   * AdminRequest.FromAnyMember}.
+   */
+  public ClusterAdmin(PlacementView view, Credentials credentials) {
+    this.view = view;
     this.client = new AdminClient(credentials);
+    this.exchange = new PlacementExchange(view, client);
     this.isOperator = credentials.localId().equals(Credentials.OPERATOR_ID);
+  }
+
+  /** Returns the operator's credentials, with addresses that follow {@code view}. */
+  public static Credentials createOperatorCredentials(PlacementView view) {
+    Map<String, Peer> peers = new ConcurrentHashMap<>();
+    view.addListener(config -> peers.putAll(config.getPeers()));
+    return view.getConfig().createCredentials(Credentials.OPERATOR_ID, peers);
+  }
+
+  /** Returns the newest configuration that this client has learned. */
+  public ClusterConfig getConfig() {
+    return view.getConfig();
+  }
+
+  public PlacementView getView() {
+    return view;
+  }
+
+  public PlacementExchange getExchange() {
+    return exchange;
+  }
+
+  /** Asks the running processes for the changes since the topology file, and returns the result. */
+  public ClusterConfig refreshConfig() {
+    exchange.pull(PlacementExchange.selectWitnessIds(getConfig()));
+    return getConfig();
   }
 
   public ClusterStatus getStatus() {
     Map<String, AdminReply> replies =
-        client.sendRequest(config.getProcessIds(), new AdminRequest.GetStatus());
+        client.sendRequest(getConfig().getProcessIds(), new AdminRequest.GetStatus());
+    long digest = view.getDigest();
+    exchange.pull(
+        replies.entrySet().stream()
+            .filter(reply ->
+                isOperator
+                    && reply.getValue().status() != null
+                    && reply.getValue().placementDigest() != digest)
+            .map(Map.Entry::getKey)
+            .limit(MAX_PULL_COUNT)
+            .toList());
+    ClusterConfig config = getConfig();
+    replies.putAll(
+        client.sendRequest(
+            config.getProcessIds().stream().filter(id -> !replies.containsKey(id)).toList(),
+            new AdminRequest.GetStatus()));
     return new StatusAssembler(config, replies, isOperator).assembleStatus();
+  }
+
+  /**
+   * Returns whether each of {@code ids} executes {@code request}, and knows the same processes and
+   * replicas.
+   */
+  public boolean isConfirmedByAll(
+      Collection<String> ids, AdminRequest request, long placementDigest) {
+    return client.sendRequest(ids, request).values().stream()
+        .allMatch(reply -> reply.status() != null && reply.placementDigest() == placementDigest);
   }
 
   /** Returns the status of those of {@code ids} that answer. */
@@ -61,7 +128,7 @@ public final class ClusterAdmin implements AutoCloseable {
     client
         .sendRequest(ids, request)
         .forEach((id, reply) -> {
-          if (reply.status() == null) {
+          if (!reply.error().isEmpty()) {
             errors.put(id, reply.error());
           }
         });
@@ -83,8 +150,20 @@ public final class ClusterAdmin implements AutoCloseable {
 
   /** Cuts {@code site} off from the others. Clients and admin commands still reach it. */
   public void partitionSite(String site) {
-    config.getProcessIds(site);
+    getConfig().getProcessIds(site);
     updateFaults(faults -> faults.withPartition(site));
+  }
+
+  /**
+   * Stalls the traffic from {@code fromSite} to {@code toSite}, and unless {@code oneWay}, back.
+   */
+  public void partitionBetween(String fromSite, String toSite, boolean oneWay) {
+    getConfig().getProcessIds(fromSite);
+    getConfig().getProcessIds(toSite);
+    SiteLink link = new SiteLink(fromSite, toSite);
+    updateFaults(faults ->
+        faults.withBlockedLinks(
+            oneWay ? List.of(link) : List.of(link, new SiteLink(toSite, fromSite))));
   }
 
   /** Delays the apply of a replica or of all of a node's, or a router's RESOLVE after PREPARE. */
@@ -93,13 +172,13 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   public void setLag(List<String> ids, Duration delay) {
-    ids.forEach(id -> config.getProcess(config.getTopology().getProcessId(id)));
+    ids.forEach(id -> getConfig().getProcess(getConfig().getTopology().getProcessId(id)));
     updateFaults(faults -> faults.withLag(ids, delay));
   }
 
-  /** Adds {@code delay} to each fsync of a node's log. */
-  public void setSyncDelay(String nodeId, Duration delay) {
-    ProcessConfig node = config.getNode(nodeId);
+  /** Adds {@code delay} to each disk read and sync of a node, one at a time. */
+  public void setDiskDelay(String nodeId, Duration delay) {
+    ProcessConfig node = getConfig().getNode(nodeId);
     updateFaults(faults -> faults.withSyncDelay(node.id(), delay));
   }
 
@@ -109,7 +188,11 @@ public final class ClusterAdmin implements AutoCloseable {
 
   /** Makes {@code replica} its shard's primary. */
   public void movePrimary(ReplicaSpec replica) {
-    List<ReplicaSpec> replicas = config.getReplicas(replica.shard());
+    List<ReplicaSpec> replicas = getConfig().getReplicas(replica.shard());
+    if (replicas.size() > Placement.REPLICA_COUNT) {
+      throw new CommandException(
+          "a replica of shard " + replica.shard() + " is being moved; try again afterwards");
+    }
     Polling.waitUntilResolved(
         replica.id() + " did not become primary",
         TRANSFER_TIMEOUT,
@@ -134,9 +217,10 @@ public final class ClusterAdmin implements AutoCloseable {
           if (state.role() == NodeStatus.Role.PRIMARY) {
             return List.of();
           }
-          if (state.replication().primaryIndex() >= 0) {
+          int primaryIndex = state.replication().primaryIndex();
+          if (primaryIndex >= 0 && primaryIndex < replicas.size()) {
             sendRequest(
-                List.of(replicas.get(state.replication().primaryIndex()).nodeId()),
+                List.of(replicas.get(primaryIndex).nodeId()),
                 new AdminRequest.TransferPrimary(replica.shard(), replicas.indexOf(replica)));
           }
           return List.of(("its role is " + state.role() + ". " + problem).strip());
@@ -168,16 +252,16 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   private synchronized void updateFaults(UnaryOperator<Faults> update) {
-    if (!config.getSettings().allowFaults()) {
+    if (!getConfig().getSettings().allowFaults()) {
       throw new CommandException(
-          "fault injection is disabled: allow_faults is false in " + config.getFile());
+          "fault injection is disabled: allow_faults is false in " + getConfig().getFile());
     }
-    Faults faults = update.apply(Faults.read(config));
-    faults.write(config);
-    List<String> ids = config.getProcessIds();
+    Faults faults = update.apply(Faults.read(getConfig()));
+    faults.write(getConfig());
+    List<String> ids = getConfig().getProcessIds();
     Map<String, String> errors = sendRequest(ids, new AdminRequest.SetFaults(faults));
     if (errors.size() == ids.size() && !faults.equals(Faults.NONE)) {
-      Faults.NONE.write(config);
+      Faults.NONE.write(getConfig());
       throw new CommandException(
           "no process answered:" + Polling.formatProblems(formatErrors(errors)));
     }

@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of every process and replica; the output of {@code cluster status --json}.
  *
- * @param replicas by shard, and each shard's in order of preference as primary
+ * @param replicas by shard, and each shard's in order of preference as primary; an incoming one is
+ *     last
  */
 public record ClusterStatus(
     String clusterId, List<Router> routers, List<Node> nodes, List<Replica> replicas) {
   public enum Role {
     PRIMARY,
     REPLICA,
+    LEARNER,
     RECOVERING,
     DOWN;
 
@@ -48,6 +50,7 @@ public record ClusterStatus(
       int httpPort,
       @Nullable Long pid,
       @Nullable Long cutAgeMillis,
+      String lastRefusal,
       String problem,
       @Nullable ProcessStatus process) {}
 
@@ -56,6 +59,10 @@ public record ClusterStatus(
    *
    * @param shard null if it hosts several replicas
    * @param role recovering if any of its replicas is, and otherwise primary if any is
+   * @param readLatencyMicros the highest 98th percentile that a router of its site measures
+   * @param slowness why its peers or its site's routers avoid it; empty if they do not
+   * @param leaving whether it is being removed
+   * @param stopProblem what would be lost if it alone stopped now; empty if nothing
    */
   public record Node(
       String id,
@@ -71,13 +78,18 @@ public record ClusterStatus(
       long readsServed,
       @Nullable Long lagMillis,
       int inDoubtCount,
+      @Nullable Long readLatencyMicros,
       String problem,
+      String slowness,
+      String stopProblem,
+      boolean leaving,
       @Nullable ProcessStatus process) {}
 
   /**
    * One replica.
    *
-   * @param lagMillis how far its closed position is behind the highest of its shard
+   * @param lagMillis how far its closed position is behind the highest of its shard, plus the age
+   *     of that if it is over 500 ms
    * @param state null unless it runs; the JSON output has it in the node's {@code process}
    */
   public record Replica(
@@ -94,7 +106,21 @@ public record ClusterStatus(
       @JsonIgnore @Nullable NodeStatus state) {}
 
   public List<Replica> getReplicas(int shard) {
-    return replicas.subList(shard * Placement.REPLICA_COUNT, (shard + 1) * Placement.REPLICA_COUNT);
+    int start = Math.min(shard * Placement.REPLICA_COUNT, replicas.size());
+    // Each earlier shard can have an incoming replica as well.
+    while (start < replicas.size() && replicas.get(start).shard() < shard) {
+      start++;
+    }
+    int end = start;
+    while (end < replicas.size() && replicas.get(end).shard() == shard) {
+      end++;
+    }
+    return replicas.subList(start, end);
+  }
+
+  /** Returns the replicas of {@code shard} without an incoming one. */
+  public List<Replica> getVoters(int shard) {
+    return getReplicas(shard).subList(0, Placement.REPLICA_COUNT);
   }
 
   public Node getNode(String id) {
@@ -116,7 +142,7 @@ public record ClusterStatus(
   }
 
   public int countShards() {
-    return replicas.size() / Placement.REPLICA_COUNT;
+    return replicas.getLast().shard() + 1;
   }
 
   /** Returns the shards with no primary, and the running processes that cannot serve. */

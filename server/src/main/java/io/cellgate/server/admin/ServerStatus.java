@@ -2,6 +2,7 @@ package io.cellgate.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.router.routing.RouterStatus;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,15 @@ public record ServerStatus(
     return "it has no recent freshness proof, so it serves no reads";
   }
 
+  /** Returns why this node is too slow to lead shards, or an empty string. */
+  public String findSlowness() {
+    return replicas.values().stream()
+        .map(replica -> replica.replication().slowness())
+        .filter(slowness -> !slowness.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
   /** Returns the state of a node with one replica, which the JSON output also has as "node". */
   @JsonProperty(value = "node", access = JsonProperty.Access.READ_ONLY)
   public @Nullable NodeStatus findOnlyReplica() {
@@ -39,10 +49,15 @@ public record ServerStatus(
    *     router
    * @param avoidedReplicaIds the replicas in the router's site that lag, are unresponsive or cannot
    *     serve reads
+   * @param lastRefusal the last error 9001, 9002 or 9003 that a client got, or an empty string
    */
   public record Router(
       long siteCut,
       long cutAgeNanos,
       int unavailableShardCount,
-      @JsonProperty("avoided_copy_ids") List<String> avoidedReplicaIds) {}
+      @JsonProperty("avoided_copy_ids") List<String> avoidedReplicaIds,
+      List<RouterStatus.Shard> shards,
+      Map<String, RouterStatus.Node> nodes,
+      RouterStatus.Staleness staleness,
+      String lastRefusal) {}
 }

@@ -1,11 +1,11 @@
 package io.cellgate.server.admin;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.router.routing.RouterStatus;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.PlacementMap;
 import io.cellgate.server.config.ProcessConfig;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Combines the processes' replies into a {@link ClusterStatus}. */
 public final class StatusAssembler {
+  /** Below this, a shard's newest closed position is as old as idle intervals and links make it. */
+  private static final long MIN_SHARD_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final ClusterConfig config;
   private final Map<String, AdminReply> replies;
@@ -37,28 +39,37 @@ public final class StatusAssembler {
   public ClusterStatus assembleStatus() {
     List<ReplicaSpec> specs = config.getTopology().getReplicas();
     long[] highestPositions = new long[config.getTopology().getShardCount()];
+    long[] shardLagNanos = new long[highestPositions.length];
     for (ReplicaSpec spec : specs) {
       NodeStatus state = findState(spec);
-      if (state != null) {
-        highestPositions[spec.shard()] =
-            Math.max(highestPositions[spec.shard()], state.closedPosition());
+      if (state != null && state.closedPosition() > highestPositions[spec.shard()]) {
+        highestPositions[spec.shard()] = state.closedPosition();
+        shardLagNanos[spec.shard()] = state.lagNanos() > MIN_SHARD_LAG_NANOS ? state.lagNanos() : 0;
       }
     }
     List<ClusterStatus.Replica> replicas =
-        specs.stream().map(spec -> assembleReplica(spec, highestPositions[spec.shard()])).toList();
+        specs.stream()
+            .map(spec ->
+                assembleReplica(spec, highestPositions[spec.shard()] + shardLagNanos[spec.shard()]))
+            .toList();
+    ClusterStatus replicasOnly = new ClusterStatus("", List.of(), List.of(), replicas);
     Map<String, List<ClusterStatus.Replica>> replicasByNode =
         replicas.stream().collect(Collectors.groupingBy(ClusterStatus.Replica::node));
     return new ClusterStatus(
         config.getSettings().formatClusterId(),
         config.getRouters().stream().map(this::assembleRouter).toList(),
         config.getNodes().stream()
-            .map(node -> assembleNode(node, requireNonNull(replicasByNode.get(node.id()))))
+            .map(node ->
+                assembleNode(
+                    node,
+                    replicasByNode.getOrDefault(node.id(), List.of()),
+                    StopCheck.create(List.of(node.id()), replicasOnly)))
             .toList(),
         replicas);
   }
 
   private ClusterStatus.Router assembleRouter(ProcessConfig router) {
-    ProcessStatus process = getReply(router).status();
+    ProcessStatus process = getReply(router.id()).status();
     ServerStatus.Router state = process == null ? null : process.server().router();
     return new ClusterStatus.Router(
         router.id(),
@@ -70,6 +81,7 @@ public final class StatusAssembler {
         state == null || state.cutAgeNanos() < 0
             ? null
             : TimeUnit.NANOSECONDS.toMillis(state.cutAgeNanos()),
+        state == null ? "" : state.lastRefusal(),
         state == null || state.unavailableShardCount() == 0
             ? getProblem(router)
             : "it knows no primary or no readable replica of "
@@ -78,30 +90,37 @@ public final class StatusAssembler {
         process);
   }
 
-  private ClusterStatus.Replica assembleReplica(ReplicaSpec spec, long highestPosition) {
-    AdminReply reply = getReply(config.getProcess(spec.nodeId()));
+  private ClusterStatus.Replica assembleReplica(ReplicaSpec spec, long currentPosition) {
+    AdminReply reply = getReply(spec.nodeId());
     ProcessStatus process = reply.status();
     NodeStatus state = findState(spec);
     ClusterStatus.Role absentRole =
         process == null ? ClusterStatus.Role.DOWN : ClusterStatus.Role.RECOVERING;
+    ClusterStatus.Role role =
+        state == null ? absentRole : ClusterStatus.Role.valueOf(state.role().name());
     return new ClusterStatus.Replica(
         spec.id(),
         spec.nodeId(),
         spec.site(),
         spec.shard(),
-        state == null ? absentRole : ClusterStatus.Role.valueOf(state.role().name()),
+        process != null
+                && config.getShard(spec.shard()).toConfiguration().isLearner(spec.id())
+                && role != ClusterStatus.Role.PRIMARY
+            ? ClusterStatus.Role.LEARNER
+            : role,
         process != null && process.draining(),
         state == null ? 0 : state.readsServed(),
         state == null || state.appliedIndex() == 0
             ? null
-            : TimeUnit.NANOSECONDS.toMillis(highestPosition - state.closedPosition()),
+            : TimeUnit.NANOSECONDS.toMillis(currentPosition - state.closedPosition()),
         state == null ? 0 : state.inDoubt().size(),
         process == null ? reply.error() : ServerStatus.describeProblem(state),
         state);
   }
 
   private ClusterStatus.Node assembleNode(
-      ProcessConfig node, List<ClusterStatus.Replica> replicas) {
+      ProcessConfig node, List<ClusterStatus.Replica> replicas, StopCheck stopCheck) {
+    List<RouterStatus.Node> measurements = getMeasurements(node);
     List<ClusterStatus.Role> roles = replicas.stream().map(ClusterStatus.Replica::role).toList();
     return new ClusterStatus.Node(
         node.id(),
@@ -110,7 +129,10 @@ public final class StatusAssembler {
         Stream.of(ClusterStatus.Role.RECOVERING, ClusterStatus.Role.PRIMARY)
             .filter(roles::contains)
             .findFirst()
-            .orElse(roles.getFirst()),
+            .orElse(
+                getReply(node.id()).status() == null
+                    ? ClusterStatus.Role.DOWN
+                    : ClusterStatus.Role.REPLICA),
         node.host(),
         node.httpPort(),
         findPid(node),
@@ -124,27 +146,63 @@ public final class StatusAssembler {
             .max(Comparator.naturalOrder())
             .orElse(null),
         replicas.stream().mapToInt(ClusterStatus.Replica::inDoubtCount).sum(),
+        measurements.stream()
+            .map(measured -> TimeUnit.NANOSECONDS.toMicros(measured.readLatencyNanos()))
+            .max(Comparator.naturalOrder())
+            .orElse(null),
         getProblem(node),
-        getReply(node).status());
+        describeSlowness(getReply(node.id()).status(), measurements),
+        stopCheck.findProblems().stream().findFirst().orElse(""),
+        config.getState(node.id()) == PlacementMap.State.LEAVING,
+        getReply(node.id()).status());
   }
 
-  private AdminReply getReply(ProcessConfig process) {
-    return requireNonNull(replies.get(process.id()));
+  /** Returns what the routers in the site of {@code node} measure for it. */
+  private List<RouterStatus.Node> getMeasurements(ProcessConfig node) {
+    return config.getRouters().stream()
+        .filter(router -> router.site().equals(node.site()))
+        .flatMap(router -> Stream.ofNullable(getReply(router.id()).status()))
+        .flatMap(process -> Stream.ofNullable(process.server().router()))
+        .flatMap(router -> Stream.ofNullable(router.nodes().get(node.id())))
+        .toList();
+  }
+
+  private static String describeSlowness(
+      @Nullable ProcessStatus process, List<RouterStatus.Node> measurements) {
+    if (process == null) {
+      return "";
+    }
+    Stream<String> readSlowness =
+        measurements.stream()
+            .filter(measured -> measured.readShare() < 1 || !measured.refusal().isEmpty())
+            .min(Comparator.comparingDouble(RouterStatus.Node::readShare))
+            .stream()
+            .flatMap(measured ->
+                Stream.of(
+                    "it gets %d%% of its reads".formatted(Math.round(100 * measured.readShare())),
+                    measured.refusal()));
+    return Stream.concat(Stream.of(process.server().findSlowness()), readSlowness)
+        .filter(reason -> !reason.isEmpty())
+        .collect(Collectors.joining("; "));
+  }
+
+  private AdminReply getReply(String id) {
+    return replies.getOrDefault(id, AdminReply.createFailure(id + " was removed from the cluster"));
   }
 
   private @Nullable NodeStatus findState(ReplicaSpec replica) {
-    ProcessStatus process = getReply(config.getProcess(replica.nodeId())).status();
+    ProcessStatus process = getReply(replica.nodeId()).status();
     return process == null ? null : process.server().replicas().get(replica.id());
   }
 
   private String getProblem(ProcessConfig process) {
-    AdminReply reply = getReply(process);
+    AdminReply reply = getReply(process.id());
     ProcessStatus status = reply.status();
     return status == null ? reply.error() : status.server().problem();
   }
 
   private @Nullable Long findPid(ProcessConfig process) {
-    ProcessStatus status = getReply(process).status();
+    ProcessStatus status = getReply(process.id()).status();
     if (status != null) {
       return status.pid();
     }

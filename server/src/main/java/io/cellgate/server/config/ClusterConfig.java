@@ -18,25 +18,40 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** A validated topology file, and the locations of the files that belong to it. Immutable. */
+/**
+ * A validated topology file with the later changes of a {@link PlacementMap}, and the locations of
+ * the files that belong to it. Immutable.
+ */
 public final class ClusterConfig {
   /** The name of a local cluster's topology file in its data directory. */
   public static final String LOCAL_FILE_NAME = "cluster.json";
 
   /** Puts node-a-10 after node-a-9. */
-  private static final Comparator<String> NODE_ORDER =
-      Comparator.comparing((String id) -> id.replaceFirst("\\d+$", ""))
-          .thenComparingInt(String::length)
-          .thenComparing(Comparator.naturalOrder());
+  private static final Comparator<ProcessConfig> PROCESS_ORDER =
+      Comparator.comparing(
+          ProcessConfig::id,
+          Comparator.comparing((String id) -> id.replaceFirst("\\d+$", ""))
+              .thenComparingInt(String::length)
+              .thenComparing(Comparator.naturalOrder()));
+
+  private static final Duration MIN_REPLACE_AFTER = Duration.ofSeconds(1);
 
   private final Path file;
   private final ClusterSettings settings;
+  private final Placement initialPlacement;
+  private final Topology initialTopology;
+  private final PlacementMap placementMap;
+
+  /** Includes the removed processes. */
+  private final Map<String, ProcessConfig> knownProcessesById = new LinkedHashMap<>();
+
   private final List<ProcessConfig> routers;
   private final List<ProcessConfig> nodes;
   private final Map<String, ProcessConfig> processesById = new LinkedHashMap<>();
@@ -45,32 +60,187 @@ public final class ClusterConfig {
 
   /** Throws a {@link CommandException} if the settings or the placement are invalid. */
   public ClusterConfig(Path file, ClusterSettings settings, Placement placement) {
-    validateLinkRoundTrip(settings);
-    PlacementRules.validatePlacement(placement);
-    this.file = file.toAbsolutePath().normalize();
+    this(file, settings, placement, PlacementMap.EMPTY);
+    validate();
+  }
+
+  /** The changes are checked only by {@link #validate}. */
+  ClusterConfig(
+      Path file, ClusterSettings settings, Placement placement, PlacementMap placementMap) {
+    this(
+        file.toAbsolutePath().normalize(),
+        settings,
+        sortPlacement(placement, placementMap),
+        null,
+        placementMap);
+  }
+
+  private ClusterConfig(
+      Path file,
+      ClusterSettings settings,
+      Placement initialPlacement,
+      @Nullable Topology initialTopology,
+      PlacementMap placementMap) {
+    this.file = file;
     this.settings = settings;
-    routers =
-        placement.processes().stream()
-            .filter(ProcessConfig::isRouter)
-            .sorted(Comparator.comparing(ProcessConfig::id))
+    this.initialPlacement = initialPlacement;
+    this.initialTopology =
+        initialTopology != null
+            ? initialTopology
+            : new Topology(
+                settings.clusterId(),
+                Duration.between(Instant.EPOCH, settings.createdAt()).toNanos(),
+                initialPlacement.replicas(),
+                List.of());
+    this.placementMap = placementMap;
+    initialPlacement.processes().forEach(process -> knownProcessesById.put(process.id(), process));
+    placementMap.processes().values().stream()
+        .map(PlacementMap.Change::process)
+        .sorted(PROCESS_ORDER)
+        .forEach(process ->
+            knownProcessesById.merge(
+                process.id(),
+                process,
+                (initial, later) -> later.generation() > initial.generation() ? later : initial));
+    List<ProcessConfig> present =
+        knownProcessesById.values().stream()
+            .filter(process -> getState(process.id()) != PlacementMap.State.REMOVED)
             .toList();
-    List<ReplicaSpec> replicas = Placement.sortReplicas(placement.replicas());
-    replicas.forEach(replica -> replicasById.put(replica.id(), replica));
-    Map<String, ProcessConfig> nodesById =
-        placement.getNodes().stream().collect(Collectors.toMap(ProcessConfig::id, node -> node));
-    Stream<String> nodeIds =
-        placement.hasNodePerReplica()
-            ? replicas.stream().map(ReplicaSpec::nodeId)
-            : nodesById.keySet().stream().sorted(NODE_ORDER);
-    nodes = nodeIds.map(id -> requireNonNull(nodesById.get(id))).toList();
+    routers = present.stream().filter(ProcessConfig::isRouter).toList();
+    nodes = present.stream().filter(process -> !process.isRouter()).toList();
     Stream.concat(routers.stream(), nodes.stream())
         .forEach(process -> processesById.put(process.id(), process));
+    List<ReplicaSpec> replicas =
+        IntStream.range(0, this.initialTopology.getShardCount())
+            .boxed()
+            .flatMap(shard -> getShard(shard).toConfiguration().getMembers().stream())
+            .toList();
+    replicas.forEach(replica -> replicasById.put(replica.id(), replica));
     topology =
-        new Topology(
-            settings.clusterId(),
-            Duration.between(Instant.EPOCH, settings.createdAt()).toNanos(),
+        this.initialTopology.withMembers(
             replicas,
-            routers.stream().map(ProcessConfig::toRouterSpec).toList());
+            routers.stream()
+                .filter(router -> getState(router.id()) == PlacementMap.State.ACTIVE)
+                .map(ProcessConfig::toRouterSpec)
+                .toList());
+  }
+
+  /** Validates the initial {@code placement}, and returns it in an order that no file affects. */
+  private static Placement sortPlacement(Placement placement, PlacementMap changes) {
+    PlacementRules.validateIdsAndAddresses(
+        placement.processes().stream()
+            .filter(process -> !changes.processes().containsKey(process.id()))
+            .toList());
+    PlacementRules.validatePlacement(placement);
+    List<ReplicaSpec> replicas = Placement.sortReplicas(placement.replicas());
+    Map<String, ProcessConfig> nodesById = new HashMap<>();
+    placement.getNodes().forEach(node -> nodesById.put(node.id(), node));
+    return new Placement(
+        Stream.concat(
+                placement.processes().stream()
+                    .filter(ProcessConfig::isRouter)
+                    .sorted(Comparator.comparing(ProcessConfig::id)),
+                placement.hasNodePerReplica()
+                    ? replicas.stream()
+                        .map(replica -> requireNonNull(nodesById.get(replica.nodeId())))
+                    : nodesById.values().stream().sorted(PROCESS_ORDER))
+            .toList(),
+        replicas);
+  }
+
+  /**
+   * Returns this, or throws a {@link CommandException} if a setting or an added process is invalid.
+   */
+  public ClusterConfig validate() {
+    validateLinkRoundTrip(settings);
+    if (settings.replaceAfter().compareTo(MIN_REPLACE_AFTER) < 0) {
+      throw new CommandException(
+          "replace_after is "
+              + Durations.format(settings.replaceAfter())
+              + ", but must be at least "
+              + MIN_REPLACE_AFTER.toSeconds()
+              + "s");
+    }
+    PlacementRules.validateIdsAndAddresses(getProcesses());
+    PlacementRules.requireSiteCount(
+        getProcesses().stream().map(ProcessConfig::site).distinct().sorted().toList());
+    for (ReplicaSpec replica : initialPlacement.replicas()) {
+      if (knownProcessesById.containsKey(replica.id()) && !replica.id().equals(replica.nodeId())) {
+        throw new CommandException("id '" + replica.id() + "' is reserved or used twice");
+      }
+    }
+    return this;
+  }
+
+  /** Returns this configuration with {@code updates} merged in, or itself if they add nothing. */
+  public ClusterConfig withPlacementMap(PlacementMap updates) {
+    PlacementMap merged = placementMap.merge(updates);
+    return merged.equals(placementMap)
+        ? this
+        : new ClusterConfig(file, settings, initialPlacement, initialTopology, merged);
+  }
+
+  public ClusterConfig withSettings(ClusterSettings newSettings) {
+    return new ClusterConfig(file, newSettings, initialPlacement, placementMap).validate();
+  }
+
+  public PlacementMap getPlacementMap() {
+    return placementMap;
+  }
+
+  /** Returns the processes and replicas with which the cluster was created. */
+  public Placement getInitialPlacement() {
+    return initialPlacement;
+  }
+
+  public PlacementMap.State getState(String processId) {
+    PlacementMap.Change change = placementMap.processes().get(processId);
+    return change == null ? PlacementMap.State.ACTIVE : change.state();
+  }
+
+  /** Returns whether a process has or had the id {@code processId}. */
+  public boolean isKnown(String processId) {
+    return knownProcessesById.containsKey(processId);
+  }
+
+  /** Returns the newest configuration of {@code shard} that is known to be committed. */
+  public PlacementMap.Shard getShard(int shard) {
+    PlacementMap.Shard changed = placementMap.shards().get(shard);
+    return changed != null
+        ? changed
+        : new PlacementMap.Shard(0, 0, initialTopology.getReplicas(shard), null);
+  }
+
+  /** Returns whether the removal of {@code replica} from its shard has committed. */
+  public boolean isRetired(ReplicaSpec replica) {
+    return !replicasById.containsKey(replica.id())
+        && getShard(replica.shard()).computeSerialNumber() >= replica.getSerialNumber();
+  }
+
+  /** Returns whether the node {@code nodeId} was created for one replica, which has its id. */
+  public boolean isSingleReplicaNode(String nodeId) {
+    return initialTopology.getHostedReplicas(nodeId).stream()
+        .anyMatch(replica -> replica.id().equals(nodeId));
+  }
+
+  /** Returns the number of replicas for which the node {@code nodeId} sizes its memory. */
+  public int estimateReplicaCount(String nodeId) {
+    int count =
+        Math.max(
+            topology.getHostedReplicas(nodeId).size(),
+            initialTopology.getHostedReplicas(nodeId).size());
+    if (!initialTopology.getHostedReplicas(nodeId).isEmpty()) {
+      return count;
+    }
+    String site = getProcess(nodeId).site();
+    long siteReplicaCount =
+        replicasById.values().stream().filter(replica -> replica.site().equals(site)).count();
+    long sharedNodeCount =
+        nodes.stream()
+            .filter(node -> node.site().equals(site) && !isSingleReplicaNode(node.id()))
+            .count();
+    return Math.max(
+        Math.max(count, 2), (int) Math.ceilDiv(siteReplicaCount, Math.max(2, sharedNodeCount)));
   }
 
   public Path getFile() {
@@ -89,7 +259,9 @@ public final class ClusterConfig {
     return routers;
   }
 
-  /** Returns the nodes by id or, with a node per replica, in the order of their replicas. */
+  /**
+   * Returns the initial nodes by id or in the order of their own replicas, and then the added ones.
+   */
   public List<ProcessConfig> getNodes() {
     return nodes;
   }
@@ -109,6 +281,9 @@ public final class ClusterConfig {
   public ProcessConfig getProcess(String id) {
     ProcessConfig process = processesById.get(id);
     if (process == null) {
+      if (isKnown(id)) {
+        throw new CommandException("'" + id + "' was removed from the cluster");
+      }
       ReplicaSpec replica = findReplica(id);
       if (replica != null) {
         throw new CommandException(
@@ -169,18 +344,30 @@ public final class ClusterConfig {
   }
 
   public ClusterConfig withProcesses(List<ProcessConfig> replacements) {
-    Map<String, ProcessConfig> processes = new LinkedHashMap<>(processesById);
-    replacements.forEach(process -> processes.put(process.id(), process));
+    Map<String, ProcessConfig> replacementsById =
+        replacements.stream().collect(Collectors.toMap(ProcessConfig::id, process -> process));
+    UnaryOperator<ProcessConfig> replace =
+        process -> replacementsById.getOrDefault(process.id(), process);
+    Map<String, PlacementMap.Change> changes = new HashMap<>(placementMap.processes());
+    changes.replaceAll(
+        (_, change) -> new PlacementMap.Change(replace.apply(change.process()), change.state()));
     return new ClusterConfig(
-        file, settings, new Placement(List.copyOf(processes.values()), topology.getReplicas()));
+            file,
+            settings,
+            new Placement(
+                initialPlacement.processes().stream().map(replace).toList(),
+                initialPlacement.replicas()),
+            new PlacementMap(changes, placementMap.shards()))
+        .validate();
   }
 
   /**
-   * Returns a checksum of what must never change: the id, site, shard and node of every replica.
+   * Returns a checksum of the initial replicas, from which every shard's configurations descend. No
+   * move changes it.
    */
   public long computePlacementChecksum() {
     CRC32C checksum = new CRC32C();
-    for (ReplicaSpec replica : topology.getReplicas()) {
+    for (ReplicaSpec replica : initialPlacement.replicas()) {
       // The data directories of version 1 files store the checksum without the node.
       String node = replica.nodeId().equals(replica.id()) ? "" : " " + replica.nodeId();
       checksum.update(
@@ -238,19 +425,20 @@ public final class ClusterConfig {
     return createCredentials(localId, getPeers());
   }
 
+  /** Includes the removed processes, which may connect to learn of their removal. */
   public Map<String, Peer> getPeers() {
-    return getProcesses().stream().collect(Collectors.toMap(ProcessConfig::id, this::createPeer));
-  }
-
-  private Peer createPeer(ProcessConfig process) {
-    Set<Integer> shards =
-        process.isRouter()
-            ? Set.of()
-            : topology.getHostedReplicas(process.id()).stream()
-                .map(ReplicaSpec::shard)
-                .collect(Collectors.toUnmodifiableSet());
-    return new Peer(
-        process.id(), process.site(), process.host(), process.port(), shards, process.generation());
+    return knownProcessesById.values().stream()
+        .collect(
+            Collectors.toMap(
+                ProcessConfig::id,
+                process ->
+                    new Peer(
+                        process.id(),
+                        process.site(),
+                        process.host(),
+                        process.port(),
+                        !process.isRouter(),
+                        process.generation())));
   }
 
   private static void validateLinkRoundTrip(ClusterSettings settings) {

@@ -11,6 +11,10 @@ import java.util.HexFormat;
  *
  * @param listenAddress the address that every process binds; empty for its own host's
  * @param routerThreadCount 0 for one per core
+ * @param commitWait whether routers acknowledge a commit only once their site cut covers it. Reads
+ *     then never wait for a primary. It is off by default because every write takes longer; turn it
+ *     on if read latency matters more. See journal/reads-in-a-failover.md
+ * @param replaceAfter how long a node is down before its replicas are rebuilt on other nodes
  */
 public record ClusterSettings(
     long clusterId,
@@ -25,9 +29,12 @@ public record ClusterSettings(
     int routerCacheMebibytes,
     int routerThreadCount,
     int pacingIntervalMicros,
-    boolean readLog) {
+    boolean readLog,
+    boolean commitWait,
+    Duration replaceAfter) {
   public static final int DEFAULT_ROUTER_CACHE_MEBIBYTES = 256;
   public static final int DEFAULT_PACING_INTERVAL_MICROS = 1000;
+  public static final Duration DEFAULT_REPLACE_AFTER = Duration.ofMinutes(30);
   public static final String DEFAULT_SECRETS_DIRECTORY = "secrets";
 
   /** Returns the settings of a new cluster, with a random id. */
@@ -51,10 +58,20 @@ public record ClusterSettings(
         DEFAULT_ROUTER_CACHE_MEBIBYTES,
         routerThreadCount,
         DEFAULT_PACING_INTERVAL_MICROS,
-        false);
+        false,
+        false,
+        DEFAULT_REPLACE_AFTER);
   }
 
   public ClusterSettings withLinkRoundTrip(Duration roundTrip) {
+    return withDurations(roundTrip, replaceAfter);
+  }
+
+  public ClusterSettings withReplaceAfter(Duration newReplaceAfter) {
+    return withDurations(linkRoundTrip, newReplaceAfter);
+  }
+
+  private ClusterSettings withDurations(Duration roundTrip, Duration newReplaceAfter) {
     return new ClusterSettings(
         clusterId,
         createdAt,
@@ -68,7 +85,9 @@ public record ClusterSettings(
         routerCacheMebibytes,
         routerThreadCount,
         pacingIntervalMicros,
-        readLog);
+        readLog,
+        commitWait,
+        newReplaceAfter);
   }
 
   public String formatClusterId() {

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  * ROOT/ID/lock           locked while the process runs; holds its pid
  * ROOT/ID/listening      holds the same pid once all ports are open
  * ROOT/ID/identity.json  the cluster, placement and process that own the directory
+ * ROOT/ID/placement.json see {@link PlacementFile}
  * ROOT/ID.create         present from explicit cluster creation until the node's first start
  * ROOT/logs/ID.log       output of a process that the launcher started
  * </pre>
@@ -132,6 +133,13 @@ public final class DataDirectory {
 
   public void markListening() throws IOException {
     Files.writeString(path.resolve("listening"), Long.toString(ProcessHandle.current().pid()));
+  }
+
+  /**
+   * Must precede a start: until it has written its pid, a new process passes for the previous one.
+   */
+  public void clearListening() {
+    DurableFiles.deleteTree(path.resolve("listening"));
   }
 
   public boolean isListening() {

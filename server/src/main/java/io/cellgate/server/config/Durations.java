@@ -29,6 +29,11 @@ public final class Durations {
   }
 
   public static String format(Duration duration) {
+    if (duration.toMinutes() > 0 && duration.toNanosPart() == 0) {
+      return duration.toSecondsPart() == 0
+          ? duration.toMinutes() + "m"
+          : duration.toSeconds() + "s";
+    }
     return BigDecimal.valueOf(duration.toNanos(), 6).stripTrailingZeros().toPlainString() + "ms";
   }
 

@@ -1,7 +1,11 @@
 package io.cellgate.server.config;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.cellgate.transport.netty.InjectedLinks.SiteLink;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,9 +22,10 @@ import java.util.TreeSet;
  */
 public record Faults(
     Set<String> partitionedSites,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Set<SiteLink> blockedLinks,
     Map<String, Long> lagNanosById,
     Map<String, Long> syncDelayNanosById) {
-  public static final Faults NONE = new Faults(Set.of(), Map.of(), Map.of());
+  public static final Faults NONE = new Faults(Set.of(), Set.of(), Map.of(), Map.of());
 
   public static Path getFile(ClusterConfig config) {
     return config
@@ -39,16 +44,26 @@ public record Faults(
   public Faults withPartition(String site) {
     Set<String> sites = new TreeSet<>(partitionedSites);
     sites.add(site);
-    return new Faults(sites, lagNanosById, syncDelayNanosById);
+    return new Faults(sites, blockedLinks, lagNanosById, syncDelayNanosById);
+  }
+
+  public Faults withBlockedLinks(List<SiteLink> added) {
+    Set<SiteLink> links = new LinkedHashSet<>(blockedLinks);
+    links.addAll(added);
+    return new Faults(partitionedSites, links, lagNanosById, syncDelayNanosById);
   }
 
   public Faults withLag(List<String> ids, Duration delay) {
-    return new Faults(partitionedSites, putDelay(lagNanosById, ids, delay), syncDelayNanosById);
+    return new Faults(
+        partitionedSites, blockedLinks, putDelay(lagNanosById, ids, delay), syncDelayNanosById);
   }
 
   public Faults withSyncDelay(String id, Duration delay) {
     return new Faults(
-        partitionedSites, lagNanosById, putDelay(syncDelayNanosById, List.of(id), delay));
+        partitionedSites,
+        blockedLinks,
+        lagNanosById,
+        putDelay(syncDelayNanosById, List.of(id), delay));
   }
 
   private static Map<String, Long> putDelay(

@@ -104,4 +104,10 @@ final class FieldReader {
   private CommandException createError(String name, String problem) {
     return new CommandException(path + name + " " + problem);
   }
+
+  /** Like {@link #readObjects}, but the array may be absent. */
+  <T> List<T> readOptionalObjects(String name, Function<FieldReader, T> readElement) {
+    knownNames.add(name);
+    return object.has(name) ? readObjects(name, readElement) : List.of();
+  }
 }

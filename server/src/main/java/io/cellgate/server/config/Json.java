@@ -1,5 +1,6 @@
 package io.cellgate.server.config;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -8,6 +9,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.replication.disk.DiskErrors;
 import io.cellgate.server.CommandException;
@@ -38,12 +40,18 @@ public final class Json {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .addMixIn(NodeStatus.class, NodeStatusNames.class)
+          .addMixIn(ReplicaSpec.class, ReplicaSpecFields.class)
           .build();
 
   /** The documented field names that differ from those of {@link NodeStatus}. */
   private interface NodeStatusNames {
     @JsonProperty("frozen_cuts")
     List<RetainedSnapshotStatus> retainedSnapshots();
+  }
+
+  interface ReplicaSpecFields {
+    @JsonIgnore
+    long getSerialNumber();
   }
 
   private Json() {}

@@ -24,9 +24,9 @@ final class PlacementRules {
 
   private PlacementRules() {}
 
+  /** Addresses are left out, because another process may take that of a removed one. */
   static void validatePlacement(Placement placement) {
     List<ProcessConfig> processes = placement.processes();
-    validateIdsAndAddresses(processes);
     List<String> sites = processes.stream().map(ProcessConfig::site).distinct().sorted().toList();
     requireSiteCount(sites);
     for (String site : sites) {
@@ -125,7 +125,7 @@ final class PlacementRules {
     }
   }
 
-  private static void validateIdsAndAddresses(List<ProcessConfig> processes) {
+  static void validateIdsAndAddresses(List<ProcessConfig> processes) {
     Set<String> ids = new HashSet<>();
     Map<String, String> idsByAddress = new HashMap<>();
     Map<String, String> sitesByHost = new HashMap<>();

@@ -1,5 +1,6 @@
 package io.cellgate.server.config;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.cellgate.core.topology.RouterSpec;
 import io.cellgate.transport.netty.Peer;
 import java.util.List;
@@ -25,15 +26,18 @@ public record ProcessConfig(
     return new ProcessConfig(id, site, host, port, httpPort, mysqlPort, 0);
   }
 
+  @JsonIgnore
   public boolean isRouter() {
     return mysqlPort > 0;
   }
 
   /** Returns the subcommand that runs this process. */
+  @JsonIgnore
   public String getKind() {
     return isRouter() ? "router" : "node";
   }
 
+  @JsonIgnore
   public List<Integer> getPorts() {
     return Stream.of(mysqlPort, port, httpPort).filter(value -> value > 0).toList();
   }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the topology file. */
@@ -60,7 +61,10 @@ public final class TopologyFile {
   /** Writes {@code config} to its file, one process or replica to a line. */
   public static void write(ClusterConfig config) {
     ClusterSettings settings = config.getSettings();
-    boolean hasNodePerReplica = config.getPlacement().hasNodePerReplica();
+    Placement initial = config.getInitialPlacement();
+    boolean hasNodePerReplica = initial.hasNodePerReplica();
+    Map<String, ReplicaSpec> replicasById =
+        initial.replicas().stream().collect(Collectors.toMap(ReplicaSpec::id, replica -> replica));
     ObjectNode fields =
         Json.MAPPER
             .createObjectNode()
@@ -77,24 +81,39 @@ public final class TopologyFile {
             .put("router_cache_mib", settings.routerCacheMebibytes())
             .put("router_threads", settings.routerThreadCount())
             .put("pacing_interval_us", settings.pacingIntervalMicros())
-            .put("read_log", settings.readLog());
+            .put("replace_after", Durations.format(settings.replaceAfter()))
+            .put("read_log", settings.readLog())
+            .put("commit_wait", settings.commitWait());
     StringBuilder text = new StringBuilder("{\n");
     fields
         .properties()
         .forEach(
             field -> text.append("  \"%s\": %s,\n".formatted(field.getKey(), field.getValue())));
-    text.append(formatArray("routers", config.getRouters(), router -> formatProcess(router, null)))
+    text.append(
+            formatArray(
+                "routers",
+                initial.processes().stream().filter(ProcessConfig::isRouter).toList(),
+                router -> formatProcess(router, null)))
         .append(",\n");
     text.append(
         formatArray(
             "nodes",
-            config.getNodes(),
-            node -> formatProcess(node, hasNodePerReplica ? config.findReplica(node.id()) : null)));
+            initial.getNodes(),
+            node -> formatProcess(node, hasNodePerReplica ? replicasById.get(node.id()) : null)));
     if (!hasNodePerReplica) {
+      text.append(",\n")
+          .append(formatArray("replicas", initial.replicas(), TopologyFile::formatReplica));
+    }
+    List<PlacementMap.Change> changes = List.copyOf(config.getPlacementMap().processes().values());
+    if (!changes.isEmpty()) {
       text.append(",\n")
           .append(
               formatArray(
-                  "replicas", config.getTopology().getReplicas(), TopologyFile::formatReplica));
+                  "changes",
+                  changes,
+                  change ->
+                      formatProcess(change.process(), null)
+                          .put("state", change.state().toString())));
     }
     DurableFiles.writeFile(config.getFile(), text.append("\n}\n").toString());
   }
@@ -138,9 +157,34 @@ public final class TopologyFile {
             fields.readInteger("router_threads", 0, 0, 256),
             fields.readInteger(
                 "pacing_interval_us", ClusterSettings.DEFAULT_PACING_INTERVAL_MICROS, 0, 2000),
-            fields.readBoolean("read_log", false));
+            fields.readBoolean("read_log", false),
+            fields.readBoolean("commit_wait", false),
+            fields.readValue(
+                "replace_after", ClusterSettings.DEFAULT_REPLACE_AFTER, Durations::parse));
+    Map<String, PlacementMap.Change> changes = new HashMap<>();
+    for (PlacementMap.Change change :
+        fields.readOptionalObjects("changes", TopologyFile::readChange)) {
+      if (changes.put(change.process().id(), change) != null) {
+        throw new CommandException("changes has the id '" + change.process().id() + "' twice");
+      }
+    }
     fields.rejectUnknownFields();
-    return new ClusterConfig(file, settings, placement);
+    return new ClusterConfig(file, settings, placement, new PlacementMap(changes, Map.of()))
+        .validate();
+  }
+
+  private static PlacementMap.Change readChange(FieldReader fields) {
+    return new PlacementMap.Change(
+        readProcess(fields, fields.readInteger("mysql_port", 0, 0, MAX_PORT) > 0),
+        fields.readValue("state", null, TopologyFile::parseState));
+  }
+
+  private static PlacementMap.State parseState(String text) {
+    return Stream.of(PlacementMap.State.values())
+        .filter(state -> state.toString().equals(text))
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("'" + text + "' is not active, leaving or removed"));
   }
 
   private static Placement readPlacement(FieldReader fields) {
@@ -219,22 +263,24 @@ public final class TopologyFile {
     }
   }
 
-  private static <T> String formatArray(String name, List<T> elements, Function<T, String> format) {
+  private static <T> String formatArray(
+      String name, List<T> elements, Function<T, ObjectNode> format) {
     return elements.stream()
         .map(format)
+        .map(ObjectNode::toString)
         .collect(Collectors.joining(",\n    ", "  \"" + name + "\": [\n    ", "\n  ]"));
   }
 
-  private static String formatReplica(ReplicaSpec replica) {
+  private static ObjectNode formatReplica(ReplicaSpec replica) {
     return Json.MAPPER
         .createObjectNode()
         .put("id", replica.id())
         .put("shard", replica.shard())
-        .put("node", replica.nodeId())
-        .toString();
+        .put("node", replica.nodeId());
   }
 
-  private static String formatProcess(ProcessConfig process, @Nullable ReplicaSpec onlyReplica) {
+  private static ObjectNode formatProcess(
+      ProcessConfig process, @Nullable ReplicaSpec onlyReplica) {
     ObjectNode fields =
         Json.MAPPER.createObjectNode().put("id", process.id()).put("site", process.site());
     if (onlyReplica != null) {
@@ -250,6 +296,6 @@ public final class TopologyFile {
     if (process.generation() > 0) {
       fields.put("generation", process.generation());
     }
-    return fields.toString();
+    return fields;
   }
 }

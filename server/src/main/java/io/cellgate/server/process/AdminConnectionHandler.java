@@ -14,7 +14,7 @@ import io.cellgate.transport.Connection;
 record AdminConnectionHandler(
     Connection connection, EventLoop loop, AdminWorker worker, ProcessController controller)
     implements Connection.Handler {
-  private static final int MAX_REQUEST_BYTES = 256 << 10;
+  private static final int MAX_REQUEST_BYTES = 16 << 20;
 
   @Override
   public void onMessage(ByteReader message) {

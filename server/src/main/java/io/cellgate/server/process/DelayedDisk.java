@@ -4,19 +4,15 @@ import io.cellgate.replication.disk.Disk;
 import io.cellgate.replication.disk.DiskFile;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 
-/** A disk whose file syncs take an injected extra time. */
+/** A disk whose file reads and syncs take an injected extra time. */
 final class DelayedDisk implements Disk {
   private final Disk delegate;
-  private volatile long syncDelayNanos;
+  private final SlowDiskFault delay;
 
-  DelayedDisk(Disk delegate) {
+  DelayedDisk(Disk delegate, SlowDiskFault delay) {
     this.delegate = delegate;
-  }
-
-  void setSyncDelay(long delayNanos) {
-    syncDelayNanos = delayNanos;
+    this.delay = delay;
   }
 
   @Override
@@ -53,6 +49,7 @@ final class DelayedDisk implements Disk {
 
     @Override
     public byte[] read(long offset, int length) throws IOException {
+      delay.delayOperation();
       return file.read(offset, length);
     }
 
@@ -68,10 +65,7 @@ final class DelayedDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
-      long endNanoTime = System.nanoTime() + syncDelayNanos;
-      while (syncDelayNanos > 0 && System.nanoTime() - endNanoTime < 0) {
-        LockSupport.parkNanos(endNanoTime - System.nanoTime());
-      }
+      delay.delayOperation();
       file.sync();
     }
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.router.routing.ReadMetrics;
+import io.cellgate.router.routing.RouterStatus;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.admin.ServerStatus;
 import io.cellgate.server.config.ProcessConfig;
@@ -48,8 +50,9 @@ final class MetricsPage {
     }
     ServerStatus.Router router = status.server().router();
     if (router != null) {
-      page.addSample("cellgate_router_cut_age_seconds", toSeconds(router.cutAgeNanos()));
-      page.addSample("cellgate_router_unavailable_shards", router.unavailableShardCount());
+      page.addRouterSamples(router);
+    } else {
+      page.addSample("cellgate_node_slow", status.server().findSlowness().isEmpty() ? 0 : 1);
     }
     status.counters().forEach((name, value) -> page.addSample("cellgate_" + name, value));
     return new HttpPage(
@@ -60,6 +63,52 @@ final class MetricsPage {
 
   private static String formatShardLabel(ReplicaSpec replica) {
     return "shard=\"" + replica.shard() + "\"";
+  }
+
+  private void addRouterSamples(ServerStatus.Router router) {
+    addSample("cellgate_router_cut_age_seconds", toSeconds(router.cutAgeNanos()));
+    addSample("cellgate_router_unavailable_shards", router.unavailableShardCount());
+    for (int index = 0; index < router.shards().size(); index++) {
+      RouterStatus.Shard shard = router.shards().get(index);
+      String label = "{shard=\"" + index + "\"";
+      addSample(
+          "cellgate_router_shard_staleness_seconds",
+          label + "}",
+          toSeconds(shard.stalenessNanos()));
+      shard
+          .refusals()
+          .forEach((cause, count) ->
+              addSample(
+                  "cellgate_router_read_refusals_total",
+                  label + ",cause=\"" + cause + "\"}",
+                  count));
+    }
+    router
+        .nodes()
+        .forEach((id, node) -> {
+          String labels = "{node=\"" + id + "\"}";
+          addSample(
+              "cellgate_router_node_read_latency_seconds",
+              labels,
+              toSeconds(node.readLatencyNanos()));
+          addSample("cellgate_router_node_read_share", labels, node.readShare());
+        });
+    addStalenessHistogram(router.staleness());
+  }
+
+  private void addStalenessHistogram(RouterStatus.Staleness staleness) {
+    String name = "cellgate_router_read_staleness_seconds";
+    samplesByName.put(name, new StringBuilder("# TYPE " + name + " histogram\n"));
+    List<Long> bounds = ReadMetrics.STALENESS_BOUNDS_NANOS;
+    long count = 0;
+    for (int bucket = 0; bucket <= bounds.size(); bucket++) {
+      count += staleness.counts().get(bucket);
+      String bound =
+          bucket < bounds.size() ? String.valueOf(toSeconds(bounds.get(bucket))) : "+Inf";
+      addSample(name, "_bucket{le=\"" + bound + "\"}", count);
+    }
+    addSample(name, "_sum", staleness.sumMicros() / 1e6);
+    addSample(name, "_count", count);
   }
 
   private void addReplicaSamples(NodeStatus node, String labels) {

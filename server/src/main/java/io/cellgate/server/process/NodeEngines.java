@@ -4,12 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.disk.DiskErrors;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DurableFiles;
+import io.cellgate.storage.DiskDelay;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.EngineResources;
 import io.cellgate.storage.RocksEngine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,18 +35,15 @@ final class NodeEngines implements AutoCloseable {
   private static final int OPEN_THREAD_COUNT = 16;
 
   private final Path stateDirectory;
-  private final List<ReplicaSpec> specs;
+
   private final EngineResources resources;
   private final Map<ReplicaSpec, Engine> engines = new ConcurrentHashMap<>();
   private final Map<ReplicaSpec, DamagedState> damagedStates = new ConcurrentHashMap<>();
 
-  NodeEngines(Path stateDirectory, List<ReplicaSpec> specs, long cacheBytes) {
+  /** {@code replicaCount} sizes the write buffers. */
+  NodeEngines(Path stateDirectory, int replicaCount, long cacheBytes, DiskDelay diskDelay) {
     this.stateDirectory = stateDirectory;
-    this.specs = specs;
-    this.resources = new EngineResources(cacheBytes, specs.size());
-    for (ReplicaSpec spec : specs) {
-      damagedStates.put(spec, new DamagedState(getDirectory(stateDirectory, spec)));
-    }
+    this.resources = new EngineResources(cacheBytes, replicaCount, diskDelay);
   }
 
   /** A replica that has its node's id keeps the path of format 1. */
@@ -51,8 +53,13 @@ final class NodeEngines implements AutoCloseable {
         : stateDirectory.resolve("replicas").resolve(spec.id()).resolve("engine");
   }
 
-  /** Opens all engines in parallel, and returns why those that are corrupted did not open. */
-  Map<ReplicaSpec, RuntimeException> openAll() {
+  /**
+   * Opens the engines of {@code specs} in parallel, and returns why those that are corrupted did
+   * not open.
+   */
+  Map<ReplicaSpec, RuntimeException> openAll(List<ReplicaSpec> specs) {
+    specs.forEach(
+        spec -> damagedStates.put(spec, new DamagedState(getDirectory(stateDirectory, spec))));
     long startNanoTime = System.nanoTime();
     Map<ReplicaSpec, RuntimeException> corruptions = new ConcurrentHashMap<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(OPEN_THREAD_COUNT)) {
@@ -65,7 +72,7 @@ final class NodeEngines implements AutoCloseable {
     }
     LOGGER.info(
         "Opened {} engines in {} ms",
-        engines.size(),
+        specs.size() - corruptions.size(),
         (System.nanoTime() - startNanoTime) / 1_000_000);
     return corruptions;
   }
@@ -97,6 +104,41 @@ final class NodeEngines implements AutoCloseable {
     }
     requireNonNull(damagedStates.get(spec)).moveAside();
     open(spec);
+  }
+
+  boolean isStored(ReplicaSpec spec) {
+    return Files.exists(getDirectory(stateDirectory, spec));
+  }
+
+  /**
+   * Returns the replicas that have an engine directory, whether or not {@code config} lists them.
+   */
+  List<ReplicaSpec> listStored(ClusterConfig config, String nodeId) {
+    String[] ids = stateDirectory.resolve("replicas").toFile().list();
+    String site = config.getProcess(nodeId).site();
+    return Stream.concat(
+            config.getInitialPlacement().replicas().stream()
+                .filter(spec -> spec.nodeId().equals(nodeId)),
+            Stream.ofNullable(ids)
+                .flatMap(Stream::of)
+                .flatMap(id -> Stream.ofNullable(ReplicaSpec.parseAdded(id, site))))
+        .filter(spec ->
+            spec.nodeId().equals(nodeId)
+                && spec.shard() < config.getTopology().getShardCount()
+                && isStored(spec))
+        .toList();
+  }
+
+  /** Deletes the data of the stopped replica {@code spec}. */
+  void delete(ReplicaSpec spec) {
+    Engine engine = engines.remove(spec);
+    if (engine != null) {
+      engine.close();
+    }
+    damagedStates.remove(spec);
+    Path directory = getDirectory(stateDirectory, spec);
+    DurableFiles.deleteTree(
+        spec.id().equals(spec.nodeId()) ? directory : requireNonNull(directory.getParent()));
   }
 
   /** Records the end of each rebuild whose replica {@code isVerified}. */

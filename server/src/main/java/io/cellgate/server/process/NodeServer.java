@@ -5,6 +5,8 @@ import io.cellgate.node.Node;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.node.Replica;
 import io.cellgate.server.admin.ServerStatus;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.PlacementMap;
 import io.cellgate.transport.netty.NettyEventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,20 +14,40 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** A {@link Node} under admin control. {@code specs} are all its replicas, running or not. */
-record NodeServer(Node node, List<ReplicaSpec> specs, DelayedDisk logDisk) implements Server {
+/** A {@link Node} under admin control. */
+record NodeServer(
+    Node node, ProcessContext context, NodePlacement placement, SlowDiskFault slowDisk)
+    implements Server {
   /** Bounds the time for which a status request occupies the event loop at once. */
   private static final int REPLICAS_PER_SLICE = 64;
 
   @Override
   public ServerStatus readStatus(NettyEventLoop loop) {
+    ClusterConfig config = context.getCurrentConfig();
+    List<ReplicaSpec> specs = getSpecs(config);
     Map<String, NodeStatus> statuses = new LinkedHashMap<>();
     for (int start = 0; start < specs.size(); start += REPLICAS_PER_SLICE) {
       List<ReplicaSpec> slice =
           specs.subList(start, Math.min(start + REPLICAS_PER_SLICE, specs.size()));
       statuses.putAll(loop.callAndWait(() -> getStatuses(slice)));
     }
-    return new ServerStatus(describeProblem(statuses), statuses, null);
+    // A replica that is being added or has just left is not expected to serve.
+    List<ReplicaSpec> voters =
+        specs.stream().filter(spec -> isLastingVoter(spec, config.getShard(spec.shard()))).toList();
+    String problem =
+        context.placement().isComplete()
+            ? describeProblem(voters, statuses)
+            : "it has an empty disk, and waits for a majority of the processes to tell it its replicas";
+    return new ServerStatus(problem, statuses, null);
+  }
+
+  private static boolean isLastingVoter(ReplicaSpec spec, PlacementMap.Shard shard) {
+    return shard.voters().contains(spec)
+        && (shard.move() == null || !shard.move().outgoingId().equals(spec.id()));
+  }
+
+  private List<ReplicaSpec> getSpecs(ClusterConfig config) {
+    return config.getTopology().getHostedReplicas(context.process().id());
   }
 
   @Override
@@ -43,7 +65,7 @@ record NodeServer(Node node, List<ReplicaSpec> specs, DelayedDisk logDisk) imple
 
   /** Returns the running replicas of {@code shards}. */
   List<Replica> findReplicas(Set<Integer> shards) {
-    return specs.stream()
+    return getSpecs(context.getCurrentConfig()).stream()
         .filter(spec -> shards.contains(spec.shard()))
         .flatMap(spec -> Stream.ofNullable(node.getReplicas().get(spec.id())))
         .toList();
@@ -60,7 +82,7 @@ record NodeServer(Node node, List<ReplicaSpec> specs, DelayedDisk logDisk) imple
     return statuses;
   }
 
-  private String describeProblem(Map<String, NodeStatus> statuses) {
+  private static String describeProblem(List<ReplicaSpec> specs, Map<String, NodeStatus> statuses) {
     List<String> failingIds =
         specs.stream()
             .map(ReplicaSpec::id)

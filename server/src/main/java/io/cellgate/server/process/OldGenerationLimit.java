@@ -2,6 +2,7 @@ package io.cellgate.server.process;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryUsage;
 import java.util.List;
 import java.util.Set;
 
@@ -36,7 +37,10 @@ final class OldGenerationLimit {
 
   void collectIfExceeded() {
     for (MemoryPoolMXBean pool : pools) {
-      if (shouldCollect(pool.getUsage().getUsed(), pool.getCollectionUsage().getUsed())) {
+      MemoryUsage usage = pool.getUsage();
+      // A collection below the initial size would pause the process and return no memory.
+      if (shouldCollect(usage.getUsed(), pool.getCollectionUsage().getUsed())
+          && usage.getUsed() > usage.getInit() * 9 / 10) {
         System.gc();
         lastUsedBytes = pool.getUsage().getUsed();
       }

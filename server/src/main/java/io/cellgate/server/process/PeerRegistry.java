@@ -38,6 +38,21 @@ final class PeerRegistry {
     return Collections.unmodifiableMap(peers);
   }
 
+  /**
+   * Adds what is new in {@code config}. The process {@code localId} must not pass for its own
+   * replacement.
+   */
+  void addPeers(ClusterConfig config, String localId) {
+    config
+        .getPeers()
+        .forEach((id, peer) ->
+            peers.merge(
+                id,
+                peer,
+                (known, _) ->
+                    peer.generation() > known.generation() && !id.equals(localId) ? peer : known));
+  }
+
   /** Durably records {@code address} if it is a later generation, and returns whether it was. */
   boolean replacePeer(ProcessAddress address) {
     if (!mergePeer(address)) {
@@ -64,7 +79,7 @@ final class PeerRegistry {
             known.site(),
             address.host(),
             address.port(),
-            known.shards(),
+            known.isNode(),
             address.generation()));
     return true;
   }

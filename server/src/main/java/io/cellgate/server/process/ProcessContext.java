@@ -17,11 +17,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What a node or router has before it starts its event loops. */
+/**
+ * What a node or router has before it starts its event loops. {@code config} is that of its start.
+ */
 record ProcessContext(
     ClusterConfig config,
     ProcessConfig process,
     DataDirectory directory,
+    PlacementStore placement,
     PeerRegistry addresses,
     Credentials credentials,
     Counters counters) {
@@ -45,13 +48,20 @@ record ProcessContext(
     DataDirectory directory = new DataDirectory(config, id);
     directory.acquire();
     PeerRegistry addresses = new PeerRegistry(config, directory);
+    PlacementStore placement = new PlacementStore(config, id);
+    placement.getView().addListener(current -> addresses.addPeers(current, id));
     return new ProcessContext(
         config,
         process,
         directory,
+        placement,
         addresses,
         config.createCredentials(id, addresses.getPeers()),
-        new Counters());
+        EventCounters.createCounters(process.isRouter()));
+  }
+
+  ClusterConfig getCurrentConfig() {
+    return placement.getView().getConfig();
   }
 
   /** Stops at once: after a violated invariant, no more protocol code may run. */

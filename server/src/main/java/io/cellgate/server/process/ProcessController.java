@@ -4,20 +4,24 @@ import io.cellgate.node.Replica;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.AdminReply;
 import io.cellgate.server.admin.AdminRequest;
+import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.admin.ProcessAddress;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.Faults;
 import io.cellgate.server.config.Placement;
+import io.cellgate.server.config.PlacementMap;
 import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +35,7 @@ final class ProcessController {
   private final ProcessContext context;
   private final NettyEventLoop loop;
   private final Server server;
+  private final PlacementAgent agent;
   private final Map<NettyEventLoop, NettyNetwork> networks;
   private final Path drainMarker;
   private volatile boolean draining;
@@ -43,10 +48,12 @@ final class ProcessController {
       ProcessContext context,
       NettyEventLoop loop,
       Server server,
+      PlacementAgent agent,
       Map<NettyEventLoop, NettyNetwork> networks) {
     this.context = context;
     this.loop = loop;
     this.server = server;
+    this.agent = agent;
     this.networks = networks;
     this.drainMarker = context.directory().getPath().resolve("draining");
     if (Files.exists(drainMarker)) {
@@ -68,7 +75,7 @@ final class ProcessController {
   }
 
   AdminReply executeRequest(String peerId, AdminRequest request) {
-    if (!(request instanceof AdminRequest.GetStatus)) {
+    if (!(request instanceof AdminRequest.FromAnyMember)) {
       if (!peerId.equals(Credentials.OPERATOR_ID)) {
         throw new CommandException("only the operator may change a process");
       }
@@ -76,6 +83,27 @@ final class ProcessController {
     }
     switch (request) {
       case AdminRequest.GetStatus _ -> {}
+      case AdminRequest.ConfirmCatalog(long generation, long position) -> {
+        if (!(server instanceof RouterServer router
+            && router.sqlServer().requestCatalog(generation, position))) {
+          throw new CommandException("this process lacks catalog generation " + generation);
+        }
+      }
+      case AdminRequest.SyncPlacement sync -> {
+        if (!peerId.equals(Credentials.OPERATOR_ID) && !peerId.equals(context.process().id())) {
+          agent.recordSync();
+        }
+        return createPlacementReply(syncPlacement(sync));
+      }
+      case AdminRequest.StartMoves(List<PlacementMap.Shard> proposals) -> {
+        requireNode().placement().startMoves(proposals);
+        return createPlacementReply(null);
+      }
+      case AdminRequest.DeleteReplicas(Set<String> ids) -> {
+        requireNode().placement().permitDeletion(ids);
+        return createPlacementReply(null);
+      }
+      case AdminRequest.Repair _ -> agent.requestRepair();
       case AdminRequest.SetFaults(Faults faults) -> applyFaults(faults);
       case AdminRequest.SetDraining(boolean newDraining) -> setDraining(newDraining);
       case AdminRequest.SetAddress(ProcessAddress address) -> replacePeer(address);
@@ -83,14 +111,52 @@ final class ProcessController {
         Objects.checkIndex(replicaIndex, Placement.REPLICA_COUNT);
         executeOnReplicas(Set.of(shard), replica -> replica.transferPrimary(replicaIndex));
       }
-      case AdminRequest.AcceptDataLoss(Set<Integer> shards) ->
-          executeOnReplicas(shards, Replica::acceptDataLoss);
+      case AdminRequest.AcceptDataLoss(Set<Integer> shards, long clusterPosition) ->
+          executeOnReplicas(
+              shards,
+              replica -> {
+                replica.raiseClock(clusterPosition);
+                replica.acceptDataLoss();
+              });
     }
-    return new AdminReply(getStatus(), "");
+    return new AdminReply(getStatus(), "", context.placement().getView().getDigest(), null);
+  }
+
+  private AdminReply createPlacementReply(@Nullable PlacementReport report) {
+    return new AdminReply(null, "", context.placement().getView().getDigest(), report);
+  }
+
+  private PlacementReport syncPlacement(AdminRequest.SyncPlacement request) {
+    context.placement().getView().merge(request.updates());
+    if (server instanceof NodeServer node) {
+      NodePlacement.Survey survey = node.placement().surveyReplicas();
+      return node.placement()
+          .createReport(
+              survey, findMapUnless(request.digest()), context.placement().tryStore(), draining);
+    }
+    return new PlacementReport(
+        findMapUnless(request.digest()),
+        context.placement().tryStore(),
+        false,
+        false,
+        List.of(),
+        List.of(),
+        List.of());
+  }
+
+  private @Nullable PlacementMap findMapUnless(long digest) {
+    PlacementMap map = context.getCurrentConfig().getPlacementMap();
+    return map.computeDigest() == digest ? null : map;
+  }
+
+  /** Runs about once a second. */
+  void runChecks() {
+    reloadFaults();
+    agent.runChecks();
   }
 
   /** Applies the faults file if it has changed. A paused process misses the request itself. */
-  synchronized void reloadFaults() {
+  private synchronized void reloadFaults() {
     if (context.config().getSettings().allowFaults()) {
       Faults faults = Faults.read(context.config());
       if (!faults.equals(faultsInFile)) {
@@ -106,11 +172,12 @@ final class ProcessController {
     }
     faultsInFile = Faults.read(context.config());
     context.credentials().links().setPartitionedSites(faults.partitionedSites());
+    context.credentials().links().setBlockedLinks(faults.blockedLinks());
     long lagNanos = faults.lagNanosById().getOrDefault(context.process().id(), 0L);
     loop.execute(() -> server.setLag(lagNanos, faults.lagNanosById()));
     if (server instanceof NodeServer node) {
-      long syncDelayNanos = faults.syncDelayNanosById().getOrDefault(context.process().id(), 0L);
-      node.logDisk().setSyncDelay(syncDelayNanos);
+      long diskDelayNanos = faults.syncDelayNanosById().getOrDefault(context.process().id(), 0L);
+      node.slowDisk().setDelay(diskDelayNanos);
     }
   }
 
@@ -135,9 +202,14 @@ final class ProcessController {
   }
 
   private void executeOnReplicas(Set<Integer> shards, Consumer<Replica> action) {
-    if (!(server instanceof NodeServer node)) {
-      throw new CommandException("this request is for nodes only");
-    }
+    NodeServer node = requireNode();
     loop.execute(() -> node.findReplicas(shards).forEach(action));
+  }
+
+  private NodeServer requireNode() {
+    if (server instanceof NodeServer node) {
+      return node;
+    }
+    throw new CommandException("this request is for nodes only");
   }
 }

@@ -1,14 +1,15 @@
 package io.cellgate.server.process;
 
-import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
 import io.cellgate.node.Replica;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.NodeReplication;
+import io.cellgate.server.admin.PlacementView;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.transport.netty.NettyEventLoop;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,32 +36,35 @@ final class ReplicaStarter {
   private final Node node;
   private final NodeReplication replication;
   private final NodeEngines engines;
-  private final List<ReplicaSpec> specs;
+  private final PlacementView view;
+  private final Collection<ReplicaSpec> specs;
   private final LongAdder rebuilds;
   private final Map<ReplicaSpec, Integer> rebuildCounts = new HashMap<>();
 
   /** The replicas that have stopped, and wait for their rebuild. */
   private final Queue<Corruption> corruptions = new ConcurrentLinkedQueue<>();
 
+  /** {@code specs} is a live view of the node's replicas. */
   ReplicaStarter(
+      ProcessContext context,
       NettyEventLoop loop,
       Node node,
       NodeReplication replication,
       NodeEngines engines,
-      List<ReplicaSpec> specs,
-      Counters counters) {
+      Collection<ReplicaSpec> specs) {
+    this.view = context.placement().getView();
     this.loop = loop;
     this.node = node;
     this.replication = replication;
     this.engines = engines;
     this.specs = specs;
-    this.rebuilds = counters.getCounter("node_rebuilds_total");
+    this.rebuilds = context.counters().getCounter("node_rebuilds_total");
   }
 
-  /** Starts all replicas. {@code openErrors} are those of {@link NodeEngines#openAll}. */
-  void startAll(Map<ReplicaSpec, RuntimeException> openErrors) throws IOException {
+  void startAll(List<ReplicaSpec> newSpecs) throws IOException {
+    Map<ReplicaSpec, RuntimeException> openErrors = engines.openAll(newSpecs);
     loop.execute(() -> node.setCorruptionHandler(this::stopCorrupted));
-    for (ReplicaSpec spec : specs) {
+    for (ReplicaSpec spec : newSpecs) {
       RuntimeException error = openErrors.get(spec);
       if (error == null) {
         startReplica(spec);
@@ -73,7 +77,9 @@ final class ReplicaStarter {
   /** Runs about once a second. */
   void runRebuilds() throws IOException {
     for (Corruption next = corruptions.poll(); next != null; next = corruptions.poll()) {
-      rebuildReplica(next.spec(), next.cause());
+      if (specs.contains(next.spec())) {
+        rebuildReplica(next.spec(), next.cause());
+      }
     }
     engines.markRebuilt(this::isVerified);
   }
@@ -91,7 +97,9 @@ final class ReplicaStarter {
           node.startReplica(
               spec,
               engines.getEngine(spec),
-              endpoint -> replication.createLogFactory(spec, endpoint)));
+              endpoint ->
+                  replication.createLogFactory(
+                      spec, view.getConfig().getShard(spec.shard()).voters(), endpoint)));
     } catch (EngineCorruptedException | LogCorruptedException e) {
       // The shared log is already read, so either error is about this replica's data.
       rebuildReplica(spec, e);

@@ -1,5 +1,6 @@
 package io.cellgate.server.process;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -22,6 +23,12 @@ final class ResourceUsage {
     return ManagementFactory.getThreadMXBean().getThreadCount();
   }
 
+  static long getFreeFileDescriptorCount() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? unix.getMaxFileDescriptorCount() - unix.getOpenFileDescriptorCount()
+        : Long.MAX_VALUE;
+  }
+
   static long getResidentBytes() {
     try {
       return Files.readAllLines(PROCESS_STATUS_FILE).stream()
@@ -38,7 +45,7 @@ final class ResourceUsage {
     for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
       if (pool.getType() == MemoryType.HEAP) {
         // The old generation changes in every collection, but records only full ones.
-        boolean isOld = pool.isUsageThresholdSupported() && !pool.getName().equals("Shenandoah");
+        boolean isOld = pool.getName().contains("Old") || pool.getName().contains("Tenured");
         byteCount += (isOld ? pool.getUsage() : pool.getCollectionUsage()).getUsed();
       }
     }

@@ -1,15 +1,21 @@
 package io.cellgate.server.process;
 
+import io.cellgate.core.position.PositionClock;
 import io.cellgate.router.cache.ResultStore;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.routing.ClusterMonitor;
+import io.cellgate.router.session.ClientGate;
+import io.cellgate.router.session.RouterPeers;
 import io.cellgate.router.session.SessionLimits;
 import io.cellgate.router.session.SqlLoop;
 import io.cellgate.router.session.SqlServer;
 import io.cellgate.router.session.SqlServerOptions;
 import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.PlacementView;
 import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.PlacementMap;
 import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.multiplex.Multiplexer;
@@ -17,6 +23,7 @@ import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
 import io.netty.channel.ReflectiveChannelFactory;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -25,20 +32,30 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs one router: a control loop for tracking and admin requests, which no query can delay, and
  * several loops that each serve their MySQL connections over their own connections to the nodes.
  */
 public final class RouterProcess {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RouterProcess.class);
+  private static final int SPARE_FILE_DESCRIPTOR_COUNT = 512;
+
   private RouterProcess() {}
 
-  /** Runs the router {@code id} until the process is stopped. */
+  /** Runs the router {@code id} until the process is stopped or removed. */
   public static void run(ClusterConfig config, String id) throws IOException, InterruptedException {
     ProcessContext context = ProcessContext.open(config, id, "router");
+    if (isLeaving(context)) {
+      throw new CommandException("'" + id + "' was removed from the cluster");
+    }
     NettyEventLoop controlLoop =
         new EventLoops("control", 1, ProcessContext::haltProcess).getLoops().getFirst();
     NettyNetwork controlNetwork = new NettyNetwork(controlLoop, context.credentials());
+    PositionClock clock = context.createClock();
     ClusterMonitor monitor =
         controlLoop.callAndWait(() ->
             new ClusterMonitor(
@@ -46,8 +63,14 @@ public final class RouterProcess {
                 context.process().toRouterSpec(),
                 controlLoop,
                 controlNetwork,
-                context.createClock(),
+                clock,
                 context.counters()));
+    if (config.getSettings().commitWait()) {
+      monitor.getRecentWrites().enableCommitWait();
+    }
+    PlacementView view = context.placement().getView();
+    view.addListener(
+        current -> controlLoop.execute(() -> monitor.setTopology(current.getTopology())));
     Map<NettyEventLoop, NettyNetwork> networks = new HashMap<>(Map.of(controlLoop, controlNetwork));
     int threadCount = config.getSettings().routerThreadCount();
     EventLoops loops =
@@ -71,23 +94,77 @@ public final class RouterProcess {
           new SqlLoop(
               loop, loop.callAndWait(() -> new ClusterClient(monitor, loop, endpoint, results))));
     }
+    ClusterAdmin admin = new ClusterAdmin(view, context.credentials());
+    SqlServer sqlServer = createSqlServer(context, sqlLoops, clock, createPeers(context, admin));
+    sqlServer.getGate().watchCluster(monitor::getAvailabilityProblem);
     Supervisor supervisor =
         new Supervisor(
             context,
-            new ProcessController(context, controlLoop, new RouterServer(monitor), networks));
-    SqlServer sqlServer = startSqlServer(context, loops, sqlLoops);
-    StatusPage statusPage =
-        new StatusPage(
-            new ClusterAdmin(config, context.credentials())::getStatus, sqlServer::verifyReader);
-    supervisor.startListening(controlLoop, controlNetwork, statusPage.getPages());
-    while (true) {
-      Thread.sleep(Duration.ofSeconds(1));
+            new ProcessController(
+                context,
+                controlLoop,
+                new RouterServer(monitor, sqlServer),
+                new PlacementAgent(context, () -> false),
+                networks));
+    startListening(context, loops, sqlServer);
+    StatusPage statusPage = new StatusPage(admin::getStatus, sqlServer::verifyReader);
+    Map<String, Function<HttpHeaders, HttpPage>> pages = new HashMap<>(statusPage.getPages());
+    pages.put("/accepting", _ -> checkAccepting(sqlServer.getGate()));
+    supervisor.startListening(controlLoop, controlNetwork, pages);
+    while (!isLeaving(context)) {
       supervisor.runChecks();
+      Thread.sleep(Duration.ofSeconds(1));
     }
+    LOGGER.info("Stopping, because this router is being removed from the cluster");
   }
 
-  private static SqlServer startSqlServer(
-      ProcessContext context, EventLoops loops, List<SqlLoop> sqlLoops) throws IOException {
+  private static boolean isLeaving(ProcessContext context) {
+    return context.getCurrentConfig().getState(context.process().id()) != PlacementMap.State.ACTIVE;
+  }
+
+  /** HAProxy takes 404 to mean that existing connections continue, and new ones go elsewhere. */
+  private static HttpPage checkAccepting(ClientGate gate) {
+    if (!gate.canServeConnections()) {
+      return HttpPage.createText(503, gate.getProblem());
+    }
+    return gate.isLeaving()
+        ? HttpPage.createText(404, "it is drained or stopping")
+        : HttpPage.createText(200, "accepting");
+  }
+
+  /** Leaves file descriptors for peers, HTTP, temporary files, and the logins that get 1040. */
+  private static long computeMaxConnections(ClusterConfig config, int loopCount) {
+    long descriptorCount = ResourceUsage.getFreeFileDescriptorCount();
+    long peerCount = (long) (loopCount + 3) * config.getProcessIds().size();
+    long connectionCount =
+        descriptorCount - peerCount - Math.min(SPARE_FILE_DESCRIPTOR_COUNT, descriptorCount / 2);
+    if (connectionCount < SessionLimits.DEFAULT.maxConnections()) {
+      LOGGER.warn(
+          "The limit on open files allows only {} client connections; raise it with ulimit -n or LimitNOFILE",
+          Math.max(1, connectionCount));
+    }
+    return Math.max(1, connectionCount);
+  }
+
+  private static RouterPeers createPeers(ProcessContext context, ClusterAdmin admin) {
+    return (generation, position) -> {
+      ClusterConfig config = context.getCurrentConfig();
+      List<String> ids =
+          config.getRouters().stream()
+              .map(ProcessConfig::id)
+              .filter(id -> !id.equals(context.process().id()))
+              .toList();
+      // A router with another placement may know of a router that this one does not.
+      return admin.isConfirmedByAll(
+          ids,
+          new AdminRequest.ConfirmCatalog(generation, position),
+          config.getPlacementMap().computeDigest());
+    };
+  }
+
+  private static SqlServer createSqlServer(
+      ProcessContext context, List<SqlLoop> sqlLoops, PositionClock clock, RouterPeers peers)
+      throws IOException {
     ClusterConfig config = context.config();
     ProcessConfig process = context.process();
     SslContext tls = context.loadClientFacingTls();
@@ -98,12 +175,18 @@ public final class RouterProcess {
             config.getSecrets().readRootPasswordHash(),
             tls,
             tls != null,
-            SessionLimits.DEFAULT,
+            SessionLimits.DEFAULT.limitConnections(computeMaxConnections(config, sqlLoops.size())),
             config.getSettings().readLog()
                 ? context.directory().getPath().resolve("reads.log")
-                : null);
-    SqlServer server = new SqlServer(options, sqlLoops, context.counters());
-    InetSocketAddress address = config.getListenAddress(process, process.mysqlPort());
+                : null,
+            clock::getProofTime,
+            peers);
+    return new SqlServer(options, sqlLoops, context.counters());
+  }
+
+  private static void startListening(ProcessContext context, EventLoops loops, SqlServer server) {
+    ProcessConfig process = context.process();
+    InetSocketAddress address = context.config().getListenAddress(process, process.mysqlPort());
     try {
       server.listen(
           loops.getGroup(),
@@ -114,7 +197,11 @@ public final class RouterProcess {
       throw new CommandException(
           "cannot listen for MySQL clients on " + address + ": " + e.getMessage(), e);
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(server::close));
-    return server;
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> {
+              server.getGate().waitForClients();
+              server.close();
+            }));
   }
 }

@@ -2,31 +2,31 @@ package io.cellgate.server.process;
 
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.router.routing.RouterStatus;
+import io.cellgate.router.session.SqlServer;
 import io.cellgate.server.admin.ServerStatus;
 import io.cellgate.transport.netty.NettyEventLoop;
 import java.util.Map;
 
-/** A {@link ClusterMonitor} under admin control. */
-record RouterServer(ClusterMonitor monitor) implements Server {
+/** A router under admin control. */
+record RouterServer(ClusterMonitor monitor, SqlServer sqlServer) implements Server {
   @Override
   public ServerStatus readStatus(NettyEventLoop loop) {
     RouterStatus status = loop.callAndWait(monitor::getStatus);
     boolean hasCut = status.siteCut() > 0;
     int unavailableCount =
-        (int)
-            status.shards().stream()
-                .filter(shard -> shard.primaryIndex() < 0 || !isReadable(shard))
-                .count();
-    // One lost shard must not make every router unready; an isolated router can read none.
-    boolean canServe = hasCut && status.shards().stream().anyMatch(RouterServer::isReadable);
+        (int) status.shards().stream().filter(shard -> !shard.available()).count();
     return new ServerStatus(
-        canServe ? "" : "it reaches no readable replica",
+        sqlServer.getGate().getProblem(),
         Map.of(),
         new ServerStatus.Router(
             status.siteCut(),
             hasCut ? Math.max(0, status.siteCutAgeNanos()) : -1,
             unavailableCount,
-            status.avoidedReplicaIds()));
+            status.avoidedReplicaIds(),
+            status.shards(),
+            status.nodesById(),
+            status.staleness(),
+            sqlServer.describeLastRefusal()));
   }
 
   @Override
@@ -34,11 +34,8 @@ record RouterServer(ClusterMonitor monitor) implements Server {
     monitor.setResolveDelay(processLagNanos);
   }
 
-  /** A drained router only fails its readiness check, so that load balancers move its clients. */
   @Override
-  public void setDraining(boolean draining) {}
-
-  private static boolean isReadable(RouterStatus.Shard shard) {
-    return shard.closedPositions().stream().anyMatch(position -> position > 0);
+  public void setDraining(boolean draining) {
+    sqlServer.getGate().setDraining(draining);
   }
 }

@@ -1,6 +1,5 @@
 package io.cellgate.server.process;
 
-import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.config.Hosts;
 import io.cellgate.server.config.ProcessConfig;
@@ -12,7 +11,6 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -56,12 +54,15 @@ final class Supervisor {
             connection -> new AdminConnectionHandler(connection, loop, worker, controller)));
     ProcessConfig process = context.process();
     if (process.httpPort() > 0) {
-      List<ReplicaSpec> replicas =
-          process.isRouter()
-              ? List.of()
-              : context.config().getTopology().getHostedReplicas(process.id());
+
       Map<String, Function<HttpHeaders, HttpPage>> pages = new HashMap<>(extraPages);
-      pages.put("/metrics", _ -> MetricsPage.createPage(process, replicas, controller.getStatus()));
+      pages.put(
+          "/metrics",
+          _ ->
+              MetricsPage.createPage(
+                  process,
+                  context.getCurrentConfig().getTopology().getHostedReplicas(process.id()),
+                  controller.getStatus()));
       pages.put("/health", _ -> checkHealth(loop));
       pages.put("/ready", _ -> checkReadiness());
       new HttpEndpoint(pages, context.loadClientFacingTls())
@@ -77,7 +78,7 @@ final class Supervisor {
   void runChecks() {
     oldGenerationLimit.collectIfExceeded();
     compilerPriority.lowerIfWarm();
-    controller.reloadFaults();
+    controller.runChecks();
     if (owner != null && !owner.isAlive()) {
       LOGGER.info("Stopping, because the process that owns this temporary cluster has exited");
       context.directory().deleteRollbackRecord();

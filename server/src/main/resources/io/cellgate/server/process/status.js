@@ -6,7 +6,13 @@ const LAG_THRESHOLD_MILLIS = 1000;
 const SHARD_COLUMN_PIXELS = 38;
 const MAX_PROBLEM_ROWS = 50;
 const REFUSAL_COUNTER_PATTERN = /^sql_errors_total\{code="900[123]"|^sql_refused_connections_total/;
-const STATE_LETTERS = {primary: "P", replica: "", lagging: "L", recovering: "R", drained: "D", down: "×"};
+const REFUSAL_CAUSES = {
+  not_fresh: "No reachable replica was fresh enough, or reached the read's token",
+  old_cut: "A read-only transaction was open for longer than the staleness bound",
+  overloaded: "Its replicas were overloaded",
+  no_primary: "A strong read found no primary",
+};
+const STATE_LETTERS = {primary: "P", replica: "", lagging: "L", recovering: "R", learner: "+", drained: "D", down: "×"};
 
 let status = null;
 let nodesById = new Map();
@@ -15,6 +21,7 @@ let selectedShard = null;
 const getElement = (id) => document.getElementById(id);
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 const formatCount = (count) => count?.toLocaleString("en-US") ?? "–";
+const formatMicros = (micros) => (micros === null ? "–" : `${(micros / 1000).toFixed(1)} ms`);
 const formatMillis = (millis) => (millis === null ? "–" : `${formatCount(millis)} ms`);
 
 // Strings become text nodes, so nothing that a process reports is parsed as HTML.
@@ -44,6 +51,8 @@ function sumCounters(entry, namePattern) {
 }
 
 const countRefusals = (router) => sumCounters(router, REFUSAL_COUNTER_PATTERN);
+const describeStop = (node) => (!node.process ? "–" : node.stop_problem ? `no: ${node.stop_problem}` : "yes");
+const getShardViews = (router) => router.process?.server.router.shards ?? [];
 const hasPrimary = (replicas) => replicas.some((replica) => replica.role === "primary");
 
 function renderSummary(shards) {
@@ -106,12 +115,12 @@ function renderShard(shards) {
   getElement("shard").hidden = selectedShard === null;
   if (selectedShard === null) return;
   getElement("shard-title").textContent = `Shard ${selectedShard}`;
-  fillTable("replicas", ["Replica", "Node", "Host", "State", "Term", "Applied index", "Lag", "In doubt", "Reads", "Problem"],
+  fillTable("replicas", ["Replica", "Node", "Host", "State", "Term", "Applied index", "Lag", "In doubt", "Reads", "Node can stop", "Problem"],
     shards[selectedShard].map((replica) => {
       const details = findDetails(replica);
       return [replica.id, replica.node, nodesById.get(replica.node).host, getState(replica),
         formatCount(details?.replication.term), formatCount(details?.applied_index), formatMillis(replica.lag_millis),
-        replica.in_doubt_count, formatCount(replica.reads_served), replica.problem];
+        replica.in_doubt_count, formatCount(replica.reads_served), describeStop(nodesById.get(replica.node)), replica.problem];
     }));
 }
 
@@ -120,15 +129,32 @@ function renderNodes() {
   const hasSharedNodes = status.nodes.length < status.replicas.length;
   getElement("nodes-section").hidden = !hasSharedNodes;
   if (!hasSharedNodes) return;
-  fillTable("nodes", ["Node", "Site", "Host", "State", "Replicas", "Primaries", "Highest lag", "Reads"],
+  fillTable("nodes", ["Node", "Site", "Host", "State", "Replicas", "Primaries", "Highest lag", "Reads", "Read latency", "Can stop"],
     status.nodes.map((node) => [node.id, node.site, node.host, getProcessState(node), formatCount(node.replica_count),
-      formatCount(node.primary_count), formatMillis(node.lag_millis), formatCount(node.reads_served)]));
+      formatCount(node.primary_count), formatMillis(node.lag_millis), formatCount(node.reads_served),
+      formatMicros(node.read_latency_micros), describeStop(node)]));
+}
+
+function describeStalestShard(router) {
+  const millis = getShardViews(router).map((shard) => Math.round(shard.staleness_nanos / 1e6));
+  const maxMillis = Math.max(-1, ...millis);
+  return maxMillis < 0 ? "–" : `${formatMillis(maxMillis)} (shard ${millis.indexOf(maxMillis)})`;
+}
+
+function renderRefusals() {
+  const refusals = status.routers.flatMap((router) => getShardViews(router).flatMap((view, shard) =>
+    Object.entries(view.refusals).map(([cause, count]) => ({router, shard, cause, count}))));
+  const rows = refusals.filter(({count}) => count > 0).sort((first, second) => second.count - first.count);
+  getElement("refusals-section").hidden = rows.length === 0;
+  fillTable("refusals", ["Router", "Shard", "Cause", "Reads"], rows.slice(0, MAX_PROBLEM_ROWS).map(
+    ({router, shard, cause, count}) => [router.id, shard, REFUSAL_CAUSES[cause], formatCount(count)]));
 }
 
 function renderRouters() {
-  fillTable("routers", ["Router", "Site", "MySQL address", "State", "Cut age", "Refusals", "Problem"],
+  fillTable("routers", ["Router", "Site", "MySQL address", "State", "Cut age", "Stalest shard", "Refusals", "Last refusal", "Problem"],
     status.routers.map((router) => [router.id, router.site, `${router.host}:${router.port}`, getProcessState(router),
-      formatMillis(router.cut_age_millis), formatCount(countRefusals(router)), router.problem]));
+      formatMillis(router.cut_age_millis), describeStalestShard(router), formatCount(countRefusals(router)),
+      router.last_refusal, router.problem]));
 }
 
 // Returns, for each retained snapshot, its state on every replica that holds it.
@@ -154,10 +180,16 @@ function renderExports(shards) {
   ]));
 }
 
+function getProblem(replica) {
+  const node = nodesById.get(replica.node);
+  if (replica.problem) return replica.problem;
+  if (node.slowness) return `${node.id} is slow or warming up: ${node.slowness}`;
+  return getState(replica) === "lagging" ? `lag over ${formatMillis(LAG_THRESHOLD_MILLIS)}` : "";
+}
+
 // A lost site has hundreds of replicas with the same problem, which share one row.
 function renderProblems() {
-  const replicas = status.replicas.filter((replica) => replica.problem || getState(replica) === "lagging");
-  const getProblem = (replica) => replica.problem || `lag over ${formatMillis(LAG_THRESHOLD_MILLIS)}`;
+  const replicas = status.replicas.filter((replica) => getProblem(replica));
   const groups = [...Map.groupBy(replicas, (replica) => `${replica.site} ${getProblem(replica)}`).values()];
   getElement("problems-section").hidden = groups.length === 0;
   fillTable("problems", ["Site", "Replicas", "Problem"], groups.slice(0, MAX_PROBLEM_ROWS).map(([first, ...others]) =>
@@ -174,6 +206,7 @@ function renderStatus() {
   renderShard(shards);
   renderNodes();
   renderRouters();
+  renderRefusals();
   renderExports(shards);
   renderProblems();
 }

@@ -22,7 +22,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -178,9 +177,9 @@ class MutualTlsTest {
             id,
             Map.of(
                 SERVER_ID,
-                new Peer(SERVER_ID, "a", HOST, port, Set.of(0), 0),
+                new Peer(SERVER_ID, "a", HOST, port, true, 0),
                 "client",
-                new Peer("client", "a", LONG_HOST, 1, Set.of(0), 0)),
+                new Peer("client", "a", LONG_HOST, 1, true, 0)),
             SECRET,
             tls,
             InjectedLinks.createDisabled()));

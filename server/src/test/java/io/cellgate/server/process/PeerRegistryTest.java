@@ -9,7 +9,6 @@ import io.cellgate.server.config.NodeLayout;
 import io.cellgate.server.config.TestConfigs;
 import io.cellgate.transport.netty.Peer;
 import java.nio.file.Path;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,7 +16,7 @@ class PeerRegistryTest {
   @TempDir Path directory;
 
   @Test
-  void takesStoredAddressesOfEarlierReleasesAndShardsFromTheTopology() {
+  void takesStoredAddressesOfEarlierReleases() {
     ClusterConfig config = TestConfigs.createConfig(directory, 2, NodeLayout.NODE_PER_REPLICA);
     DataDirectory dataDirectory = new DataDirectory(config, "router-a-0");
     DurableFiles.writeFile(
@@ -27,6 +26,6 @@ class PeerRegistryTest {
           {"id": "shard-1-b-0", "site": "b", "host": "b9.example", "port": 9, "shard": 1, "generation": 2}]}
         """);
     assertThat(new PeerRegistry(config, dataDirectory).getPeers())
-        .containsEntry("shard-1-b-0", new Peer("shard-1-b-0", "b", "b9.example", 9, Set.of(1), 2));
+        .containsEntry("shard-1-b-0", new Peer("shard-1-b-0", "b", "b9.example", 9, true, 2));
   }
 }

@@ -1,6 +1,5 @@
 package io.cellgate.simulation.check;
 
-import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.simulation.runtime.InvariantViolation;
 import io.cellgate.simulation.workload.ListValue;
 import io.cellgate.simulation.workload.Row;
@@ -26,14 +25,14 @@ public final class AcknowledgedOnTwoSites {
     fragmentedCommands.computeIfAbsent(shard, _ -> new TreeMap<>()).put(position, command);
   }
 
-  /** Records that the node of {@code hostedReplicas} made {@code bytes} durable in its log. */
-  public void recordSync(List<ReplicaSpec> hostedReplicas, byte[] bytes) {
-    recordWrites(hostedReplicas.getFirst().site(), bytes);
-    hostedReplicas.forEach(replica -> recordLastFragments(replica, bytes));
+  /** Records that a node with replicas of {@code shards} made {@code bytes} durable in its log. */
+  public void recordSync(String site, List<Integer> shards, byte[] bytes) {
+    recordWrites(site, bytes);
+    shards.forEach(shard -> recordLastFragments(site, shard, bytes));
   }
 
-  private void recordLastFragments(ReplicaSpec replica, byte[] bytes) {
-    NavigableMap<Long, byte[]> commands = fragmentedCommands.get(replica.shard());
+  private void recordLastFragments(String site, int shard, byte[] bytes) {
+    NavigableMap<Long, byte[]> commands = fragmentedCommands.get(shard);
     if (commands == null) {
       return;
     }
@@ -45,7 +44,7 @@ public final class AcknowledgedOnTwoSites {
       byte[] command =
           position >= firstPosition && position <= lastPosition ? commands.get(position) : null;
       if (command != null) {
-        recordWrites(replica.site(), command);
+        recordWrites(site, command);
       }
     }
   }

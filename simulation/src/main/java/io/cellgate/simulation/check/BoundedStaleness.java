@@ -24,11 +24,9 @@ final class BoundedStaleness implements HistoryInvariant {
             plan.mode() == Mode.CUT || plan.mode() == Mode.STRONG_CUT
                 ? read.startTime()
                 : session.getStartTime();
+        long boundTime = startTime - plan.limitNanos() - session.getUndetectableNanos();
         SessionRecord writer =
-            order.findMissedWriter(
-                session,
-                read,
-                missed -> missed.isAcknowledgedBefore(startTime - plan.limitNanos()));
+            order.findMissedWriter(session, read, missed -> missed.isAcknowledgedBefore(boundTime));
         if (writer != null) {
           throw createViolation(
               "%s with a bound of %s: %s misses %s"

@@ -11,9 +11,9 @@ import io.cellgate.simulation.workload.SessionRecord;
 final class PrimaryReadRecency extends RecencyInvariant {
   @Override
   long getStartTime(SessionRecord reader, Observation read) {
-    return read.kind().isLocking() || reader.getPlan().isolation() == IsolationLevel.READ_COMMITTED
-        ? read.startTime()
-        : reader.getStartTime();
+    boolean isCurrent =
+        read.kind().isLocking() || reader.getPlan().isolation() == IsolationLevel.READ_COMMITTED;
+    return (isCurrent ? read.startTime() : reader.getStartTime()) - reader.getUndetectableNanos();
   }
 
   @Override

@@ -20,6 +20,7 @@ public final class SinglePrimary {
   private record CommittedEntry(EntryId id, int payloadHash, String nodeId) {}
 
   private final NavigableMap<Long, String> primariesByTerm = new TreeMap<>();
+  private final NavigableMap<Long, Long> highestTermsByTime = new TreeMap<>();
   private final Map<Long, CommittedEntry> entriesByIndex = new HashMap<>();
 
   /** By index, the highest position that any replica has closed after that entry. */
@@ -39,7 +40,7 @@ public final class SinglePrimary {
     }
   }
 
-  public void recordElection(String nodeId, long term) {
+  public void recordElection(String nodeId, long term, long time) {
     if (RecoveryEpoch.fromTerm(term) > RecoveryEpoch.fromTerm(getHighestTerm())) {
       // A forced recovery may discard committed entries.
       entriesByIndex.clear();
@@ -50,10 +51,16 @@ public final class SinglePrimary {
       throw createViolation(
           "%s and %s were both elected in term %d".formatted(earlier, nodeId, term));
     }
+    highestTermsByTime.put(time, getHighestTerm());
   }
 
-  /** Returns the highest term that has had a primary, or 0. */
-  public long getHighestTerm() {
+  /** Returns the highest term that had had a primary at {@code time}, or 0. */
+  public long getHighestTerm(long time) {
+    Map.Entry<Long, Long> entry = highestTermsByTime.floorEntry(time);
+    return entry == null ? 0 : entry.getValue();
+  }
+
+  private long getHighestTerm() {
     return primariesByTerm.isEmpty() ? 0 : primariesByTerm.lastKey();
   }
 

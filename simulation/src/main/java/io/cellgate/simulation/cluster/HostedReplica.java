@@ -18,6 +18,7 @@ public final class HostedReplica {
   private final ReplicaSpec spec;
   private final int indexInNode;
   private @Nullable Instance instance;
+  private boolean everStarted;
   private boolean lostData;
   private boolean hadCorruptedEngine;
 
@@ -44,7 +45,7 @@ public final class HostedReplica {
   }
 
   public SimulatedEngineFiles getEngineFiles() {
-    return node.getData().engines().get(indexInNode);
+    return node.getData().getEngine(indexInNode);
   }
 
   /** Returns the replica's status, or null unless it is running. */
@@ -70,6 +71,10 @@ public final class HostedReplica {
     return getEngineFiles().corruptAfter(operationCount);
   }
 
+  boolean hasEverStarted() {
+    return everStarted;
+  }
+
   boolean hasHadCorruptedEngine() {
     return hadCorruptedEngine;
   }
@@ -78,7 +83,7 @@ public final class HostedReplica {
   public boolean isMissingData() {
     if (lostData) {
       NodeStatus status = findStatus();
-      lostData = status == null || status.role() == NodeStatus.Role.RECOVERING;
+      lostData = status == null || !status.replication().verified();
     }
     return lostData || getEngineFiles().isCorrupted();
   }
@@ -91,6 +96,7 @@ public final class HostedReplica {
 
   void recordStart(SimulatedProcess process, Replica replica) {
     instance = new Instance(process, replica);
+    everStarted = true;
   }
 
   @Override

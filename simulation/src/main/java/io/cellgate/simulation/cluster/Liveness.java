@@ -23,7 +23,7 @@ public final class Liveness {
             .collect(Collectors.joining("", "shard " + shard + " is not idle:", ""));
       }
     }
-    return null;
+    return cluster.getPlacement().findUnfinishedMove();
   }
 
   /** Describes a replica outside {@code lostSite} that has a transaction in doubt; else null. */

@@ -78,5 +78,8 @@ public abstract sealed class Member permits SimulatedNode, SimulatedRouter {
     return machine.getId();
   }
 
+  /** Gives the process the cluster's newest topology. Runs on its event loop. */
+  abstract void followTopology();
+
   abstract void runProgram(SimulatedProcess process, Network network, PositionClock clock);
 }

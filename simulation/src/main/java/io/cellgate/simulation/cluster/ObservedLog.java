@@ -1,18 +1,23 @@
 package io.cellgate.simulation.cluster;
 
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.state.Fragments;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationStatus;
+import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.simulation.check.SinglePrimary;
-import java.util.Arrays;
+import io.cellgate.simulation.runtime.Machine;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A log that reports its elections, leases and committed entries to {@link SinglePrimary}. */
 final class ObservedLog implements ReplicatedLog {
   private final ReplicatedLog log;
   private final String nodeId;
+  private final Machine machine;
   private final SinglePrimary check;
   private final FragmentListener fragmentListener;
   private final Fragments fragments = new Fragments();
@@ -24,19 +29,30 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   private ObservedLog(
-      ReplicatedLog log, String nodeId, SinglePrimary check, FragmentListener fragmentListener) {
+      ReplicatedLog log,
+      String nodeId,
+      Machine machine,
+      SinglePrimary check,
+      FragmentListener fragmentListener) {
     this.fragmentListener = fragmentListener;
     this.log = log;
     this.nodeId = nodeId;
+    this.machine = machine;
     this.check = check;
   }
 
   static Factory wrap(
-      Factory factory, String nodeId, SinglePrimary check, FragmentListener fragmentListener) {
+      Factory factory,
+      String nodeId,
+      Machine machine,
+      SinglePrimary check,
+      FragmentListener fragmentListener) {
     return (listener, snapshots, stored) ->
         new ObservedLog(
-            factory.start(new ObservedListener(listener, nodeId, check), snapshots, stored),
+            factory.start(
+                new ObservedListener(listener, nodeId, machine, check), snapshots, stored),
             nodeId,
+            machine,
             check,
             fragmentListener);
   }
@@ -44,12 +60,17 @@ final class ObservedLog implements ReplicatedLog {
   @Override
   public boolean hasLease() {
     // Read first, because the process can stall inside the call.
-    long highestTerm = check.getHighestTerm();
+    long highestTerm = check.getHighestTerm(machine.getDetectableTime());
     boolean hasLease = log.hasLease();
     if (hasLease) {
       check.checkLease(nodeId, log.getTerm(), highestTerm);
     }
     return hasLease;
+  }
+
+  @Override
+  public boolean prefetchEntry(long index) {
+    return log.prefetchEntry(index);
   }
 
   @Override
@@ -62,9 +83,9 @@ final class ObservedLog implements ReplicatedLog {
   @Override
   public LogEntry append(byte[] payload) {
     LogEntry entry = log.append(payload);
-    byte[] command = fragments.join(payload);
-    if (command != null && !Arrays.equals(command, payload)) {
-      fragmentListener.onCommand(entry.position(), command);
+    List<byte[]> payloads = fragments.add(payload);
+    if (payloads != null && payloads.size() > 1) {
+      fragmentListener.onCommand(entry.position(), Fragments.join(payloads));
     }
     return entry;
   }
@@ -77,6 +98,12 @@ final class ObservedLog implements ReplicatedLog {
   @Override
   public void requestEntry() {
     log.requestEntry();
+  }
+
+  @Override
+  public @Nullable List<LogEntry> findPendingEntries(
+      long appliedIndex, long position, int maxCount) {
+    return log.findPendingEntries(appliedIndex, position, maxCount);
   }
 
   @Override
@@ -97,8 +124,33 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean hasPrimaryContact() {
+    return log.hasPrimaryContact();
+  }
+
+  @Override
   public int getPrimaryIndex() {
     return log.getPrimaryIndex();
+  }
+
+  @Override
+  public @Nullable ReplicaSpec findPrimary() {
+    return log.findPrimary();
+  }
+
+  @Override
+  public ShardConfiguration getConfiguration() {
+    return log.getConfiguration();
+  }
+
+  @Override
+  public ShardConfiguration getCommittedConfiguration() {
+    return log.getCommittedConfiguration();
+  }
+
+  @Override
+  public @Nullable String changeConfiguration(ShardConfiguration next) {
+    return log.changeConfiguration(next);
   }
 
   @Override
@@ -136,11 +188,11 @@ final class ObservedLog implements ReplicatedLog {
     return log.getStatus();
   }
 
-  private record ObservedListener(Listener listener, String nodeId, SinglePrimary check)
-      implements Listener {
+  private record ObservedListener(
+      Listener listener, String nodeId, Machine machine, SinglePrimary check) implements Listener {
     @Override
     public void onElected(long term, long firstIndex) {
-      check.recordElection(nodeId, term);
+      check.recordElection(nodeId, term, machine.getTime());
       listener.onElected(term, firstIndex);
     }
 

@@ -32,12 +32,15 @@ public final class SimulatedCluster {
   private final ClusterConfig config;
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
-  private final Topology topology;
+  private final SplittableRandom random;
+  private final SimulatedPlacement placement;
+  private Topology topology;
   private final Counters counters = new Counters();
   private final AcknowledgedOnTwoSites durabilityCheck = new AcknowledgedOnTwoSites();
   private final List<SinglePrimary> primaryChecks;
   private final List<SimulatedNode> nodes = new ArrayList<>();
-  private final List<HostedReplica> replicas;
+  private List<HostedReplica> replicas = List.of();
+  private Map<Integer, List<HostedReplica>> replicasByShard = Map.of();
   private final List<SimulatedRouter> routers = new ArrayList<>();
 
   /** Creates the machines. No process runs until {@link Member#start}. */
@@ -51,14 +54,36 @@ public final class SimulatedCluster {
       String site = topology.getHostedReplicas(id).getFirst().site();
       nodes.add(new SimulatedNode(this, createMachine(id, site, random), random.split()));
     }
-    Map<ReplicaSpec, HostedReplica> replicasBySpec =
-        nodes.stream()
-            .flatMap(node -> node.getReplicas().stream())
-            .collect(Collectors.toMap(HostedReplica::getSpec, replica -> replica));
-    this.replicas = topology.getReplicas().stream().map(replicasBySpec::get).toList();
+    setTopology(topology);
     for (RouterSpec spec : topology.getRouters()) {
       routers.add(new SimulatedRouter(this, createMachine(spec.id(), spec.site(), random), spec));
     }
+    this.random = random;
+    this.placement = new SimulatedPlacement(this, scheduler, random.split());
+  }
+
+  /** Adopts {@code newTopology} for the checks, the faults and starting processes. */
+  void setTopology(Topology newTopology) {
+    topology = newTopology;
+    Map<String, SimulatedNode> nodesById =
+        nodes.stream().collect(Collectors.toMap(node -> node.getMachine().getId(), node -> node));
+    replicas =
+        topology.getReplicas().stream()
+            .map(spec -> Objects.requireNonNull(nodesById.get(spec.nodeId())).getReplica(spec))
+            .toList();
+    replicasByShard = replicas.stream().collect(Collectors.groupingBy(HostedReplica::getShard));
+  }
+
+  /** Starts a node without replicas in {@code site}. */
+  public SimulatedNode addNode(String site) {
+    Machine machine = createMachine("added-" + site + "-" + nodes.size(), site, random);
+    nodes.add(new SimulatedNode(this, machine, random.split()));
+    nodes.getLast().start();
+    return nodes.getLast();
+  }
+
+  public SimulatedPlacement getPlacement() {
+    return placement;
   }
 
   public ClusterConfig getConfig() {
@@ -91,7 +116,7 @@ public final class SimulatedCluster {
   }
 
   public List<SimulatedNode> getNodes() {
-    return nodes;
+    return List.copyOf(nodes);
   }
 
   /** Returns the nodes that host {@code shard}, in the order of its replicas. */
@@ -124,9 +149,9 @@ public final class SimulatedCluster {
     return replicas;
   }
 
-  /** Returns the replicas of {@code shard} in order of preference as its primary. */
+  /** Returns the replicas of {@code shard} in order of preference, and then an incoming one. */
   public List<HostedReplica> getReplicas(int shard) {
-    return replicas.subList(shard * REPLICA_COUNT, (shard + 1) * REPLICA_COUNT);
+    return Objects.requireNonNull(replicasByShard.get(shard));
   }
 
   /** Returns the running primary of {@code shard} with the highest term, or null. */

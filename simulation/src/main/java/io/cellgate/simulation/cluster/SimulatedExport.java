@@ -39,7 +39,7 @@ public final class SimulatedExport {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
-  private final List<HostedReplica> replicas;
+  private final int shard;
   private final ShardRequest fullScan;
   private final Set<HostedReplica> scannedReplicas = new HashSet<>();
   private byte @Nullable [] expectedRows;
@@ -50,14 +50,14 @@ public final class SimulatedExport {
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.random = random;
-    this.replicas = cluster.getReplicas(shard);
+    this.shard = shard;
     this.fullScan = ListProgram.createFullScan(shard, Integer.MAX_VALUE);
   }
 
   /** Retains the newest cut on {@code holders}, and from then on renews and scans it. */
   public void start(List<HostedReplica> holders) {
     long position =
-        replicas.stream()
+        cluster.getReplicas(shard).stream()
             .map(HostedReplica::findStatus)
             .filter(Objects::nonNull)
             .mapToLong(NodeStatus::closedPosition)
@@ -76,7 +76,7 @@ public final class SimulatedExport {
   }
 
   public List<HostedReplica> getHolders() {
-    return replicas.stream()
+    return cluster.getReplicas(shard).stream()
         .filter(replica -> findCut(replica).anyMatch(RetainedSnapshotStatus::durable))
         .toList();
   }
@@ -105,7 +105,7 @@ public final class SimulatedExport {
 
   /** Describes a replica that holds or is receiving the cut; else null. */
   public @Nullable String findRemainingReplica() {
-    return replicas.stream()
+    return cluster.getReplicas(shard).stream()
         .filter(replica -> findCut(replica).findAny().isPresent())
         .map(replica -> replica + " still has the export's cut")
         .findFirst()
@@ -138,8 +138,11 @@ public final class SimulatedExport {
   }
 
   private void sendLeases() {
-    replicas.forEach(replica ->
-        callReplica(replica, new Request.RenewSnapshot(SNAPSHOT_ID, leaseNanos, true), _ -> {}));
+    cluster
+        .getReplicas(shard)
+        .forEach(replica ->
+            callReplica(
+                replica, new Request.RenewSnapshot(SNAPSHOT_ID, leaseNanos, true), _ -> {}));
   }
 
   /** Returns whether {@code reply} has rows. */

@@ -5,6 +5,7 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.NodeReplication;
+import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.disk.Disk;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedDisk;
@@ -13,38 +14,70 @@ import io.cellgate.simulation.workload.CounterProgram;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.transport.Network;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs the production node, with one or more replicas, on simulated storage. */
 public final class SimulatedNode extends Member {
-  private final List<ReplicaSpec> specs;
-  private final List<HostedReplica> replicas;
+  /** Every replica that the node has ever had, in the order of their engines. */
+  private final List<HostedReplica> replicas = new ArrayList<>();
+
   private final SplittableRandom random;
   private DataDirectory data;
   private SimulatedDisk rollbackRecord = new SimulatedDisk();
-  private @Nullable SimulatedProcess startedProcess;
+  private @Nullable NodeProgram program;
   private boolean firstStart = true;
 
   SimulatedNode(SimulatedCluster cluster, Machine machine, SplittableRandom random) {
     super(cluster, machine);
-    this.specs = cluster.getTopology().getHostedReplicas(machine.getId());
-    this.replicas =
-        IntStream.range(0, specs.size())
-            .mapToObj(index -> new HostedReplica(this, specs.get(index), index))
-            .toList();
     this.random = random;
-    this.data = DataDirectory.createEmpty(specs.size());
+    this.data = DataDirectory.createEmpty(getReplicas().size());
   }
 
+  /** Returns the node's replicas in the newest topology, which its process may not know yet. */
   public List<HostedReplica> getReplicas() {
-    return replicas;
+    return getSpecs().stream().map(this::getReplica).toList();
+  }
+
+  private List<ReplicaSpec> getSpecs() {
+    return cluster.getTopology().getHostedReplicas(getMachine().getId());
   }
 
   HostedReplica getReplica(ReplicaSpec spec) {
-    return replicas.get(specs.indexOf(spec));
+    for (HostedReplica replica : replicas) {
+      if (replica.getSpec().equals(spec)) {
+        return replica;
+      }
+    }
+    replicas.add(new HostedReplica(this, spec, replicas.size()));
+    return replicas.getLast();
+  }
+
+  boolean hasHadAnotherReplicaOfShard(HostedReplica replica) {
+    return replicas.stream().filter(other -> other.getShard() == replica.getShard()).count() > 1;
+  }
+
+  /**
+   * Returns whether corruption ends the process, as on a node that has only ever had one replica.
+   */
+  boolean isRebuiltAsAWhole() {
+    return replicas.size() == 1;
+  }
+
+  /** Returns the committed configuration of {@code shard} if its primary runs here; else null. */
+  @Nullable ShardConfiguration findCommittedConfiguration(int shard) {
+    return program != null && program.process.isRunning()
+        ? program.findCommittedConfiguration(shard)
+        : null;
+  }
+
+  @Override
+  void followTopology() {
+    if (program != null && program.process.isAlive()) {
+      program.followTopology();
+    }
   }
 
   public DataDirectory getData() {
@@ -97,7 +130,16 @@ public final class SimulatedNode extends Member {
   void runProgram(SimulatedProcess process, Network network, PositionClock clock) {
     process.setExceptionHandler(exception -> handleException(process, exception));
     Disk logDisk =
-        data.log().attach(process, bytes -> cluster.getDurabilityCheck().recordSync(specs, bytes));
+        data.log()
+            .attach(
+                process,
+                bytes ->
+                    cluster
+                        .getDurabilityCheck()
+                        .recordSync(
+                            getMachine().getSite(),
+                            replicas.stream().map(HostedReplica::getShard).toList(),
+                            bytes));
     Disk recordDisk = rollbackRecord.attach(process, _ -> {});
     boolean createCluster = firstStart;
     firstStart = false;
@@ -112,7 +154,7 @@ public final class SimulatedNode extends Member {
             cluster.getConfig().nodeLimits(),
             cluster.getCounters());
     NodeReplication replication =
-        NodeReplication.open(
+        NodeReplication.openWithShards(
             new NodeReplication.Environment(
                 cluster.getTopology(),
                 getMachine().getId(),
@@ -122,20 +164,25 @@ public final class SimulatedNode extends Member {
                 recordDisk,
                 cluster.getCounters()),
             cluster.getConfig().replication(),
-            createCluster);
-    new NodeProgram(this, process, node, replication).startReplicas();
-    startedProcess = process;
+            createCluster,
+            getSpecs().stream()
+                .filter(spec -> !createCluster || spec.getSerialNumber() == 0)
+                .map(ReplicaSpec::shard)
+                .toList());
+    NodeProgram starting = new NodeProgram(this, process, node, replication);
+    starting.followTopology();
+    program = starting;
   }
 
   /** Does what the node command does with corrupted data. A torn tail must never look like that. */
   private void handleException(SimulatedProcess process, RuntimeException exception) {
     if ((exception instanceof LogCorruptedException && data.log().isCorrupted())
-        || (exception instanceof EngineCorruptedException && replicas.size() == 1)) {
+        || (exception instanceof EngineCorruptedException && isRebuiltAsAWhole())) {
       wipeData();
       start();
     } else if (exception instanceof UncheckedIOException
         && data.log().hasWriteErrors()
-        && !process.equals(startedProcess)) {
+        && (program == null || !process.equals(program.process))) {
       // A node cannot create its log on a failing disk. It exits, and is started again later.
       crash();
     } else {

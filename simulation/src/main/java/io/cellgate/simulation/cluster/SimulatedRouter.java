@@ -63,6 +63,13 @@ public final class SimulatedRouter extends Member {
   }
 
   @Override
+  void followTopology() {
+    if (program != null && program.gateway().process().isAlive()) {
+      program.monitor().setTopology(cluster.getTopology());
+    }
+  }
+
+  @Override
   void runProgram(SimulatedProcess process, Network processNetwork, PositionClock clock) {
     Network network =
         new Multiplexer(process, processNetwork, cluster.getTopology()::getProcessId)
@@ -82,9 +89,17 @@ public final class SimulatedRouter extends Member {
                         cluster.getTopology().getShardCount(),
                         cluster.getConfig().readCache().capacityBytes(),
                         cluster.getConfig().readCache().readsPerRefresh())),
-                cluster.getTime()),
+                this::getUndetectableNanos),
             monitor,
             network,
             clock);
+  }
+
+  private long getUndetectableNanos() {
+    long maxNanos = 0;
+    for (Member member : cluster.getMembers()) {
+      maxNanos = Math.max(maxNanos, member.getMachine().getUndetectableNanos());
+    }
+    return Math.min(maxNanos, getMachine().getPositionLagNanos());
   }
 }

@@ -40,7 +40,9 @@ public enum FaultKind {
   LONG_IN_DOUBT,
   /** A router or a primary dies, pauses or is cut off just after it sends a commit message. */
   COMMIT_STEP,
-  /** A machine stops with its monotonic clock, and its wall clock is corrected when it resumes. */
+  /**
+   * A machine stops with its monotonic clock, and its wall clock may be corrected when it resumes.
+   */
   SUSPENSION,
   /** The wall clock of some or all machines is set, forward or back. */
   WALL_CLOCK_STEP,
@@ -51,7 +53,9 @@ public enum FaultKind {
   /** Syncs of the log fail, and the kernel drops the writes that they covered. */
   SYNC_FAILURE,
   /** An engine reports a bad checksum, and its replica is rebuilt while the node's others serve. */
-  CORRUPT_ENGINE;
+  CORRUPT_ENGINE,
+  /** Replicas move to other nodes, which are sometimes new. The moves outlast the fault. */
+  REPLICA_MOVE;
 
   long getMinDurationNanos() {
     return SECONDS.toNanos(

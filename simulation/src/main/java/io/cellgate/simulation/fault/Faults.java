@@ -78,11 +78,12 @@ final class Faults {
       case SUSPENSION ->
           applyToEach(
               targets.drawMembers(),
-              member -> member.getMachine().suspend(/* keepsWallClock= */ true));
+              member -> member.getMachine().suspend(/* keepsWallClock= */ random.nextBoolean()));
       case WALL_CLOCK_STEP -> stepWallClocks();
       case REVERTED_MACHINE -> applyToEach(targets.drawNodes(), this::revertLater);
       case SYNC_FAILURE -> applyToEach(targets.drawNodes(), this::failSyncs);
       case CORRUPT_ENGINE -> applyToEach(targets.drawReplicas(), this::corruptEngine);
+      case REPLICA_MOVE -> moveReplicas();
     };
   }
 
@@ -229,7 +230,7 @@ final class Faults {
     List<SimulatedEngineFiles> engines = new ArrayList<>(backup.engines());
     for (int index = 1; index < engines.size(); index++) {
       if (random.nextBoolean()) {
-        engines.set(index, current.engines().get(index));
+        engines.set(index, current.getEngine(index));
       }
     }
     return engines;
@@ -312,6 +313,20 @@ final class Faults {
                       }));
             }));
     return () -> repairs.forEach(Cancellable::cancel);
+  }
+
+  private Cancellable moveReplicas() {
+    if (cluster.getNodes().stream().filter(node -> node.getReplicas().isEmpty()).count() < 2) {
+      cluster.addNode(targets.drawElement(SimulatedCluster.SITES));
+    }
+    for (HostedReplica outgoing : traceTargets(targets.drawReplicas())) {
+      List<SimulatedNode> candidates = new ArrayList<>(cluster.getNodes());
+      candidates.removeAll(cluster.getNodes(outgoing.getShard()));
+      if (!candidates.isEmpty()) {
+        cluster.getPlacement().proposeMove(outgoing, targets.drawElement(candidates));
+      }
+    }
+    return Cancellable.NONE;
   }
 
   private Cancellable transferPrimary(HostedReplica replica) {

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What outlives a process: its identity, monotonic clock, power supply and disk speed. */
 public final class Machine {
+  /** Every lease and freshness proof has expired after this much monotonic time. */
+  private static final long MAX_PROOF_AGE_NANOS = SECONDS.toNanos(11);
+
   private final String id;
   private final String site;
   private final Scheduler scheduler;
@@ -17,7 +20,12 @@ public final class Machine {
   private long clockOrigin;
   private long wallClockOffset;
   private long diskLatencyNanos = MILLISECONDS.toNanos(1);
+  private double cacheMissRate;
   private boolean powered = true;
+  private long undetectableNanos;
+  private long positionLagNanos;
+  private long resumeTime;
+  private boolean hasReadMessage;
   private @Nullable SimulatedProcess process;
 
   /** Creates a machine whose monotonic clock runs at {@code 1 + clockDrift} times real time. */
@@ -53,6 +61,10 @@ public final class Machine {
       powered = true;
       resetClock();
     }
+    undetectableNanos = 0;
+    // Until it reads a message, a new process's positions show nothing about the time before it.
+    positionLagNanos = scheduler.getTime();
+    hasReadMessage = false;
     process = new SimulatedProcess(this, scheduler, random.split());
     return process;
   }
@@ -72,6 +84,15 @@ public final class Machine {
   /** Sets the mean duration of blocking work. */
   public void setDiskLatencyNanos(long diskLatencyNanos) {
     this.diskLatencyNanos = diskLatencyNanos;
+  }
+
+  double getCacheMissRate() {
+    return cacheMissRate;
+  }
+
+  /** Sets the probability that a read of an engine's memory tier needs the disk. */
+  public void setCacheMissRate(double cacheMissRate) {
+    this.cacheMissRate = cacheMissRate;
   }
 
   /** Returns the wall time, which drifts with the monotonic clock, as both do under NTP. */
@@ -117,15 +138,61 @@ public final class Machine {
     }
     long suspendTime = readClock();
     long oldWallClockOffset = wallClockOffset;
+    long oldUndetectableNanos = getUndetectableNanos();
+    long oldPositionLagNanos = getPositionLagNanos();
     suspended.setSuspended(true);
     return () -> {
       if (suspended.isAlive()) {
-        // A step back meanwhile would cancel the only evidence of the suspension.
-        wallClockOffset = Math.max(wallClockOffset, oldWallClockOffset);
-        rewindClock(readClock() - suspendTime, keepsWallClock);
+        long missedNanos = readClock() - suspendTime;
+        rewindClock(missedNanos, keepsWallClock);
+        long wallStepNanos = Math.clamp(wallClockOffset - oldWallClockOffset, 0, missedNanos);
+        undetectableNanos = oldUndetectableNanos + missedNanos - wallStepNanos;
+        positionLagNanos = oldPositionLagNanos + missedNanos;
+        resumeTime = scheduler.getTime();
         suspended.setSuspended(false);
       }
     };
+  }
+
+  /**
+   * Returns how much of its suspensions the process cannot know of: neither its wall clock nor a
+   * message has shown that this time passed. The checks allow a lease or a proof to be that much
+   * older, which is the exception of docs/replication.md.
+   */
+  public long getUndetectableNanos() {
+    return scheduler.getTime() - resumeTime < MAX_PROOF_AGE_NANOS ? undetectableNanos : 0;
+  }
+
+  /** Returns the real time, which no process can read. */
+  public long getTime() {
+    return scheduler.getTime();
+  }
+
+  /** Returns the latest real time that the process can know to have passed. */
+  public long getDetectableTime() {
+    return scheduler.getTime() - getUndetectableNanos();
+  }
+
+  /**
+   * Returns how much of its suspensions the positions in the process's messages do not show. A
+   * corrected wall clock moves no position.
+   */
+  public long getPositionLagNanos() {
+    return !hasReadMessage || scheduler.getTime() - resumeTime < MAX_PROOF_AGE_NANOS
+        ? positionLagNanos
+        : 0;
+  }
+
+  /**
+   * Records that the process has read a message whose position shows the real time {@code time}.
+   */
+  void recordMessage(long time) {
+    if (!hasReadMessage) {
+      hasReadMessage = true;
+      resumeTime = scheduler.getTime();
+    }
+    positionLagNanos = Math.min(positionLagNanos, scheduler.getTime() - time);
+    undetectableNanos = Math.min(undetectableNanos, positionLagNanos);
   }
 
   boolean isPowered() {

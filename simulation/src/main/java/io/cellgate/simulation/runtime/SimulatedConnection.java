@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.replication.peer.PeerLinks;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Message;
 import io.cellgate.transport.Service;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a connection. Its packets, in order: an open, the messages, and a close. */
 final class SimulatedConnection implements Connection {
+  /** The send time of a message that shows its receiver no time. */
+  private static final long NO_POSITION = Long.MIN_VALUE;
+
   final Machine localMachine;
   final Machine remoteMachine;
   private final SimulatedNetwork network;
@@ -91,11 +95,18 @@ final class SimulatedConnection implements Connection {
     boolean opensOrCloses =
         message instanceof ChannelFrame frame && frame.kind() != ChannelFrame.Kind.DATA;
     long duplicateDelay = opensOrCloses ? -1 : network.drawDuplicateDelay(service, body);
+    boolean hasPosition =
+        !opensOrCloses
+            && service != Service.SNAPSHOT
+            && (service != Service.REPLICATION || body instanceof PeerLinks.Envelope);
+    long sendTime =
+        hasPosition ? scheduler.getTime() - localMachine.getPositionLagNanos() : NO_POSITION;
     if (duplicateDelay >= 0) {
       byte[] duplicate = writer.toByteArray();
-      scheduler.schedule(duplicateDelay, () -> transmitMessage(duplicate, duplicate.length));
+      scheduler.schedule(
+          duplicateDelay, () -> transmitMessage(duplicate, duplicate.length, sendTime));
     }
-    transmitMessage(writer.getBuffer(), writer.getSize());
+    transmitMessage(writer.getBuffer(), writer.getSize(), sendTime);
     network.notifySend(sender, remoteMachine, body);
   }
 
@@ -167,19 +178,27 @@ final class SimulatedConnection implements Connection {
     closed = true;
   }
 
-  private void transmitMessage(byte[] bytes, int length) {
+  private void transmitMessage(byte[] bytes, int length, long sendTime) {
     scheduler.addToDigest(Arrays.hashCode(bytes));
     bytesInFlight += length;
-    transmitPacket(() -> peer.receiveMessage(bytes, length));
+    transmitPacket(() -> peer.receiveMessage(bytes, length, sendTime), length);
   }
 
   private void transmitPacket(Runnable packet) {
+    transmitPacket(packet, 0);
+  }
+
+  private void transmitPacket(Runnable packet, int length) {
     if (closed) {
       return;
     }
     long now = scheduler.getTime();
     lastArrivalTime =
-        Math.max(lastArrivalTime, now + network.drawLatency(localMachine, remoteMachine));
+        Math.max(
+            lastArrivalTime,
+            now
+                + network.reserveLink(remoteMachine, length)
+                + network.drawLatency(localMachine, remoteMachine));
     scheduler.schedule(lastArrivalTime - now, () -> peer.receivePacket(packet));
   }
 
@@ -203,7 +222,7 @@ final class SimulatedConnection implements Connection {
     owner.deliver(() -> handler = acceptor.apply(this));
   }
 
-  private void receiveMessage(byte[] bytes, int length) {
+  private void receiveMessage(byte[] bytes, int length, long sendTime) {
     if (closed) {
       return;
     }
@@ -212,6 +231,9 @@ final class SimulatedConnection implements Connection {
           peer.bytesInFlight -= length;
           if (!closed) {
             requireNonNull(handler).onMessage(new ByteReader(bytes, 0, length));
+            if (sendTime != NO_POSITION) {
+              localMachine.recordMessage(sendTime);
+            }
             // A handler that kept the buffer reads garbage, as it would in production.
             Arrays.fill(bytes, (byte) 0xDB);
           }

@@ -3,6 +3,7 @@ package io.cellgate.simulation.runtime;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.node.state.ForwardingCursor;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
@@ -33,10 +34,14 @@ public final class SimulatedEngineFiles {
   /** The operations that succeed before all report corruption, or -1 for healthy files. */
   private int intactOperationCount = -1;
 
+  /** The error of a blocking task can reach its replica after the fault has ended. */
+  private boolean hasReportedCorruption;
+
   /** Opens the engine, as {@code process} does at its start. */
   public Engine open(SimulatedProcess process) {
     flushPrefix(process.getRandom().nextInt(unflushedBatches.size() + 1));
     openReaderCount = storedCheckpoints.size();
+    hasReportedCorruption = false;
     return new OpenEngine(process);
   }
 
@@ -61,11 +66,12 @@ public final class SimulatedEngineFiles {
   }
 
   public boolean isCorrupted() {
-    return intactOperationCount >= 0;
+    return intactOperationCount >= 0 || hasReportedCorruption;
   }
 
   private void verifyChecksum() {
     if (intactOperationCount == 0) {
+      hasReportedCorruption = true;
       throw new EngineCorruptedException("block checksum mismatch", null);
     } else if (intactOperationCount > 0) {
       intactOperationCount--;
@@ -114,6 +120,11 @@ public final class SimulatedEngineFiles {
     }
 
     @Override
+    public KeyValueReader getMemoryTier() {
+      return new SimulatedMemoryTier(this, process);
+    }
+
+    @Override
     public boolean tryWrite(List<Write> writes, List<KeyRange> deletedRanges) {
       process.beginDiskOperation();
       verifyChecksum();
@@ -138,20 +149,37 @@ public final class SimulatedEngineFiles {
       Snapshot snapshot = current.createSnapshot();
       openReaderCount++;
       return new Snapshot() {
+        private boolean closed;
+
+        private void requireOpen() {
+          if (closed) {
+            throw new InvariantViolation("NoUncaughtException", "a closed snapshot was used");
+          }
+        }
+
         @Override
         public byte @Nullable [] get(byte[] key) {
+          requireOpen();
           verifyChecksum();
           return snapshot.get(key);
         }
 
         @Override
         public Cursor scan(KeyRange range, boolean descending) {
+          requireOpen();
           verifyChecksum();
           return countCursor(snapshot.scan(range, descending));
         }
 
         @Override
+        public KeyValueReader getMemoryTier() {
+          return new SimulatedMemoryTier(this, process);
+        }
+
+        @Override
         public void close() {
+          requireOpen();
+          closed = true;
           openReaderCount--;
           snapshot.close();
         }
@@ -179,6 +207,11 @@ public final class SimulatedEngineFiles {
             throw new EngineCorruptedException("block checksum mismatch", null);
           }
           return super.scan(range, descending);
+        }
+
+        @Override
+        public KeyValueReader getMemoryTier() {
+          return new SimulatedMemoryTier(this, process);
         }
 
         @Override

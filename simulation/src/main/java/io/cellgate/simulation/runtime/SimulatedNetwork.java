@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ public final class SimulatedNetwork {
   private final List<SimulatedConnection> connections = new ArrayList<>();
   private final List<BiPredicate<Machine, Machine>> partitions = new ArrayList<>();
   private final List<Delay> delays = new ArrayList<>();
+  private final Map<Machine, Bottleneck> bottlenecks = new HashMap<>();
   private final List<SendListener> sendListeners = new ArrayList<>();
   private BiPredicate<Service, Message> duplicationFilter = (_, _) -> false;
 
@@ -45,7 +47,7 @@ public final class SimulatedNetwork {
     void onSend(SimulatedProcess sender, Machine receiver, Message message);
   }
 
-  private record Delay(BiPredicate<Machine, Machine> links, long maxNanos) {}
+  private record Delay(BiPredicate<Machine, Machine> links, LongSupplier nanos) {}
 
   public SimulatedNetwork(Scheduler scheduler, NetworkOptions options, SplittableRandom random) {
     this.scheduler = scheduler;
@@ -74,9 +76,30 @@ public final class SimulatedNetwork {
 
   /** Delays each message on {@code links} by up to {@code maxNanos} more, until cancelled. */
   public Cancellable delay(BiPredicate<Machine, Machine> links, long maxNanos) {
-    Delay delay = new Delay(links, maxNanos);
+    return addLatency(links, () -> random.nextLong(maxNanos));
+  }
+
+  /** Delays each message on {@code links} by the next value of {@code nanos}, until cancelled. */
+  public Cancellable addLatency(BiPredicate<Machine, Machine> links, LongSupplier nanos) {
+    Delay delay = new Delay(links, nanos);
     delays.add(delay);
     return () -> delays.remove(delay);
+  }
+
+  /** Limits the messages to {@code receiver} to {@code bytesPerSecond}. */
+  public Bottleneck limitInboundRate(Machine receiver, long bytesPerSecond) {
+    Bottleneck bottleneck = new Bottleneck(bytesPerSecond);
+    bottlenecks.put(receiver, bottleneck);
+    return bottleneck;
+  }
+
+  /**
+   * Returns how long a message of {@code byteCount} bytes waits for the link of {@code receiver}.
+   */
+  long reserveLink(Machine receiver, int byteCount) {
+    Bottleneck bottleneck = bottlenecks.get(receiver);
+    long now = scheduler.getTime();
+    return bottleneck == null ? 0 : bottleneck.enqueue(byteCount, now) - now;
   }
 
   /** Resets each connection end on {@code links}, which loses the messages in flight to it. */
@@ -134,7 +157,7 @@ public final class SimulatedNetwork {
     for (int index = 0; index < delays.size(); index++) {
       Delay delay = delays.get(index);
       if (delay.links().test(sender, receiver)) {
-        latency += random.nextLong(delay.maxNanos());
+        latency += delay.nanos().getAsLong();
       }
     }
     return latency;

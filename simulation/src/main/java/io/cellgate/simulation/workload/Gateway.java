@@ -2,6 +2,13 @@ package io.cellgate.simulation.workload;
 
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.simulation.runtime.SimulatedProcess;
+import java.util.function.LongSupplier;
 
-/** A running router, as its clients see it. */
-public record Gateway(SimulatedProcess process, ClusterClient cluster, long startTime) {}
+/**
+ * A running router, as its clients see it.
+ *
+ * @param undetectableNanos the suspended time that a process does not know of, and that this
+ *     router's requests cannot show it
+ */
+public record Gateway(
+    SimulatedProcess process, ClusterClient cluster, LongSupplier undetectableNanos) {}

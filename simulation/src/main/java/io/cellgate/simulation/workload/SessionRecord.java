@@ -29,6 +29,8 @@ public final class SessionRecord {
   private final long startTime;
   final List<Observation> observations = new ArrayList<>();
 
+  final List<UnorderedAbsence> unorderedAbsences = new ArrayList<>();
+
   /** The writes that a commit would make, by write id. */
   final NavigableMap<Integer, Row> writes = new TreeMap<>();
 
@@ -44,8 +46,8 @@ public final class SessionRecord {
   /** The router's lowest failover limit while it chose the cut. */
   long failoverLimit = Long.MAX_VALUE;
 
-  /** When the router started, if that was without a complete strong cut. */
-  long partialStartTime = -1;
+  /** The maximum of {@link Gateway#undetectableNanos} when the session or a statement began. */
+  long undetectableNanos;
 
   SessionRecord(int id, String routerId, SessionPlan plan, long startTime) {
     this.id = id;
@@ -68,7 +70,7 @@ public final class SessionRecord {
 
   /** Returns whether a failover let this session miss {@code writer}, which used its router. */
   public boolean isExemptFromSeeing(SessionRecord writer) {
-    return writer.position > failoverLimit || writer.endTime <= partialStartTime;
+    return writer.position > failoverLimit;
   }
 
   public SessionPlan getPlan() {
@@ -114,6 +116,14 @@ public final class SessionRecord {
 
   public List<Observation> getObservations() {
     return observations;
+  }
+
+  public List<UnorderedAbsence> getUnorderedAbsences() {
+    return unorderedAbsences;
+  }
+
+  public long getUndetectableNanos() {
+    return undetectableNanos;
   }
 
   public Map<Integer, Row> getWrites() {

@@ -14,7 +14,6 @@ import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.router.routing.ClusterMonitor;
-import io.cellgate.router.routing.RecentWrites.StartState;
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord.Outcome;
@@ -35,7 +34,6 @@ final class SessionRun {
   private int statementIndex;
   private int nextWriteId;
   private boolean interrupted;
-  private boolean isCutDelayed;
 
   SessionRun(
       SessionRecord record,
@@ -62,6 +60,7 @@ final class SessionRun {
   }
 
   void start() {
+    recordUndetectableTime();
     Cluster cluster = gateway.cluster();
     long token = Math.max(plan.token(), table == null ? 0 : table.getCatalogPosition());
     switch (plan.mode()) {
@@ -75,6 +74,11 @@ final class SessionRun {
               cluster.beginTransaction(
                   new TransactionOptions(token, plan.limitNanos(), plan.isolation())));
     }
+  }
+
+  private void recordUndetectableTime() {
+    long nanos = gateway.undetectableNanos().getAsLong();
+    record.undetectableNanos = Math.max(record.undetectableNanos, nanos);
   }
 
   private CutOptions createCutOptions(long token) {
@@ -102,13 +106,8 @@ final class SessionRun {
       return;
     }
     ClusterMonitor monitor = gateway.cluster().getMonitor();
-    StartState startState = monitor.getRecentWrites().getStartState();
     record.failoverLimit = Math.min(record.failoverLimit, monitor.getFailoverLimit());
-    if (startState == StartState.PARTIAL) {
-      record.partialStartTime = gateway.startTime();
-    }
-    isCutDelayed |= startState == StartState.PENDING || monitor.isRaisingWhenClosed();
-    if (isCutDelayed) {
+    if (monitor.isRaisingWhenClosed()) {
       gateway.process().scheduleSample(SAMPLE_INTERVAL_NANOS, this::recordExemptions);
     }
   }
@@ -146,6 +145,7 @@ final class SessionRun {
       finishSession(createInterruption());
       return;
     }
+    recordUndetectableTime();
     long time = scheduler.getTime();
     StatementRun run =
         table == null
@@ -162,7 +162,7 @@ final class SessionRun {
     }
     Consumer<Long> onSuccess =
         position -> {
-          if (isCutDelayed) {
+          if (gateway.cluster().getMonitor().isRaisingWhenClosed()) {
             recordExemptions();
           }
           record.position = position;

@@ -31,6 +31,7 @@ final class SqlStatementRun extends StatementRun implements RowSink {
   private final Kind kind;
   private final String condition;
   private final boolean isDescending;
+  private final boolean scansIndexDescending;
   private final int limit;
   private final PlannedStatement planned;
   private final Map<Integer, int[]> listsByAddress = new HashMap<>();
@@ -48,9 +49,11 @@ final class SqlStatementRun extends StatementRun implements RowSink {
     this.table = table;
     this.environment = new SqlEnvironment(gateway, statement.pageSize());
     this.kind = accesses.getFirst().kind();
-    this.condition = table.formatCondition(statement, random.nextInt(3) == 0);
+    boolean prefersIndex = random.nextInt(3) == 0;
+    this.condition = table.formatCondition(statement, prefersIndex);
     this.isDescending = random.nextBoolean();
     boolean isOrdered = random.nextInt(3) == 0;
+    this.scansIndexDescending = prefersIndex && isOrdered && isDescending;
     // The final state is read by a scan of all rows.
     boolean isFullScan =
         statement.operations().values().stream()
@@ -103,6 +106,17 @@ final class SqlStatementRun extends StatementRun implements RowSink {
           }
           callback.onSuccess(shards.getPosition());
         });
+  }
+
+  @Override
+  boolean hasSeveralPages() {
+    return statement.pageSize() != Integer.MAX_VALUE;
+  }
+
+  /** A write raises the row's version, which is part of its index key. */
+  @Override
+  boolean canWriteMoveRowBehindScan() {
+    return scansIndexDescending;
   }
 
   @Override

@@ -62,7 +62,14 @@ public final class SqlTable {
   public void createTable(Gateway gateway, Callback<Long> callback) {
     DdlExecutor executor = new DdlExecutor(gateway.cluster(), gateway.process(), catalogs);
     DdlStatement statement = (DdlStatement) Parser.parse(DEFINITION).statement();
-    gateway.process().execute(() -> executor.execute(statement, DATABASE, "root", callback));
+    gateway
+        .process()
+        .execute(() ->
+            executor.execute(
+                statement,
+                DATABASE,
+                "root",
+                Callback.of(result -> callback.onSuccess(result.position()), callback::onFailure)));
   }
 
   long getCatalogPosition() {

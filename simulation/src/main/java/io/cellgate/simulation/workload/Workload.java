@@ -20,6 +20,8 @@ public final class Workload {
   private final Supplier<List<Gateway>> gateways;
   private final long meanIntervalNanos;
   private final boolean raisesWhenClosed;
+  private final boolean usesCommitWait;
+  private final boolean usesFollowerAcknowledgements;
   private Cancellable nextSession = Cancellable.NONE;
   private long lastToken;
   private long highestToken;
@@ -37,7 +39,10 @@ public final class Workload {
     this.random = random;
     this.generator = new PlanGenerator(random, shardCount, history.isUsingSql());
     this.gateways = gateways;
-    this.raisesWhenClosed = random.nextInt(8) == 0;
+    int writePolicy = random.nextInt(8);
+    this.raisesWhenClosed = writePolicy == 0;
+    this.usesCommitWait = writePolicy == 1;
+    this.usesFollowerAcknowledgements = random.nextBoolean();
     this.meanIntervalNanos = SECONDS.toNanos(1) / sessionsPerSecond;
   }
 
@@ -65,6 +70,10 @@ public final class Workload {
     }
     Gateway gateway = candidates.get(random.nextInt(candidates.size()));
     gateway.cluster().getMonitor().setRaisingWhenClosed(raisesWhenClosed);
+    if (usesCommitWait) {
+      gateway.cluster().getMonitor().getRecentWrites().enableCommitWait();
+    }
+    gateway.cluster().getCommitSubscriptions().setEnabled(usesFollowerAcknowledgements);
     long token =
         switch (random.nextInt(4)) {
           case 0 -> lastToken;

@@ -99,6 +99,11 @@ final class RandomLogTest {
               random.nextBoolean() ? 0 : random.nextInt(30_000));
       replicas = node.shards.stream().map(ReplicaModel::new).toList();
       node.onDurable = shard -> recordDurable(replicas.get(shard));
+      if (seed % 2 == 1) {
+        // Every shard then joins a running log.
+        node.shards = List.of();
+        node.acceptsOtherShards = true;
+      }
     }
 
     long execute() throws IOException {

@@ -195,6 +195,24 @@ final class SharedLogTest {
   }
 
   @Test
+  void shardJoinsAndLeavesARunningLog() throws IOException {
+    node.appendThrough(0, 1, 10);
+    assertThat(node.getLog(7).isInitialized()).isFalse();
+    node.appendThrough(7, 2, 10);
+    node.acceptsOtherShards = true;
+    node.losePower();
+    node.restart();
+    assertThat(node.listStoredShards()).containsExactly(0, 7);
+    node.assertEntries(7, 2, 1, 10);
+
+    node.getStore(7).discard();
+    node.runFor(20);
+    node.restart();
+    assertThat(node.listStoredShards()).containsExactly(0);
+    node.assertEntries(0, 1, 1, 10);
+  }
+
+  @Test
   void followersOfAllReplicasTakeTurnsToReadOldEntries() {
     List<Long> times =
         IntStream.range(0, 400)

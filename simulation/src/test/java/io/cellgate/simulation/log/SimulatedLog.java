@@ -37,6 +37,7 @@ final class SimulatedLog {
   final Map<Integer, Long> neededIndexes = new HashMap<>();
   SimulatedDisk disk = new SimulatedDisk();
   List<Integer> shards;
+  boolean acceptsOtherShards;
   IntConsumer onDurable = _ -> {};
   Disk files;
 
@@ -76,6 +77,9 @@ final class SimulatedLog {
     sharedLog =
         new SharedLog(
             process, wrapDisk.apply(files), CLUSTER_ID, shards, options, counters, _ -> {});
+    if (acceptsOtherShards) {
+      sharedLog.acceptOtherShards();
+    }
     sharedLog.recover(createCluster);
   }
 
@@ -105,6 +109,10 @@ final class SimulatedLog {
               }
             });
     return log;
+  }
+
+  List<Integer> listStoredShards() {
+    return sharedLog.listStoredShards();
   }
 
   LogStore getStore(int shard) {

@@ -9,6 +9,7 @@ import io.cellgate.core.position.PositionClock;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.SnapshotStore;
 import io.cellgate.simulation.runtime.InvariantViolation;
 import io.cellgate.simulation.runtime.SimulatedProcess;
@@ -20,15 +21,17 @@ import java.util.function.Consumer;
 
 /** A state machine whose state is a checksum of every entry applied. */
 final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStore {
-  private static final int SNAPSHOT_CHUNK_COUNT = 20;
-  private static final int SNAPSHOT_CHUNK_BYTES = 1000;
-
-  /** The state after the entry {@code last}. */
-  record State(EntryId last, long checksum) {
-    static final State INITIAL = new State(EntryId.NONE, 0);
+  /** The state after the entry {@code last}. {@code configuration} is null before the first. */
+  record State(EntryId last, long checksum, ShardConfiguration configuration) {
+    static final State INITIAL = new State(EntryId.NONE, 0, null);
 
     State apply(LogEntry entry) {
-      return new State(entry.getId(), 31 * checksum + Arrays.hashCode(entry.payload()));
+      return new State(
+          entry.getId(),
+          31 * checksum + Arrays.hashCode(entry.payload()),
+          ShardConfiguration.isEntry(entry.payload())
+              ? ShardConfiguration.decode(entry.payload())
+              : configuration);
     }
   }
 
@@ -41,6 +44,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
   private boolean primary;
   private long firstIndex;
   private boolean installing;
+  private boolean stopped;
   private boolean applySuspended;
   private int openSourceCount;
   private boolean sinkOpen;
@@ -70,12 +74,20 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
     process.schedule(
         MILLISECONDS.toNanos(300),
         () -> {
+          if (stopped) {
+            return;
+          }
           if (!installing) {
             replica.storedState = state;
             log.compactThrough(state.last());
           }
           flushPeriodically();
         });
+  }
+
+  /** Ends all writes to the replica's stored state. */
+  void stop() {
+    stopped = true;
   }
 
   boolean isPrimary() {
@@ -143,8 +155,17 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
     missedNanos = clock.getMissedNanos();
     proofIndex = index;
     // Real time is read first, because the process can stall just after it reads its own clock.
-    long realTime = invariants.getRealTime();
+    long realTime = replica.machine.getDetectableTime();
     invariants.checkProof(index, realTime - (long) (getProofAgeNanos() / (1 + replica.clockDrift)));
+  }
+
+  @Override
+  public byte[] readStoredConfiguration() {
+    return encodeConfiguration(state);
+  }
+
+  private static byte[] encodeConfiguration(State source) {
+    return source.configuration() == null ? null : source.configuration().encode();
   }
 
   @Override
@@ -152,7 +173,8 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
     State image = state;
     ByteWriter writer = new ByteWriter();
     image.last().writeTo(writer.writeLong(image.checksum()));
-    byte[] chunk = Arrays.copyOf(writer.toByteArray(), SNAPSHOT_CHUNK_BYTES);
+    writer.writeNullableBytes(encodeConfiguration(image));
+    byte[] chunk = Arrays.copyOf(writer.toByteArray(), replica.shard.snapshotChunkBytes);
     openSourceCount++;
     return new Source() {
       private int readCount;
@@ -164,7 +186,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
 
       @Override
       public void readChunk(Consumer<byte[]> callback) {
-        byte[] next = readCount++ < SNAPSHOT_CHUNK_COUNT ? chunk : new byte[0];
+        byte[] next = readCount++ < replica.shard.snapshotChunkCount ? chunk : new byte[0];
         process.executeBlocking(() -> next, callback);
       }
 
@@ -193,14 +215,23 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
 
     @Override
     public void install(Runnable onInstalled) {
-      assertThat(chunks).hasSize(SNAPSHOT_CHUNK_COUNT);
+      assertThat(chunks).hasSize(replica.shard.snapshotChunkCount);
       ByteReader reader = new ByteReader(chunks.getFirst());
       long checksum = reader.readLong();
-      State image = new State(EntryId.readFrom(reader), checksum);
+      EntryId last = EntryId.readFrom(reader);
+      byte[] configuration = reader.readNullableBytes();
+      State image =
+          new State(
+              last,
+              checksum,
+              configuration == null ? null : ShardConfiguration.decode(configuration));
       assertThat(image.last().index()).isGreaterThan(state.last().index());
       installing = true;
       runOperation(
-          () -> replica.storedState = image,
+          () -> {
+            replica.storedState = stopped ? replica.storedState : image;
+            return null;
+          },
           () -> {
             state = image;
             invariants.checkState(state);

@@ -1,6 +1,7 @@
 package io.cellgate.simulation.replication;
 
 import io.cellgate.replication.EntryId;
+import io.cellgate.simulation.cluster.SimulatedPlacement;
 import io.cellgate.simulation.replication.ChecksumStateMachine.State;
 import io.cellgate.simulation.runtime.InvariantViolation;
 import io.cellgate.simulation.runtime.Scheduler;
@@ -60,6 +61,9 @@ final class LogInvariants {
       commits.add(new Commit(null, 0));
     }
     commits.add(new Commit(state, scheduler.getTime()));
+    if (state.configuration() != null) {
+      SimulatedPlacement.checkPlacement(state.configuration());
+    }
     if (replicas.stream()
             .filter(replica -> replica.syncedPositions.contains(entry.position()))
             .count()
@@ -90,10 +94,6 @@ final class LogInvariants {
     if (term == primaryByTerm.lastKey() && firstIndex < commits.size()) {
       throw new InvariantViolation("PrimaryIsComplete", "term " + term + " lacks " + firstIndex);
     }
-  }
-
-  long getRealTime() {
-    return scheduler.getTime();
   }
 
   /** Checks that the entry {@code index} was not yet committed at {@code realTime}. */

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.peer.PeerLinks;
 import io.cellgate.simulation.replication.SimulatedReplica.Backup;
 import io.cellgate.simulation.runtime.Machine;
@@ -33,11 +35,20 @@ final class RandomFaultsTest {
 
   @Test
   void keepsInvariantsAndRecovers() {
+    runSeeds(200, /* movesReplicas= */ false);
+  }
+
+  @Test
+  void keepsInvariantsAndRecoversWhileReplicasMove() {
+    runSeeds(60, /* movesReplicas= */ true);
+  }
+
+  private static void runSeeds(int defaultSeedCount, boolean movesReplicas) {
     long firstSeed = Long.getLong("firstSeed", 0);
     List<AssertionError> failures =
-        LongStream.range(firstSeed, firstSeed + Long.getLong("seeds", 200))
+        LongStream.range(firstSeed, firstSeed + Long.getLong("seeds", defaultSeedCount))
             .parallel()
-            .mapToObj(RandomFaultsTest::findFailure)
+            .mapToObj(seed -> findFailure(seed, movesReplicas))
             .flatMap(Optional::stream)
             .toList();
     if (!failures.isEmpty()) {
@@ -47,9 +58,9 @@ final class RandomFaultsTest {
     }
   }
 
-  private static Optional<AssertionError> findFailure(long seed) {
+  private static Optional<AssertionError> findFailure(long seed, boolean movesReplicas) {
     try {
-      new Run(seed).execute();
+      new Run(seed).execute(movesReplicas);
       return Optional.empty();
     } catch (AssertionError | RuntimeException failure) {
       return Optional.of(new AssertionError("seed " + seed + ": " + failure.getMessage(), failure));
@@ -64,31 +75,73 @@ final class RandomFaultsTest {
     /** The replicas whose disks lost data, and that have not been verified since. */
     private final List<SimulatedReplica> corrupted = new ArrayList<>();
 
+    private SimulatedController controller;
+    private boolean proposing = true;
+
     Run(long seed) {
       random = new SplittableRandom(~seed);
       shard = new SimulatedShard(seed, random.nextInt(2, 100), SimulatedShard.SMALL_OPTIONS);
     }
 
-    void execute() {
+    void execute(boolean movesReplicas) {
       shard.network.setDuplicationFilter(
           (service, _) -> service == Service.REPLICATION && random.nextInt(100) == 0);
       shard.createCluster().startWrites();
+      if (movesReplicas) {
+        controller = new SimulatedController(shard.addSpareNodes(), this::drawDuration);
+        scheduleProposal();
+      }
       // Each run uses a random subset of the faults, so that rare combinations become frequent.
       List<Consumer<SimulatedReplica>> faults = new ArrayList<>(listFaults());
       Collections.shuffle(faults, random);
       int faultKindCount = random.nextInt(2, faults.size() + 1);
       for (int count = 0; count < FAULT_COUNT; count++) {
-        corrupted.removeIf(SimulatedReplica::isVerified);
+        corrupted.removeIf(replica -> replica.isVerified() || replica.isEmpty());
         int primary = shard.getPrimaryIndex();
-        int target = primary >= 0 && random.nextInt(3) == 0 ? primary : random.nextInt(5);
+        int target =
+            primary >= 0 && random.nextInt(3) == 0
+                ? primary
+                : random.nextInt(shard.replicas.size());
         int kind = random.nextInt(faultKindCount);
         shard.scheduler.trace("fault on " + shard.getReplica(target).getId());
         faults.get(kind).accept(shard.getReplica(target));
         shard.scheduler.runFor(drawDuration() / 2);
       }
+      proposing = false;
       shard.runFor(15_000);
       shard.waitUntilHealthy();
-      assertThat(shard.replicas).allMatch(SimulatedReplica::isVerified);
+      if (movesReplicas) {
+        shard.waitUntil("the end of the last move", () -> controller.getCommitted().move() == null);
+        shard.waitUntilHealthy();
+      }
+      assertThat(shard.replicas)
+          .filteredOn(shard::isRunningMember)
+          .hasSize(5)
+          .allMatch(SimulatedReplica::isVerified);
+    }
+
+    /** Every replica that considers itself primary gets proposals, safe or not. */
+    private void scheduleProposal() {
+      shard.scheduler.schedule(
+          drawDuration() / 4,
+          () -> {
+            if (proposing) {
+              shard.forEachRunningPrimary(this::proposeChange);
+              scheduleProposal();
+            }
+          });
+    }
+
+    private void proposeChange(SimulatedReplica primary) {
+      ShardConfiguration current = primary.log.getConfiguration();
+      List<ReplicaSpec> voters = new ArrayList<>(current.voters());
+      Collections.shuffle(voters, random);
+      SimulatedReplica node = shard.getReplica(random.nextInt(shard.replicas.size()));
+      if (random.nextInt(20) == 0) {
+        primary.log.changeConfiguration(current.withPreference(voters));
+      } else if (node.spec == null) {
+        controller.startMove(primary, voters.getFirst(), node);
+      }
     }
 
     private List<Consumer<SimulatedReplica>> listFaults() {
@@ -131,8 +184,8 @@ final class RandomFaultsTest {
 
     private BiPredicate<Machine, Machine> drawLinks() {
       List<Machine> machines = shard.replicas.stream().map(replica -> replica.machine).toList();
-      int mask = random.nextInt();
-      return (from, to) -> ((mask >> (5 * machines.indexOf(from) + machines.indexOf(to))) & 1) == 1;
+      int[] masks = random.ints(machines.size()).toArray();
+      return (from, to) -> ((masks[machines.indexOf(from)] >> machines.indexOf(to)) & 1) == 1;
     }
 
     private void undoLater(Runnable undo) {
@@ -149,7 +202,7 @@ final class RandomFaultsTest {
       shard.forEachRunningPrimary(primary -> primary.stateMachine.serveHighestSnapshot());
       stop.accept(replica);
       undoLater(() -> {
-        if (!replica.isAlive()) {
+        if (!replica.hasProcess()) {
           replica.disk.setFull(false);
           replica.disk.failSyncs(0);
           replica.start();

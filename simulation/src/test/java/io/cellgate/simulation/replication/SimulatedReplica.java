@@ -10,11 +10,12 @@ import io.cellgate.simulation.replication.ChecksumStateMachine.State;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedDisk;
 import io.cellgate.simulation.runtime.SimulatedProcess;
-import io.cellgate.transport.Network;
+import io.cellgate.transport.multiplex.Multiplexer;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
-/** One replica of a {@link SimulatedShard}: its machine, its disks and its current process. */
+/** One node of a {@link SimulatedShard}: its machine, its disks, its process and its replica. */
 final class SimulatedReplica {
   /** Both the log and the state machine's files. */
   record Backup(SimulatedDisk disk, State storedState) {}
@@ -35,25 +36,50 @@ final class SimulatedReplica {
   /** A superset of the positions of all entries that this replica has ever synced. */
   final Set<Long> syncedPositions = new HashSet<>();
 
-  private final SimulatedShard shard;
-  private final ReplicaSpec spec;
+  final SimulatedShard shard;
+
+  /** The replica that the placement data gives this node, or null. */
+  ReplicaSpec spec;
+
+  private NodeReplication replication;
+  private Multiplexer multiplexer;
+  private Multiplexer.Endpoint endpoint;
+
+  /** Whether the disk may hold a replica that has been removed. */
+  private boolean discardPending;
+
   private SimulatedDisk rollbackRecord = new SimulatedDisk();
 
-  SimulatedReplica(SimulatedShard shard, ReplicaSpec spec) {
+  SimulatedReplica(SimulatedShard shard, String nodeId) {
     this.shard = shard;
-    this.spec = spec;
+    this.spec =
+        shard.topology.getReplicas().stream()
+            .filter(original -> original.nodeId().equals(nodeId))
+            .findAny()
+            .orElse(null);
     this.clockDrift = shard.random.nextDouble(-0.02, 0.02);
     this.machine =
-        new Machine(spec.id(), spec.site(), clockDrift, shard.scheduler, shard.random.split());
+        new Machine(
+            nodeId, nodeId.substring(0, 1), clockDrift, shard.scheduler, shard.random.split());
     shard.network.addMachine(machine);
   }
 
   String getId() {
-    return spec.id();
+    return machine.getId();
   }
 
-  boolean isAlive() {
+  boolean hasProcess() {
     return machine.getProcess() != null;
+  }
+
+  /** Returns whether the node has a process, and that process a replica. */
+  boolean isAlive() {
+    return hasProcess() && endpoint != null;
+  }
+
+  /** Returns whether the node runs with no replica. A later one starts by discarding the disk. */
+  boolean isEmpty() {
+    return hasProcess() && spec == null && endpoint == null;
   }
 
   boolean isVerified() {
@@ -74,19 +100,51 @@ final class SimulatedReplica {
     NodeReplication.Environment environment =
         new NodeReplication.Environment(
             shard.topology,
-            spec.nodeId(),
+            getId(),
             process,
             clock,
             disk.attach(process, this::recordSyncedPositions),
             rollbackRecord.attach(process, _ -> {}),
             counters);
-    Network network = shard.network.attach(process);
-    stateMachine = new ChecksumStateMachine(this, process, clock, shard.invariants);
+    multiplexer =
+        new Multiplexer(process, shard.network.attach(process), shard.topology::getProcessId);
+    replication = null;
+    endpoint = null;
     try {
-      NodeReplication replication = NodeReplication.open(environment, shard.options, createCluster);
-      log = stateMachine.start(replication.createLogFactory(spec, network));
+      replication =
+          NodeReplication.openWithShards(
+              environment, shard.options, createCluster, spec == null ? List.of() : List.of(0));
+      followPlacement();
     } catch (LogCorruptedException exception) {
       handleException(process, exception);
+    }
+  }
+
+  /** Replaces this node's replica by an empty {@code newSpec}, or by none if that is null. */
+  void assign(ReplicaSpec newSpec) {
+    spec = newSpec;
+    discardPending = true;
+    if (hasProcess()) {
+      machine.getProcess().execute(this::followPlacement);
+    }
+  }
+
+  private void followPlacement() {
+    if (discardPending) {
+      discardPending = false;
+      if (endpoint != null) {
+        stateMachine.stop();
+        endpoint.close();
+        endpoint = null;
+      }
+      storedState = State.INITIAL;
+      replication.discardShard(0);
+    }
+    if (spec != null && endpoint == null) {
+      Multiplexer.Endpoint opened = multiplexer.openEndpoint(spec.id());
+      stateMachine = new ChecksumStateMachine(this, machine.getProcess(), clock, shard.invariants);
+      log = stateMachine.start(replication.createLogFactory(spec, shard.drawKnownVoters(), opened));
+      endpoint = opened;
     }
   }
 
@@ -112,7 +170,7 @@ final class SimulatedReplica {
   }
 
   void kill() {
-    if (isAlive()) {
+    if (hasProcess()) {
       machine.getProcess().kill();
     }
   }

@@ -48,6 +48,10 @@ final class SimulatedShard {
   /** Every entry that {@link #write} has appended. */
   final List<EntryId> writes = new ArrayList<>();
 
+  final List<List<ReplicaSpec>> committedVoters = new ArrayList<>();
+
+  int snapshotChunkCount = 20;
+  int snapshotChunkBytes = 1000;
   boolean corruptionExpected;
   private boolean writing;
 
@@ -64,7 +68,26 @@ final class SimulatedShard {
             .map(id -> new ReplicaSpec(id, id.substring(0, 1), 0, id))
             .toList();
     topology = new Topology(seed, SECONDS.toNanos(1000), nodes, List.of());
-    nodes.forEach(node -> replicas.add(new SimulatedReplica(this, node)));
+    nodes.forEach(node -> replicas.add(new SimulatedReplica(this, node.id())));
+    committedVoters.add(nodes);
+  }
+
+  /** Starts the nodes 5 to 8, in the sites a, b, c and c, which have no replica yet. */
+  SimulatedShard addSpareNodes() {
+    // A crash just after a removal can leave the old log beside the new, empty state machine.
+    corruptionExpected = true;
+    for (String nodeId : List.of("a-2", "b-2", "c-1", "c-2")) {
+      replicas.add(new SimulatedReplica(this, nodeId));
+      replicas.getLast().start();
+    }
+    return this;
+  }
+
+  /** A starting replica may be told any committed configuration, however old. */
+  List<ReplicaSpec> drawKnownVoters() {
+    return committedVoters.size() == 1
+        ? committedVoters.getFirst()
+        : committedVoters.get(random.nextInt(committedVoters.size()));
   }
 
   /** Returns a new shard with 40 ms round trips, once every replica is verified. */
@@ -167,10 +190,17 @@ final class SimulatedShard {
         () ->
             getPrimaryIndex() >= 0
                 && replicas.stream()
-                    .filter(SimulatedReplica::isAlive)
+                    .filter(this::isRunningMember)
                     .allMatch(replica ->
                         replica.isVerified()
                             && replica.stateMachine.getState().last().index() >= index));
+  }
+
+  /** Returns whether {@code replica} runs, and is a member according to the serving primary. */
+  boolean isRunningMember(SimulatedReplica replica) {
+    return replica.isAlive()
+        && replica.spec != null
+        && getReplica(getPrimaryIndex()).log.getConfiguration().hasMember(replica.spec.id());
   }
 
   /** Checks that no replica is elected or commits anything for ten seconds. */

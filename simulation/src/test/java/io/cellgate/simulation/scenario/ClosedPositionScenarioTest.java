@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.node.NodeStatus;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.SimulatedCluster;
@@ -96,6 +97,20 @@ final class ClosedPositionScenarioTest extends Scenario {
     simulation.waitForSessions();
 
     assertThat(write.getPosition()).isGreaterThan(highestClosedPosition);
+  }
+
+  @Test
+  void nodeWithAnOpenClockAlarmClosesNothing() {
+    writeToBusyShard(10);
+    runForMillis(100);
+    NodeStatus primary = getReplica(IDLE_SHARD, 0).findStatus();
+    long alarmPosition = primary.closedPosition() + primary.lagNanos();
+    getNode(0, 0).getMachine().stepWallClock(MILLISECONDS.toNanos(5000));
+    // The node sends clock probes at once, but no remote peer can answer this soon.
+    writeToBusyShard(4);
+
+    assertThat(getReplica(IDLE_SHARD, 2).findStatus().closedPosition())
+        .isLessThanOrEqualTo(alarmPosition);
   }
 
   @ParameterizedTest

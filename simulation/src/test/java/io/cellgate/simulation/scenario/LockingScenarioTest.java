@@ -179,6 +179,40 @@ final class LockingScenarioTest extends Scenario {
     assertThat(reader.run(SUM, 0, 1)).isEqualTo("1");
   }
 
+  /** The longer wait outlasts the history that a follower keeps unasked. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "true, 20000", "false, 20000"})
+  void transactionThatOnlyReadsKeepsItsSnapshotOnTheNextPrimary(boolean crashes, long idleMillis) {
+    increment("b", 0, 0, 1);
+    ScriptedTransaction reader = begin("c", REPEATABLE_READ);
+    assertThat(reader.run(SUM, 0, 0, 1)).isEqualTo("2");
+    for (long millis = 0; millis <= idleMillis; millis += 2000) {
+      increment("c", 0, 0, 1);
+      runForMillis(2000);
+    }
+    if (crashes) {
+      getNode(0, 0).crash();
+    } else {
+      getReplica(0, 0).execute(replica -> replica.transferPrimary(1));
+      runForMillis(3000);
+    }
+
+    assertThat(reader.run(SUM, 0, 0, 1)).isEqualTo("2");
+    assertThat(reader.commit()).isEqualTo(COMMITTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REPEATABLE_READ, error 1213", "READ_COMMITTED, 1"})
+  void snapshotDoesNotMovePastAChangeToWhatTheOldPrimaryRead(
+      IsolationLevel level, String expectedResult) {
+    ScriptedTransaction reader = begin("c", level);
+    assertThat(reader.run(SUM, 0, 0)).isEqualTo("0");
+    failOver();
+    increment("b", 0, 0);
+
+    assertThat(reader.run(INCREMENT, 0, 0)).isEqualTo(expectedResult);
+  }
+
   /** The paused router runs the read before it hears of the other shard's clock. */
   @Test
   void snapshotCoversAWriteAcknowledgedAboveItsRoutersClock() {

@@ -91,6 +91,8 @@ final class OutcomeScenarioTest extends Scenario {
     runForMillis(500);
     injectFaultAt(CommitStep.RESOLVE, 1, SimulatedProcess::kill);
     start("a", planWrite(X, Y));
+    // Otherwise the router of site c can send the first RESOLVE.
+    runForMillis(200);
     for (int round = 0; round < 20; round++) {
       run("c", planWrite(new Row(0, 2), Z));
       run("c", planWrite(new Row(1, 2), Z));

@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -180,6 +181,37 @@ final class ReplicaScenarioTest extends Scenario {
     assertThat(countSeenWrites(snapshot)).containsExactly(1, 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"a, b", "a, c", "b, a", "b, c", "c, a", "c, b"})
+  void longSnapshotOutlivesTheHoldersOfTwoSites(String routerSite, String survivingSite) {
+    run("a", planWrite(X, Y));
+    Statement lateRead = Statement.create(Kind.GET, X, Y).withDelay(SECONDS.toNanos(2));
+    SessionRecord snapshot = start(routerSite, SessionPlan.create(Mode.LONG_SNAPSHOT, lateRead));
+    runForMillis(1000);
+    cluster.getReplicas().stream()
+        .filter(replica -> !replica.getMachine().getSite().equals(survivingSite))
+        .forEach(replica -> replica.getNode().crash());
+    simulation.waitForSessions();
+
+    assertThat(countSeenWrites(snapshot)).containsExactly(1, 1);
+  }
+
+  @Test
+  void longSnapshotIsCopiedToTheSitesThatLaggedAtItsStart() {
+    List.of(1, 3, 4).forEach(replicaIndex -> delayApply(getReplica(0, replicaIndex), 20));
+    runForMillis(6000);
+    run("a", planWrite(X));
+    Statement lateRead = Statement.create(Kind.GET, X).withDelay(SECONDS.toNanos(25));
+    SessionRecord snapshot = start("a", SessionPlan.create(Mode.LONG_SNAPSHOT, lateRead));
+    runForMillis(6000);
+    heal();
+    runForMillis(15_000);
+    List.of(0, 2).forEach(replicaIndex -> getNode(0, replicaIndex).crash());
+    simulation.waitForSessions();
+
+    assertThat(countSeenWrites(snapshot)).containsExactly(1);
+  }
+
   @Test
   void longSnapshotFailsWhenAllHoldersStayDown() {
     Statement lateRead = Statement.create(Kind.GET, X).withDelay(SECONDS.toNanos(2));
@@ -281,19 +313,36 @@ final class ReplicaScenarioTest extends Scenario {
     runUntilSuccessful("b", planWrite(X));
     // It reads the request from its socket before any timer tells it to step down.
     scheduler.schedule(MILLISECONDS.toNanos(100), pause::cancel);
-    Request read =
-        new Request.Execute(
-            new TransactionId(snapshot, 1),
-            true,
-            0,
-            Integer.MAX_VALUE,
-            snapshot,
-            StatementOptions.FIRST,
-            SECONDS.toNanos(1),
-            false,
-            null,
-            List.of(ListProgram.createFullScan(0, Integer.MAX_VALUE)));
 
-    assertThat(callDirectly(oldPrimary, read)).isInstanceOf(Reply.Unavailable.class);
+    assertThat(callDirectly(oldPrimary, createPrimaryRead(snapshot)))
+        .isInstanceOf(Reply.Unavailable.class);
+  }
+
+  @Test
+  void primaryWithoutALeaseAnswersNoPrimaryRead() {
+    HostedReplica primary = getReplica(0, 0);
+    long snapshot = primary.findStatus().closedPosition();
+    isolateFromPeers(primary);
+    // Its lease has expired by then, but it has not stepped down.
+    runForMillis(800);
+    assertThat(cluster.findPrimary(0)).isEqualTo(primary);
+
+    assertThat(callDirectly(primary, createPrimaryRead(snapshot)))
+        .isInstanceOf(Reply.Unavailable.class);
+  }
+
+  private static Request createPrimaryRead(long snapshot) {
+    return new Request.Execute(
+        new TransactionId(snapshot, 1),
+        true,
+        null,
+        0,
+        Integer.MAX_VALUE,
+        snapshot,
+        StatementOptions.FIRST,
+        SECONDS.toNanos(1),
+        false,
+        null,
+        List.of(ListProgram.createFullScan(0, Integer.MAX_VALUE)));
   }
 }

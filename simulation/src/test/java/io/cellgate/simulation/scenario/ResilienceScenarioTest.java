@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The availability that docs/resilience.md describes, in simulated time. */
@@ -72,8 +73,26 @@ class ResilienceScenarioTest extends Scenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a", "b"})
-  void onlyReadsOfTheRoutersOwnWritesWaitThroughASiteLossAndWritesResume(String lostSite) {
+  @CsvSource({
+    "a, true, true",
+    "b, true, true",
+    "a, false, true",
+    "b, false, true",
+    "a, true, false",
+    "b, true, false",
+    "a, false, false",
+    "b, false, false"
+  })
+  void onlyReadsOfTheRoutersOwnWritesWaitThroughASiteLossAndWritesResume(
+      String lostSite, boolean isKilled, boolean waitsForPrimaryReply) {
+    getRouter("c")
+        .findGateway()
+        .cluster()
+        .getCommitSubscriptions()
+        .setEnabled(!waitsForPrimaryReply);
+    // A follower acknowledges a round trip earlier, which the other shard can need to close the
+    // cut.
+    int normalMillis = waitsForPrimaryReply ? 10 : 45;
     List<SessionRecord> writes = new ArrayList<>();
     List<SessionRecord> otherReads = new ArrayList<>();
     String otherSite = lostSite.equals("a") ? "b" : "a";
@@ -81,7 +100,9 @@ class ResilienceScenarioTest extends Scenario {
         runRounds(
             240,
             round -> {
-              if (round == 40) {
+              if (round == 40 && isKilled) {
+                cluster.getMembers(lostSite).forEach(Member::crash);
+              } else if (round == 40) {
                 cluster.getMembers(lostSite).forEach(member -> addFault(member.pause()));
               }
               writes.add(start("c", planWrite(new Row(round % 2, round % 16))));
@@ -92,11 +113,25 @@ class ResilienceScenarioTest extends Scenario {
 
     assertThat(otherReads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
     assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) < 800);
+    // Long before and after the failover, only reads that follow a write of X take longer.
+    for (List<SessionRecord> steadyReads : List.of(reads.subList(0, 40), reads.subList(120, 240))) {
+      assertThat(steadyReads)
+          .allMatch(read -> getDurationMillis(read) <= 20)
+          .filteredOn(read -> getDurationMillis(read) > 10)
+          .hasSizeLessThanOrEqualTo(waitsForPrimaryReply ? 0 : steadyReads.size() / 4);
+    }
     // Only those that began before the router detected the failover, and after a write of X.
     // X's primary is in site a, so its loss leaves no such write.
-    assertThat(reads)
-        .filteredOn(read -> getDurationMillis(read) > 10)
-        .hasSizeLessThanOrEqualTo(lostSite.equals("b") ? 6 : 0);
+    if (isKilled || lostSite.equals("a")) {
+      assertThat(reads)
+          .filteredOn(read -> getDurationMillis(read) > normalMillis)
+          .hasSizeLessThanOrEqualTo(lostSite.equals("b") ? 6 : 0);
+    } else {
+      // A silent primary may only be slow. Detection takes its lease and the followers' reports.
+      int detectionRound = 40 + (800 + 200) / ROUND_MILLIS;
+      assertThat(reads.subList(detectionRound, reads.size()))
+          .allMatch(read -> getDurationMillis(read) <= normalMillis);
+    }
     // Below the timeout of a connection to the silent primary.
     assertThat(writes).allMatch(write -> write.isSuccessful() && getDurationMillis(write) < 1800);
   }

@@ -3,6 +3,7 @@ package io.cellgate.simulation.scenario;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.simulation.cluster.SimulatedCluster;
@@ -80,6 +81,10 @@ final class RouterWritesScenarioTest extends Scenario {
     partition.cancel();
 
     assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(1);
+    // That was a strong read. Later ones rely on the start cut.
+    simulation.waitUntilSolved(
+        () -> getMonitor("a").getRecentWrites().hasStartCut() ? null : "no start cut");
+    assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(1);
   }
 
   @ParameterizedTest
@@ -88,7 +93,7 @@ final class RouterWritesScenarioTest extends Scenario {
     getMonitor("c").setRaisingWhenClosed(raisesWhenClosed);
     run("c", planWrite(X));
     runForMillis(200);
-    addFault(getNode(1, 0).pause());
+    getNode(1, 0).crash();
     runForMillis(500);
     run("c", planWrite(X));
     SessionRecord readInFailover =
@@ -103,6 +108,71 @@ final class RouterWritesScenarioTest extends Scenario {
     runForMillis(100);
     run("c", planWrite(X));
     assertThat(countSeenWrites(run("c", planRead(Mode.CUT, X, Y)))).containsExactly(3, 1);
+  }
+
+  @Test
+  void guaranteeHoldsWhileAPausedPrimaryHasItsLease() {
+    addFault(getNode(1, 0).pause());
+    runForMillis(500);
+    run("c", planWrite(X));
+    SessionRecord reader = start("c", planRead(Mode.CUT, X, Y));
+    heal();
+    simulation.waitForSessions();
+
+    assertThat(countSeenWrites(reader)).containsExactly(1, 0);
+  }
+
+  @Test
+  void guaranteeHoldsWhileAShardWithAPrimaryDoesNotAdvance() {
+    cluster.getReplicas(1).forEach(replica -> delayApply(replica, 3));
+    runForMillis(2000);
+    run("a", planWrite(X));
+
+    assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X, Y)))).containsExactly(1, 0);
+  }
+
+  @Test
+  void guaranteeHoldsForATokenThatIsAheadOfTheShardWithoutAPrimary() {
+    getNode(1, 0).crash();
+    runForMillis(500);
+    long token = run("c", planWrite(OTHER_ROW)).getPosition();
+    run("c", planWrite(X));
+    assertThat(getMonitor("c").getFailoverLimit()).isLessThan(token);
+
+    assertThat(countSeenWrites(run("c", planRead(Mode.CUT, X).withToken(token))))
+        .containsExactly(1);
+  }
+
+  @Test
+  void readThatWaitsForEveryShardOnARouterThatIsCutOffEnds() {
+    holdSiteCutBack();
+    getMonitor("a").setRaisingWhenClosed(true);
+    run("a", planWrite(X));
+    Machine router = getRouter("a").getMachine();
+    addFault(cluster.getNetwork().partition((_, receiver) -> receiver.equals(router)));
+
+    assertFailedWith(run("a", planRead(Mode.CUT, X)), ClusterError.NOT_FRESH);
+  }
+
+  @Test
+  void restartedRouterWaitsForAPrimaryThatAnswersLate() {
+    run("c", planWrite(X));
+    getRouter("c").crash();
+    Machine primary = getReplica(0, 0).getMachine();
+    Machine router = getRouter("c").getMachine();
+    addFault(
+        cluster
+            .getNetwork()
+            .partition((sender, receiver) -> sender.equals(primary) && receiver.equals(router)));
+    getRouter("c").start();
+    runForMillis(2500);
+    SessionRecord reader = start("c", planRead(Mode.CUT, X));
+    runForMillis(1000);
+    assertThat(reader.isFinished()).isFalse();
+    heal();
+    simulation.waitForSessions();
+
+    assertThat(countSeenWrites(reader)).containsExactly(1);
   }
 
   @Test

@@ -57,6 +57,11 @@ final class ScriptedTransaction {
     return result;
   }
 
+  /** Returns what {@link #await} would, or null while the operation runs. */
+  String findResult() {
+    return result;
+  }
+
   String run(Action action, int counter, int... shards) {
     return start(action, counter, shards).await();
   }

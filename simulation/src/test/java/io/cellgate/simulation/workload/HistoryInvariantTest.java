@@ -102,6 +102,19 @@ final class HistoryInvariantTest {
   }
 
   @Test
+  void rejectsPagedLockingScanThatMissesAnAcknowledgedRow() {
+    commit(0, 10, X);
+    isolation = IsolationLevel.READ_COMMITTED;
+    SessionRecord reader = start(Mode.ROLLBACK, 1, 0, 10);
+    reader.unorderedAbsences.add(
+        new UnorderedAbsence(
+            new Observation(
+                X, new int[0], Operation.Kind.SCAN_FOR_UPDATE, 0, reader.getStartTime()),
+            /* isMovable= */ true));
+    assertViolates("PrimaryReadRecency");
+  }
+
+  @Test
   void rejectsLongFork() {
     SessionRecord writerOfX = commit(0, 10, X);
     SessionRecord writerOfY = commit(0, 10, Y);

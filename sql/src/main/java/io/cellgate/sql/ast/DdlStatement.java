@@ -1,5 +1,8 @@
 package io.cellgate.sql.ast;
 
+import io.cellgate.sql.catalog.TableStatistics;
+import io.cellgate.sql.schema.IndexOptions;
+import io.cellgate.sql.type.Collation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +31,37 @@ public sealed interface DdlStatement extends Statement {
 
   record DropTables(List<TableName> tables, boolean ifExists) implements DdlStatement {}
 
+  /**
+   * CREATE [OR REPLACE] VIEW, or ALTER VIEW if {@code mustExist}.
+   *
+   * @param columnNames empty if the statement lists none
+   * @param definer null for the connection's own account
+   * @param collation that of the connection, for the literals in the query
+   */
+  record CreateView(
+      TableName view,
+      boolean replaces,
+      boolean mustExist,
+      List<String> columnNames,
+      Select query,
+      String queryText,
+      @Nullable String definer,
+      Collation collation)
+      implements DdlStatement {
+    public CreateView withCollation(Collation newCollation) {
+      return new CreateView(
+          view, replaces, mustExist, columnNames, query, queryText, definer, newCollation);
+    }
+  }
+
+  record DropViews(List<TableName> views, boolean ifExists) implements DdlStatement {}
+
   record TruncateTable(TableName table) implements DdlStatement {}
 
   /** The renames apply in order, and atomically. */
   record RenameTables(List<Rename> renames) implements DdlStatement {}
 
-  /** {@code alterations} omits clauses without effect, such as DISABLE KEYS. */
+  /** {@code alterations} omits ALGORITHM and LOCK. */
   record AlterTable(TableName table, boolean ifExists, List<Alteration> alterations)
       implements DdlStatement {}
 
@@ -41,6 +69,11 @@ public sealed interface DdlStatement extends Statement {
 
   /** {@code user} is null for the connection's own account. */
   record AlterUser(@Nullable String user, boolean ifExists, byte[] password)
+      implements DdlStatement {}
+
+  /** {@code user} is as in {@link AlterUser}. A null {@code value} removes the default. */
+  record SetUserDefault(
+      @Nullable String user, boolean ifExists, String variable, @Nullable String value)
       implements DdlStatement {}
 
   record DropUsers(List<String> users, boolean ifExists) implements DdlStatement {}
@@ -54,6 +87,14 @@ public sealed interface DdlStatement extends Statement {
   /** FLUSH PRIVILEGES, which only reloads the catalog. */
   record FlushPrivileges() implements DdlStatement {}
 
+  /** Takes or renews the locks on {@code tables}, or releases the owner's locks if it is empty. */
+  record ChangeTableLocks(long ownerId, List<TableName> tables, boolean isRenewal)
+      implements DdlStatement {}
+
+  /** ANALYZE TABLE. The parser gives no {@code statistics}; the router measures them first. */
+  record AnalyzeTables(List<TableName> tables, List<TableStatistics> statistics)
+      implements DdlStatement {}
+
   record Rename(TableName source, TableName target) {}
 
   /** {@code nullable} is null if the definition says neither NULL nor NOT NULL. */
@@ -61,12 +102,25 @@ public sealed interface DdlStatement extends Statement {
       String name,
       TypeName type,
       @Nullable Boolean nullable,
-      @Nullable Expression defaultValue,
+      @Nullable ColumnDefault defaultValue,
       @Nullable List<Expression> onUpdateArguments,
       boolean autoIncrement,
       String comment) {}
 
-  record KeySpec(KeyKind kind, @Nullable String name, List<String> columns) {}
+  /** {@code expressionText} is null unless {@code value} is in parentheses. */
+  record ColumnDefault(Expression value, @Nullable String expressionText) {}
+
+  /** {@code requestsHash} is for USING HASH, which InnoDB answers with a note. */
+  record KeySpec(
+      KeyKind kind,
+      @Nullable String name,
+      List<String> columns,
+      IndexOptions options,
+      boolean requestsHash) {
+    public static KeySpec ofColumn(KeyKind kind, String column) {
+      return new KeySpec(kind, null, List.of(column), IndexOptions.NONE, false);
+    }
+  }
 
   enum KeyKind {
     PRIMARY,
@@ -94,7 +148,8 @@ public sealed interface DdlStatement extends Statement {
   record RenameColumn(String name, String newName) implements Alteration {}
 
   /** SET DEFAULT, or DROP DEFAULT if {@code defaultValue} is null. */
-  record SetColumnDefault(String name, @Nullable Expression defaultValue) implements Alteration {}
+  record SetColumnDefault(String name, @Nullable ColumnDefault defaultValue)
+      implements Alteration {}
 
   record AddKey(KeySpec key, boolean ifNotExists) implements Alteration {}
 
@@ -102,6 +157,9 @@ public sealed interface DdlStatement extends Statement {
   record DropKey(String name, boolean ifExists, boolean isConstraint) implements Alteration {}
 
   record RenameTo(TableName target) implements Alteration {}
+
+  /** DISABLE KEYS or ENABLE KEYS, which InnoDB answers with a note. */
+  record ToggleKeys() implements Alteration {}
 
   record SetOptions(Options options) implements Alteration {}
 }

@@ -28,6 +28,10 @@ public sealed interface Expression
         Expression.Interval,
         Expression.Row,
         Expression.Subquery,
+        Expression.Exists,
+        Expression.Quantified,
+        Expression.ListAggregate,
+        Expression.Window,
         Expression.InsertedValue,
         Expression.Default {
 
@@ -65,7 +69,11 @@ public sealed interface Expression
   record When(Expression condition, Expression result) {}
 
   /** CAST, CONVERT, {@code BINARY x} and typed literals such as {@code DATE '2024-01-31'}. */
-  record Cast(Expression operand, TypeName type) implements Expression {}
+  record Cast(Expression operand, TypeName type, boolean isLiteral) implements Expression {
+    public Cast(Expression operand, TypeName type) {
+      this(operand, type, false);
+    }
+  }
 
   record Collate(Expression operand, String collation) implements Expression {}
 
@@ -89,8 +97,26 @@ public sealed interface Expression
   /** A row constructor, {@code (a, b)}. */
   record Row(List<Expression> elements) implements Expression {}
 
-  /** A scalar subquery, the operand of the call EXISTS, or the only candidate of {@link In}. */
+  /** A subquery that gives one value or row. */
   record Subquery(Select select) implements Expression {}
+
+  record Exists(Select select) implements Expression {}
+
+  /** A comparison with ANY row. IN is {@code = ANY}, and ALL is NOT of the opposite comparison. */
+  record Quantified(BinaryOperator operator, Expression operand, Select select)
+      implements Expression {}
+
+  /** GROUP_CONCAT, a JSON aggregate, or COUNT(DISTINCT) of several values. */
+  record ListAggregate(
+      AggregateFunction function,
+      boolean distinct,
+      List<Expression> arguments,
+      List<Select.OrderItem> orderBy,
+      String separator)
+      implements Expression {}
+
+  /** A call or an aggregate with OVER. {@code isNamed} is whether {@code spec} is only a name. */
+  record Window(Expression function, WindowSpec spec, boolean isNamed) implements Expression {}
 
   /** {@code VALUES(column)} in ON DUPLICATE KEY UPDATE. */
   record InsertedValue(String column, boolean usesRowAlias) implements Expression {}
@@ -134,6 +160,9 @@ public sealed interface Expression
     SUM,
     AVG,
     MIN,
-    MAX
+    MAX,
+    GROUP_CONCAT,
+    JSON_ARRAYAGG,
+    JSON_OBJECTAGG
   }
 }

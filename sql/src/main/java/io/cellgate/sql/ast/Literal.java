@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 public record Literal(Kind kind, @Nullable Object value) implements Expression {
   public static final Literal NULL = new Literal(Kind.NULL, null);
 
+  /** The keywords, which equal 1 and 0 but are booleans in a JSON document. */
+  public static final Literal TRUE = ofLong(1);
+
+  public static final Literal FALSE = ofLong(0);
+
   /** The lexical type, which determines the class of {@code value}. */
   public enum Kind {
     NULL,
@@ -36,6 +41,11 @@ public record Literal(Kind kind, @Nullable Object value) implements Expression {
 
   public static Literal ofString(String value) {
     return new Literal(Kind.STRING, value.getBytes(UTF_8));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  public boolean isTruthKeyword() {
+    return this == TRUE || this == FALSE;
   }
 
   public long getLong() {

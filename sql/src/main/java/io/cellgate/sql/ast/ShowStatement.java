@@ -28,6 +28,7 @@ public record ShowStatement(
     CREATE_DATABASE,
     CREATE_DATABASE_IF_NOT_EXISTS,
     CREATE_TABLE,
+    CREATE_VIEW,
     TRIGGERS,
     EVENTS,
     ROUTINE_STATUS,
@@ -40,7 +41,8 @@ public record ShowStatement(
     /** Returns whether FOUND_ROWS() is unchanged, because MySQL runs no query for the subject. */
     public boolean keepsFoundRows() {
       return switch (this) {
-        case CREATE_DATABASE, CREATE_DATABASE_IF_NOT_EXISTS, CREATE_TABLE, GRANTS -> true;
+        case CREATE_DATABASE, CREATE_DATABASE_IF_NOT_EXISTS, CREATE_TABLE, CREATE_VIEW, GRANTS ->
+            true;
         default -> false;
       };
     }

@@ -15,10 +15,11 @@ public sealed interface Statement
         SessionStatement {
 
   /**
-   * INSERT with VALUES or SET.
+   * INSERT with VALUES, SET or a query.
    *
    * @param columns empty if the statement names none
    * @param rows a value can be {@link Expression.Default}; {@code VALUES ()} is an empty row
+   * @param query if not null, it gives the rows
    * @param onDuplicateKey empty without that clause. A row alias reference, {@code new.c}, arrives
    *     as {@link Expression.InsertedValue}.
    */
@@ -27,6 +28,7 @@ public sealed interface Statement
       Mode mode,
       List<String> columns,
       List<List<Expression>> rows,
+      @Nullable Select query,
       List<Assignment> onDuplicateKey)
       implements Statement {
     /** Plain INSERT, INSERT IGNORE or REPLACE. */
@@ -37,25 +39,28 @@ public sealed interface Statement
     }
   }
 
-  /** A single-table UPDATE. */
+  /** {@code hasSubquery} is whether any clause has a SELECT, as in {@link Delete}. */
   record Update(
-      TableSource.Table table,
+      TableSource tables,
       List<Assignment> assignments,
       @Nullable Expression where,
       List<Select.OrderItem> orderBy,
-      @Nullable Expression limit)
+      @Nullable Expression limit,
+      boolean hasSubquery)
       implements Statement {}
 
-  /** A single-table DELETE. */
+  /** {@code targets} name those of {@code tables} whose rows are deleted. */
   record Delete(
-      TableSource.Table table,
+      List<TableName> targets,
+      TableSource tables,
       @Nullable Expression where,
       List<Select.OrderItem> orderBy,
-      @Nullable Expression limit)
+      @Nullable Expression limit,
+      boolean hasSubquery)
       implements Statement {}
 
-  /** EXPLAIN of a SELECT, INSERT, UPDATE or DELETE. */
-  record Explain(Statement statement) implements Statement {}
+  /** EXPLAIN of a SELECT, INSERT, UPDATE or DELETE. Only a SELECT can be analyzed. */
+  record Explain(Statement statement, boolean analyzes) implements Statement {}
 
   /** {@code value} can be {@link Expression.Default}. */
   record Assignment(Expression.Column column, Expression value) {}

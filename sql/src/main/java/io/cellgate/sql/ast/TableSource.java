@@ -14,11 +14,32 @@ public sealed interface TableSource {
       TableSource left,
       TableSource right,
       @Nullable Expression condition,
-      List<String> usingColumns)
-      implements TableSource {}
+      List<String> usingColumns,
+      boolean natural)
+      implements TableSource {
+    public Join(
+        JoinType type,
+        TableSource left,
+        TableSource right,
+        @Nullable Expression condition,
+        List<String> usingColumns) {
+      this(type, left, right, condition, usingColumns, false);
+    }
+  }
 
   /** A subquery in FROM. */
-  record Derived(Select select, String alias) implements TableSource {}
+  record Derived(Select select, String alias, List<String> columnNames, boolean lateral)
+      implements TableSource {}
+
+  /** Only a UNION has more than two operands. */
+  record SetOperation(SetOperator operator, boolean all, List<Select> operands)
+      implements TableSource {}
+
+  enum SetOperator {
+    UNION,
+    INTERSECT,
+    EXCEPT
+  }
 
   /** Constant rows. The parser never creates it; it replaces a table in a metadata query. */
   record Inline(String alias, List<InlineColumn> columns, List<List<Literal>> rows)
@@ -36,6 +57,7 @@ public sealed interface TableSource {
 
   enum JoinType {
     INNER,
-    LEFT
+    LEFT,
+    RIGHT
   }
 }

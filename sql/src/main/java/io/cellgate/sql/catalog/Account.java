@@ -5,21 +5,39 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.sql.ast.AccessLevel;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * A user. The catalog has all but root, whose password is part of the configuration.
  *
  * @param id differs from that of every earlier account with the same name
+ * @param defaults the values of session variables at login, by name
  */
-public record Account(String user, long id, PasswordHash passwordHash, AccessLevel level) {
+public record Account(
+    String user,
+    long id,
+    PasswordHash passwordHash,
+    AccessLevel level,
+    SortedMap<String, String> defaults) {
   public static final String ROOT_USER = "root";
 
-  /** Version 1 ends after the level, without a version byte. Its accounts have id 0. */
-  private static final int FORMAT_VERSION = 2;
+  /**
+   * Version 1 ends after the level, without a version byte. Its accounts have id 0. Version 2 has
+   * no defaults.
+   */
+  private static final int FORMAT_VERSION = 3;
+
+  public Account(String user, long id, PasswordHash passwordHash, AccessLevel level) {
+    this(user, id, passwordHash, level, Collections.emptySortedMap());
+  }
 
   void writeTo(ByteWriter writer) {
     writer.writeString(user).writeString(passwordHash.encode()).writeByte(level.getStoredCode());
     writer.writeByte(FORMAT_VERSION).writeVarLong(id);
+    writer.writeVarInt(defaults.size());
+    defaults.forEach((name, value) -> writer.writeString(name).writeString(value));
   }
 
   static Account readFrom(ByteReader reader) {
@@ -30,10 +48,15 @@ public record Account(String user, long id, PasswordHash passwordHash, AccessLev
       return new Account(user, 0, passwordHash, level);
     }
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < 2 || version > FORMAT_VERSION) {
       throw ClusterError.INTERNAL.toException(
           "Unknown account format " + version + "; this release reads up to " + FORMAT_VERSION);
     }
-    return new Account(user, reader.readVarLong(), passwordHash, level);
+    long id = reader.readVarLong();
+    SortedMap<String, String> defaults = new TreeMap<>();
+    for (int count = version == 2 ? 0 : reader.readVarInt(); count > 0; count--) {
+      defaults.put(reader.readString(), reader.readString());
+    }
+    return new Account(user, id, passwordHash, level, defaults);
   }
 }

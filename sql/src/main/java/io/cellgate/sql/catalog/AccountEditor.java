@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the statements that manage accounts. */
@@ -36,21 +39,40 @@ final class AccountEditor {
       objects.putAccount(new Account(user, id, computeHash(create.password()), AccessLevel.NONE));
     } else if (!create.ifNotExists()) {
       throw createError(user, "the account exists");
+    } else {
+      Warnings.raiseNote(
+          SqlError.ACCOUNT_EXISTS, "Authorization ID '" + user + "'@'%' already exists.");
     }
   }
 
   void alterUser(DdlStatement.AlterUser alter) {
     String user = Objects.requireNonNullElse(alter.user(), currentUser);
-    if (!alter.ifExists() || findAccount(user) != null) {
+    if (!skipsMissingAccount(user, alter.ifExists())) {
       Account account = getAccount(user);
       objects.putAccount(
-          new Account(user, account.id(), computeHash(alter.password()), account.level()));
+          new Account(
+              user,
+              account.id(),
+              computeHash(alter.password()),
+              account.level(),
+              account.defaults()));
+    }
+  }
+
+  void setDefault(DdlStatement.SetUserDefault set) {
+    String user = Objects.requireNonNullElse(set.user(), currentUser);
+    if (!skipsMissingAccount(user, set.ifExists())) {
+      Account account = getAccount(user);
+      SortedMap<String, String> defaults = new TreeMap<>(account.defaults());
+      defaults.compute(set.variable(), (_, _) -> set.value());
+      objects.putAccount(
+          new Account(user, account.id(), account.passwordHash(), account.level(), defaults));
     }
   }
 
   void dropUsers(DdlStatement.DropUsers drop) {
     for (String user : drop.users()) {
-      if (!drop.ifExists() || findAccount(user) != null) {
+      if (!skipsMissingAccount(user, drop.ifExists())) {
         objects.accounts.remove(getAccount(user).user());
       }
     }
@@ -66,8 +88,19 @@ final class AccountEditor {
     setLevel(account, Collections.min(List.of(account.level(), revoke.remainingLevel())));
   }
 
+  private boolean skipsMissingAccount(String user, boolean ifExists) {
+    boolean isSkipped = ifExists && findAccount(user) == null;
+    if (isSkipped) {
+      Warnings.raiseNote(
+          SqlError.ACCOUNT_MISSING, "Authorization ID '" + user + "'@'%' does not exist.");
+    }
+    return isSkipped;
+  }
+
   private void setLevel(Account account, AccessLevel level) {
-    objects.putAccount(new Account(account.user(), account.id(), account.passwordHash(), level));
+    objects.putAccount(
+        new Account(
+            account.user(), account.id(), account.passwordHash(), level, account.defaults()));
   }
 
   private @Nullable Account findAccount(String user) {

@@ -7,23 +7,60 @@ import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.schema.GlobalEntry;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
+import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The two shard programs of an {@link IndexBackfill}. Both are idempotent. */
+/** The shard programs of an {@link IndexBackfill}. All are idempotent. */
 final class BackfillPrograms {
   private BackfillPrograms() {}
 
-  static ShardRequest createScanRequest(int shard, IndexBuild build, byte[] startKey) {
+  /** {@code checkpoint} is a key below which all rows are indexed. */
+  static ShardRequest createScanRequest(
+      int shard, IndexBuild build, byte[] startKey, byte[] checkpoint) {
     return CatalogPrograms.Kind.SCAN_KEYS.createRequest(
-        shard, startArguments(build).writeBytes(startKey).toByteArray());
+        shard, startArguments(build).writeBytes(startKey).writeBytes(checkpoint).toByteArray());
+  }
+
+  /** Its output is the shard's checkpoint, or empty if it has none. */
+  static ShardRequest createCheckpointRequest(int shard, long tableId, int indexId) {
+    return CatalogPrograms.Kind.READ_CHECKPOINT.createRequest(
+        shard, CatalogKeys.getCheckpointKey(tableId, indexId));
+  }
+
+  /** Returns the requests that write the global entries which {@link #writeEntries} has output. */
+  static List<ShardRequest> createGlobalRequests(byte[] output, int shardCount) {
+    ByteReader reader = new ByteReader(output);
+    TableGuard guard = TableGuard.readFrom(reader);
+    Map<Integer, ByteWriter> argumentsByShard = new TreeMap<>();
+    while (reader.getRemaining() > 0) {
+      ByteWriter arguments =
+          argumentsByShard.computeIfAbsent(
+              ShardHash.getShard(reader.readLong(), shardCount), _ -> new ByteWriter());
+      if (arguments.getSize() == 0) {
+        guard.writeTo(arguments);
+      }
+      arguments
+          .writeBytes(reader.readBytes())
+          .writeBytes(reader.readBytes())
+          .writeString(reader.readString());
+    }
+    return argumentsByShard.entrySet().stream()
+        .map(entry ->
+            CatalogPrograms.Kind.WRITE_GLOBAL_ENTRIES.createRequest(
+                entry.getKey(), entry.getValue().toByteArray()))
+        .toList();
   }
 
   static ShardRequest createWriteRequest(int shard, IndexBuild build, List<byte[]> primaryKeys) {
@@ -39,7 +76,9 @@ final class BackfillPrograms {
   static byte @Nullable [] scanKeys(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     ByteReader reader = new ByteReader(arguments);
-    TableDefinition table = readGuardedTable(view, IndexBuild.readFrom(reader));
+    IndexBuild build = IndexBuild.readFrom(reader);
+    CatalogTable guarded = readGuardedTable(view, build);
+    TableDefinition table = guarded.definition();
     KeyRange rows = KeyRange.ofPrefix(Keys.getIndexPrefix(table.id(), IndexDefinition.PRIMARY_ID));
     List<byte[]> keys = new ArrayList<>();
     try (Cursor cursor = view.scan(new KeyRange(reader.readBytes(), rows.end()), false)) {
@@ -50,22 +89,60 @@ final class BackfillPrograms {
         cost += cursor.isTombstone() ? Cursor.TOMBSTONE_COST : 1;
       }
     }
+    byte[] checkpoint = reader.readBytes();
+    if (build.isComplete(guarded)) {
+      keys.clear(); // Another router has resumed the build and finished it.
+    } else if (checkpoint.length > 0) {
+      byte[] value = CatalogKeys.startValue().writeBytes(checkpoint).toByteArray();
+      build.getCheckpointKeys().forEach(key -> view.put(key, value));
+    }
     encodeKeys(output, keys);
     return null;
   }
 
-  /** Indexes the newest version of each listed row that still exists. */
+  static byte @Nullable [] readCheckpoint(
+      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
+    byte[] value = view.get(arguments);
+    if (value != null) {
+      output.writeRaw(CatalogKeys.openValue(value).readBytes());
+    }
+    return null;
+  }
+
+  static byte @Nullable [] writeGlobalEntries(
+      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
+    ByteReader reader = new ByteReader(arguments);
+    TableGuard.readFrom(reader).require(view);
+    while (reader.getRemaining() > 0) {
+      boolean isWritten = putUnlessOccupied(view, reader.readBytes(), reader.readBytes());
+      String duplicateMessage = reader.readString();
+      if (!isWritten) {
+        throw SqlError.DUPLICATE_KEY.toException(duplicateMessage);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Indexes the newest version of each listed row that still exists. It outputs the table's guard
+   * and the rows' {@link GlobalEntry}s, which the same transaction must write.
+   */
   static byte @Nullable [] writeEntries(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     ByteReader reader = new ByteReader(arguments);
     IndexBuild build = IndexBuild.readFrom(reader);
-    TableDefinition table = readGuardedTable(view, build);
+    CatalogTable guarded = readGuardedTable(view, build);
+    guarded.getGuard().writeTo(output);
+    TableDefinition table = guarded.definition();
     StoredRow row = new StoredRow(table);
     for (byte[] primaryKey : reader.readList(ByteReader::readBytes)) {
       byte[] rowBytes = view.getForUpdate(primaryKey);
       if (rowBytes != null) {
         row.reset(rowBytes);
-        build.indexes().forEach(index -> writeEntry(view, table, index, row, primaryKey));
+        for (IndexDefinition index : build.indexes()) {
+          writeEntry(view, table, index, row, primaryKey);
+          outputGlobalEntry(table, index, row, output);
+        }
       }
     }
     return null;
@@ -74,12 +151,33 @@ final class BackfillPrograms {
   private static void writeEntry(
       ShardView view, TableDefinition table, IndexDefinition index, Row row, byte[] primaryKey) {
     byte[] key = Keys.encodeKey(table, index, row);
-    byte[] existing = index.unique() ? view.getForUpdate(key) : null;
-    if (existing == null) {
+    if (!index.unique()) {
       view.put(key, primaryKey);
-    } else if (!Arrays.equals(existing, primaryKey)) {
+    } else if (!putUnlessOccupied(view, key, primaryKey)) {
       throw DuplicateKeyError.create(table, index, row);
     }
+  }
+
+  private static void outputGlobalEntry(
+      TableDefinition table, IndexDefinition index, Row row, ByteWriter output) {
+    GlobalEntry entry = index.isGlobal(table) ? GlobalEntry.create(table, index, row) : null;
+    if (entry != null) {
+      boolean canConflict =
+          index.unique()
+              && index.columns().stream().allMatch(column -> index.readValue(row, column) != null);
+      output.writeLong(entry.shardHash()).writeBytes(entry.key()).writeBytes(entry.value());
+      output.writeString(
+          canConflict ? DuplicateKeyError.create(table, index, row).getMessage() : "");
+    }
+  }
+
+  /** Returns false if {@code key} has another value. */
+  private static boolean putUnlessOccupied(ShardView view, byte[] key, byte[] value) {
+    byte[] existing = view.getForUpdate(key);
+    if (existing == null) {
+      view.put(key, value);
+    }
+    return existing == null || Arrays.equals(existing, value);
   }
 
   private static ByteWriter startArguments(IndexBuild build) {
@@ -96,12 +194,12 @@ final class BackfillPrograms {
    * Returns the shard's own definition of the table, since ALTER TABLE can run beside a build and
    * change how values become keys, as a new ENUM member does.
    */
-  private static TableDefinition readGuardedTable(ShardView view, IndexBuild build) {
+  private static CatalogTable readGuardedTable(ShardView view, IndexBuild build) {
     byte[] value = view.get(CatalogKeys.getTableKey(build.tableId()));
     CatalogTable table =
         build.requireIndexes(
             value == null ? null : CatalogTable.readFrom(CatalogKeys.openValue(value)));
     table.getGuard().require(view);
-    return table.definition();
+    return table;
   }
 }

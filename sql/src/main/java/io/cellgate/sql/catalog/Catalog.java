@@ -8,11 +8,13 @@ import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The databases, tables and accounts at one generation. Immutable. Names are case-sensitive. */
@@ -36,6 +38,8 @@ public final class Catalog {
     this.generation = generation;
     this.position = position;
     this.objects = objects;
+    objects.locks.keySet().retainAll(objects.tables.keySet());
+    objects.statistics.keySet().retainAll(objects.tables.keySet());
     for (CatalogTable table : objects.tables.values()) {
       TableDefinition definition = table.definition();
       tablesByDatabase
@@ -110,10 +114,33 @@ public final class Catalog {
     return tables == null ? null : tables.get(name);
   }
 
-  /** Returns a table, or throws error 1046 or 1146. */
+  public @Nullable View findView(String database, String name) {
+    return objects.findView(database, name);
+  }
+
+  /** Returns the views of {@code database} in name order. */
+  public List<View> getViews(String database) {
+    return objects.views.values().stream()
+        .filter(view -> view.shape().database().equals(database))
+        .sorted(Comparator.comparing(view -> view.shape().name()))
+        .toList();
+  }
+
+  /** Returns the tables of {@code database} and the shapes of its views, in name order. */
+  public List<TableDefinition> getTablesAndViews(String database) {
+    return Stream.concat(getTables(database).stream(), getViews(database).stream().map(View::shape))
+        .sorted(Comparator.comparing(TableDefinition::name))
+        .toList();
+  }
+
+  /** Returns a table, or throws error 1046 or 1146, or 1235 for a view. */
   public TableDefinition getTable(TableName name, @Nullable String currentDatabase) {
     String database = resolveDatabaseName(name.database(), currentDatabase);
     TableDefinition table = findTable(database, name.name());
+    if (table == null && findView(database, name.name()) != null) {
+      throw SqlError.unsupported(
+          "writing or locking the view '" + name.name() + "'; name its tables");
+    }
     if (table == null) {
       throw createUnknownTableError(database, name.name());
     }
@@ -141,6 +168,18 @@ public final class Catalog {
     return new Catalog(generation, position, copy);
   }
 
+  public @Nullable TableStatistics findStatistics(long tableId) {
+    return objects.statistics.get(tableId);
+  }
+
+  public boolean hasLocks() {
+    return !objects.locks.isEmpty();
+  }
+
+  public @Nullable TableLock findLock(long tableId) {
+    return objects.locks.get(tableId);
+  }
+
   public @Nullable Account findAccount(String user) {
     return objects.accounts.get(user);
   }
@@ -149,8 +188,25 @@ public final class Catalog {
     return objects.tables.get(tableId);
   }
 
+  /** Returns each unfinished index as a build of its own, except for those that lost entries. */
+  List<IndexBuild> getUnfinishedBuilds() {
+    return objects.tables.values().stream()
+        .map(CatalogTable::definition)
+        .flatMap(table ->
+            table.indexes().stream()
+                .filter(index -> !index.readable() && !index.damaged())
+                .map(index -> new IndexBuild(table.id(), List.of(index))))
+        .toList();
+  }
+
   CatalogObjects copyObjects() {
     return objects.copy();
+  }
+
+  public static DatabaseException createWrongTypeError(
+      String database, String name, String expectedType) {
+    return SqlError.WRONG_OBJECT_TYPE.toException(
+        "'%s.%s' is not %s".formatted(database, name, expectedType));
   }
 
   static DatabaseException createUnknownTableError(String database, String name) {

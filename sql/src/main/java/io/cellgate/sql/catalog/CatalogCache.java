@@ -103,7 +103,8 @@ public final class CatalogCache {
                 cluster, loop, cut, Callback.of(onReplicaCatalog, callback::onFailure)));
   }
 
-  private void readFromPrimary(
+  /** Tries once to read the catalog, with every acknowledged change, from a random primary. */
+  public void readFromPrimary(
       Cluster cluster, EventLoop loop, Consumer<Catalog> onCatalog, Runnable onUnavailable) {
     List<Integer> shards = chooseShards(cluster, loop, true, 1);
     if (shards.isEmpty()) {

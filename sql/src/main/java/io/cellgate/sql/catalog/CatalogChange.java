@@ -5,6 +5,7 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.schema.GlobalEntry;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.TableDefinition;
@@ -103,17 +104,30 @@ final class CatalogChange {
       writes.put(CatalogKeys.getCounterKey(table.id()), null);
       writes.put(CatalogKeys.getCounterResetKey(table.id()), null);
       writes.put(CatalogKeys.getFenceKey(table.id()), null);
+      table.indexes().forEach(index -> removeCheckpoint(table, index));
       discardedRanges.add(KeyRange.ofPrefix(Keys.getTablePrefix(table.id())));
       return;
     }
     for (IndexDefinition index : table.indexes()) {
       IndexDefinition kept = successor.findIndex(index.id());
+      if (kept == null || kept.readable()) {
+        removeCheckpoint(table, index);
+      }
       if (kept == null) {
 
         discardedRanges.add(KeyRange.ofPrefix(Keys.getIndexPrefix(table.id(), index.id())));
+        if (index.isGlobal(table)) {
+          discardedRanges.add(KeyRange.ofPrefix(GlobalEntry.getPrefix(table, index)));
+        }
       } else if (index.unique() && !index.readable() && kept.readable()) {
         violationKeys.add(UniqueViolations.getKey(table, index));
       }
+    }
+  }
+
+  private void removeCheckpoint(TableDefinition table, IndexDefinition index) {
+    if (!index.readable()) {
+      writes.put(CatalogKeys.getCheckpointKey(table.id(), index.id()), null);
     }
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.IndexDefinition;
-import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -82,11 +81,10 @@ final class CatalogEditor {
 
   /** Returns the build of the indexes that this edit has added to {@code previous}, if any. */
   Optional<IndexBuild> findBuild(CatalogTable previous) {
-    TableDefinition table =
-        requireNonNull(objects.tables.get(previous.definition().id())).definition();
+    long tableId = previous.definition().id();
     List<IndexDefinition> added =
-        table.indexes().stream().filter(index -> index.id() >= previous.nextIndexId()).toList();
-    return added.isEmpty() ? Optional.empty() : Optional.of(new IndexBuild(table.id(), added));
+        requireNonNull(objects.tables.get(tableId)).findIndexesAddedTo(previous);
+    return added.isEmpty() ? Optional.empty() : Optional.of(new IndexBuild(tableId, added));
   }
 
   /** Makes the backfilled indexes readable, and returns {@code build}. */
@@ -99,15 +97,21 @@ final class CatalogEditor {
     return build;
   }
 
-  /** Drops the indexes of {@code build} that are not readable, and returns it. */
-  IndexBuild abortBuild(IndexBuild build) {
+  /** Drops the indexes of {@code build}, or returns false if all are readable. */
+  boolean abortBuild(IndexBuild build) {
     CatalogTable table = objects.tables.get(build.tableId());
-    if (table != null) {
-      TableBuilder builder = new TableBuilder(table);
-      builder.removeIndexes(index -> build.includes(index) && !index.readable());
-      putTable(builder);
+    if (table == null) {
+      return true;
     }
-    return build;
+    if (build.indexes().stream()
+        .map(index -> table.findIndex(index.id()))
+        .allMatch(index -> index != null && index.readable())) {
+      return false;
+    }
+    TableBuilder builder = new TableBuilder(table);
+    builder.removeIndexes(build::includes);
+    putTable(builder);
+    return true;
   }
 
   static void checkObjectCount(Map<?, ?> objectsOfKind, String kind) {

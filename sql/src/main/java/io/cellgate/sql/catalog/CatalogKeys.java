@@ -7,7 +7,7 @@ import io.cellgate.core.shard.KeyRange;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys under the prefix 0x00. Every shard holds the same entries, except for the counters.
+ * The keys under the prefix 0x00. Every shard holds the same entries, except for those from 'a' on.
  *
  * <pre>
  * 00 'g'                      generation, which each DDL transaction raises
@@ -15,10 +15,16 @@ import org.jspecify.annotations.Nullable;
  * 00 'o' 'd' name             database
  * 00 'o' 't' table id         table
  * 00 'o' 'u' user             account
+ * 00 'o' 'w' view id          view
+ * 00 'o' 'l' table id         table lock
+ * 00 'o' 's' table id         table statistics
  * 00 'v' table id             the table's version, which programs guard
  * 00 'a' table id             the highest reserved AUTO_INCREMENT value, on one shard
  * 00 'r' table id             the last reset of that counter
  * 00 'f' table id             this shard's fence for generated values; see {@link IdCounter}
+ * 00 'b' table id, index id   how far this shard's backfill of an unfinished index has come
+ * 00 'e'                      the last recovery epoch of this shard that {@link CatalogRepair} handled
+ * 00 'l' name                 the holder of a lock of GET_LOCK, on one shard
  * </pre>
  *
  * Every value starts with a format version byte.
@@ -28,11 +34,15 @@ final class CatalogKeys {
   static final int DATABASE = 'd';
   static final int TABLE = 't';
   static final int ACCOUNT = 'u';
+  static final int VIEW = 'w';
+  static final int STATISTICS = 's';
+  static final int TABLE_LOCK = 'l';
 
   private static final int OBJECT = 'o';
   private static final int FORMAT_VERSION = 1;
 
   static final byte[] GENERATION_KEY = startKey('g').toByteArray();
+  static final byte[] REPAIRED_EPOCH_KEY = startKey('e').toByteArray();
   static final KeyRange OBJECT_RANGE = KeyRange.ofPrefix(startKey(OBJECT).toByteArray());
 
   private CatalogKeys() {}
@@ -63,6 +73,14 @@ final class CatalogKeys {
 
   static byte[] getFenceKey(long tableId) {
     return startKey('f').writeLong(tableId).toByteArray();
+  }
+
+  static byte[] getCheckpointKey(long tableId, int indexId) {
+    return startKey('b').writeLong(tableId).writeInt(indexId).toByteArray();
+  }
+
+  static byte[] getNamedLockKey(String name) {
+    return startKey('l').writeString(name).toByteArray();
   }
 
   static ByteWriter startValue() {

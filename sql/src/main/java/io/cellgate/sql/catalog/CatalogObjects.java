@@ -8,19 +8,26 @@ import java.util.HexFormat;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The databases, tables and accounts of a catalog, and their form as shard entries. Mutable. */
 final class CatalogObjects {
   final NavigableMap<String, Database> databases = new TreeMap<>();
   final NavigableMap<Long, CatalogTable> tables = new TreeMap<>();
+  final NavigableMap<Long, View> views = new TreeMap<>();
   final NavigableMap<String, Account> accounts = new TreeMap<>();
+  final NavigableMap<Long, TableLock> locks = new TreeMap<>();
+  final NavigableMap<Long, TableStatistics> statistics = new TreeMap<>();
   long nextTableId = 1;
 
   CatalogObjects copy() {
     CatalogObjects copy = new CatalogObjects();
     copy.databases.putAll(databases);
     copy.tables.putAll(tables);
+    copy.views.putAll(views);
     copy.accounts.putAll(accounts);
+    copy.locks.putAll(locks);
+    copy.statistics.putAll(statistics);
     copy.nextTableId = nextTableId;
     return copy;
   }
@@ -32,7 +39,10 @@ final class CatalogObjects {
       case CatalogKeys.NEXT_TABLE_ID -> nextTableId = reader.readVarLong();
       case CatalogKeys.DATABASE -> putDatabase(Database.readFrom(reader));
       case CatalogKeys.TABLE -> putTable(CatalogTable.readFrom(reader));
+      case CatalogKeys.VIEW -> putView(View.readFrom(reader));
       case CatalogKeys.ACCOUNT -> putAccount(Account.readFrom(reader));
+      case CatalogKeys.TABLE_LOCK -> putLock(TableLock.readFrom(reader));
+      case CatalogKeys.STATISTICS -> putStatistics(TableStatistics.readFrom(reader));
       default ->
           throw ClusterError.INTERNAL.toException(
               "Unknown catalog key " + HexFormat.of().formatHex(key));
@@ -45,6 +55,26 @@ final class CatalogObjects {
 
   void putTable(CatalogTable table) {
     tables.put(table.definition().id(), table);
+  }
+
+  void putView(View view) {
+    views.put(view.shape().id(), view);
+  }
+
+  @Nullable View findView(String database, String name) {
+    return views.values().stream()
+        .filter(
+            view -> view.shape().name().equals(name) && view.shape().database().equals(database))
+        .findFirst()
+        .orElse(null);
+  }
+
+  void putLock(TableLock lock) {
+    locks.put(lock.tableId(), lock);
+  }
+
+  void putStatistics(TableStatistics table) {
+    statistics.put(table.tableId(), table);
   }
 
   void putAccount(Account account) {
@@ -68,6 +98,24 @@ final class CatalogObjects {
     tables.forEach((id, table) -> {
       entries.put(CatalogKeys.getTableKey(id), encodeValue(table::writeTo));
       entries.put(CatalogKeys.getVersionKey(id), CatalogKeys.encodeNumber(table.version()));
+      TableStatistics measured = statistics.get(id);
+      if (measured != null) {
+        entries.put(
+            CatalogKeys.startObjectKey(CatalogKeys.STATISTICS).writeLong(id).toByteArray(),
+            encodeValue(measured::writeTo));
+      }
+      TableLock lock = locks.get(id);
+      if (lock != null) {
+        entries.put(
+            CatalogKeys.startObjectKey(CatalogKeys.TABLE_LOCK).writeLong(id).toByteArray(),
+            encodeValue(lock::writeTo));
+      }
+    });
+    views.forEach((id, view) -> {
+      entries.put(
+          CatalogKeys.startObjectKey(CatalogKeys.VIEW).writeLong(id).toByteArray(),
+          encodeValue(view::writeTo));
+      entries.put(CatalogKeys.getVersionKey(id), CatalogKeys.encodeNumber(view.version()));
     });
     return entries;
   }

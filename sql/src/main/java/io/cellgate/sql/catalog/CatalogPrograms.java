@@ -14,7 +14,14 @@ public final class CatalogPrograms {
     WRITE_INDEX_ENTRIES(BackfillPrograms::writeEntries),
     RAISE_ID_FENCE(IdCounter::raiseFence),
     READ_ID_COUNTER(IdCounter::readCounter),
-    SCAN_MAX_ID(MaxIdScan::scanPage);
+    SCAN_MAX_ID(MaxIdScan::scanPage),
+    WRITE_GLOBAL_ENTRIES(BackfillPrograms::writeGlobalEntries),
+    READ_CHECKPOINT(BackfillPrograms::readCheckpoint),
+    READ_DATA_LOSS(CatalogRepair::readDataLoss),
+    ACKNOWLEDGE_DATA_LOSS(CatalogRepair::acknowledgeDataLoss),
+    READ_NAMED_LOCK(NamedLockStore::readLock),
+    WRITE_NAMED_LOCK(NamedLockStore::writeLock),
+    SCAN_STATISTICS(StatisticsScan::scanPage);
 
     @SuppressWarnings("ImmutableEnumChecker") // A ShardProgram is immutable by contract.
     private final ShardProgram program;

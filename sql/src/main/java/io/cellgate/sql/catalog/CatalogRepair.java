@@ -1,9 +1,12 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardView;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.schema.IndexDefinition;
 import java.util.ArrayList;
@@ -12,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +23,9 @@ import org.slf4j.LoggerFactory;
  * One transaction that gives every shard the newest catalog that any shard has. Catalogs differ
  * only after a forced recovery has lost the end of a shard's log. DDL commits only on equal
  * catalogs, so the older ones are all predecessors of the newest. The result has a new generation,
- * which also replaces a catalog that only the routers' caches still have.
+ * which also replaces a catalog that only the routers' caches still have. A shard that lost any
+ * writes can also lack rows or global entries whose counterparts other shards have, so every global
+ * index is built again.
  */
 final class CatalogRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogRepair.class);
@@ -31,6 +37,7 @@ final class CatalogRepair {
   private final int shardCount;
   private final Catalog cached;
   private final Callback<Result> callback;
+  private final List<Integer> shardsWithDataLoss = new ArrayList<>();
   private final NavigableMap<Long, Catalog> catalogsByGeneration = new TreeMap<>();
 
   /** The snapshot of {@code transaction} includes {@code cached}. */
@@ -54,14 +61,50 @@ final class CatalogRepair {
         true,
         cached,
         continueWith(locked ->
-            CatalogReader.readGenerations(
-                transaction,
-                shardCount,
-                continueWith(generations -> compareGenerations(locked.newest(), generations)))));
+            findDataLoss(() ->
+                CatalogReader.readGenerations(
+                    transaction,
+                    shardCount,
+                    continueWith(
+                        generations -> compareGenerations(locked.newest(), generations))))));
+  }
+
+  /**
+   * The shard program. It outputs whether the shard has had a forced recovery since the last
+   * repair.
+   */
+  static byte @Nullable [] readDataLoss(
+      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
+    output.writeBoolean(
+        CatalogKeys.decodeNumber(view.get(CatalogKeys.REPAIRED_EPOCH_KEY))
+            != view.getRecoveryEpoch());
+    return null;
+  }
+
+  /** The shard program. */
+  static byte @Nullable [] acknowledgeDataLoss(
+      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
+    view.put(CatalogKeys.REPAIRED_EPOCH_KEY, CatalogKeys.encodeNumber(view.getRecoveryEpoch()));
+    return null;
+  }
+
+  private void findDataLoss(Runnable next) {
+    transaction.execute(
+        IntStream.range(0, shardCount)
+            .mapToObj(
+                shard -> CatalogPrograms.Kind.READ_DATA_LOSS.createRequest(shard, new byte[0]))
+            .toList(),
+        continueWith(pages -> {
+          IntStream.range(0, shardCount)
+              .filter(shard -> new ByteReader(pages.get(shard).output()).readBoolean())
+              .forEach(shardsWithDataLoss::add);
+          next.run();
+        }));
   }
 
   private void compareGenerations(Catalog expected, List<Long> generations) {
-    if (generations.stream().allMatch(generation -> generation == expected.getGeneration())) {
+    if (shardsWithDataLoss.isEmpty()
+        && generations.stream().allMatch(generation -> generation == expected.getGeneration())) {
       callback.onSuccess(new Result(expected, List.of()));
     } else {
       readCatalogs(generations);
@@ -95,7 +138,10 @@ final class CatalogRepair {
       TableBuilder builder = new TableBuilder(table);
       // A running build would not notice that its entries on a shard were lost.
       builder.removeIndexes(index -> !index.readable() && !index.damaged());
-      builder.resetIndexes(index -> index.damaged() || lacksEntries(table, index));
+      builder.resetIndexes(index ->
+          index.damaged()
+              || lacksEntries(table, index)
+              || (!shardsWithDataLoss.isEmpty() && index.isGlobal(table.definition())));
       editor.putTable(builder);
       editor.findBuild(table).ifPresent(builds::add);
     }
@@ -106,6 +152,8 @@ final class CatalogRepair {
                 .createRequests(
                     IntStream.range(0, shardCount)
                         .filter(shard -> generations.get(shard).equals(generation)))));
+    shardsWithDataLoss.forEach(shard ->
+        requests.add(CatalogPrograms.Kind.ACKNOWLEDGE_DATA_LOSS.createRequest(shard, new byte[0])));
     transaction.executeAndCommit(
         requests,
         continueWith(_ -> {

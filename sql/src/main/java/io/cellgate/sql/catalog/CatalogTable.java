@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +20,22 @@ record CatalogTable(
     return new TableGuard(definition.id(), version);
   }
 
+  CatalogTable withVersion(long newVersion) {
+    return new CatalogTable(definition, newVersion, nextIndexId, autoIncrementStart);
+  }
+
   @Nullable IndexDefinition findIndex(int indexId) {
     return definition.indexes().stream()
         .filter(index -> index.id() == indexId)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns the indexes that this table has gained since it was {@code previous}. */
+  List<IndexDefinition> findIndexesAddedTo(CatalogTable previous) {
+    return definition.indexes().stream()
+        .filter(index -> index.id() >= previous.nextIndexId)
+        .toList();
   }
 
   void writeTo(ByteWriter writer) {

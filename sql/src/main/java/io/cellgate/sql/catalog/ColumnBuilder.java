@@ -1,5 +1,7 @@
 package io.cellgate.sql.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
@@ -7,14 +9,9 @@ import io.cellgate.sql.ast.DdlStatement.ColumnSpec;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.TypeName;
-import io.cellgate.sql.expression.Binder;
-import io.cellgate.sql.expression.BoundExpression;
-import io.cellgate.sql.expression.Scope;
-import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.sql.type.Collation;
-import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
@@ -29,22 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** A column definition while it is validated or changed. */
 final class ColumnBuilder {
   private static final int NANOSECOND_DIGITS = 9;
-  private static final Scope CONSTANT_SCOPE =
-      new Scope() {
-        @Override
-        public @Nullable BoundExpression resolve(Expression node) {
-          if (node instanceof Literal || node instanceof Expression.Unary) {
-            return null;
-          }
-          throw SqlError.unsupported("a DEFAULT other than a literal or CURRENT_TIMESTAMP");
-        }
-
-        @Override
-        public BoundExpression bindSessionValue(SessionValue value) {
-          throw new IllegalStateException("resolve refuses every function call");
-        }
-      };
-
   private final SqlType type;
   private final boolean nullable;
   private final boolean autoIncrement;
@@ -77,6 +58,7 @@ final class ColumnBuilder {
             typeName.unsigned(),
             typeName.members(),
             resolveCollation(typeName.characterSet(), typeName.collation(), tableCollation));
+    DdlWarnings.checkColumnType(name, typeName);
     if (inPrimaryKey && Boolean.TRUE.equals(spec.nullable())) {
       throw SqlError.NULLABLE_PRIMARY_KEY.toException(
           "Column '" + name + "' is part of the PRIMARY KEY and must be NOT NULL");
@@ -98,12 +80,17 @@ final class ColumnBuilder {
   }
 
   static Collation resolveCollation(DdlStatement.Options options, Collation inherited) {
+    DdlWarnings.checkCharacterSet(options.characterSet(), options.collation());
     return resolveCollation(options.characterSet(), options.collation(), inherited);
   }
 
   private static Collation resolveCollation(
       @Nullable String characterSet, @Nullable String collation, Collation inherited) {
-    Collation implied = characterSet == null ? inherited : Collation.forCharacterSet(characterSet);
+    Collation implied =
+        characterSet == null
+            ? inherited
+            : Collation.forCharacterSet(
+                characterSet.equals(TypeName.NATIONAL) ? "utf8mb3" : characterSet);
     if (TypeName.BINARY_ATTRIBUTE.equals(collation)) {
       return implied == Collation.BINARY
           ? implied
@@ -117,13 +104,17 @@ final class ColumnBuilder {
     return this;
   }
 
-  ColumnBuilder setDefault(@Nullable Expression expression) {
+  ColumnBuilder setDefault(DdlStatement.@Nullable ColumnDefault clause) {
     defaultValue = null;
-    if (expression == null) {
+    if (clause == null) {
       defaultKind = DefaultKind.NONE;
     } else if (autoIncrement) {
       throw createInvalidDefaultError("an AUTO_INCREMENT column has none");
-    } else if (expression instanceof Expression.Call call
+    } else if (clause.expressionText() != null) {
+      DefaultExpressions.bindExpression(clause.expressionText(), type);
+      defaultValue = clause.expressionText();
+      defaultKind = DefaultKind.EXPRESSION;
+    } else if (clause.value() instanceof Expression.Call call
         && call.name().equals("CURRENT_TIMESTAMP")) {
       if (!acceptsCurrentTimestamp(call.arguments())) {
         throw createInvalidDefaultError(
@@ -131,15 +122,22 @@ final class ColumnBuilder {
       }
       defaultKind = DefaultKind.CURRENT_TIMESTAMP;
     } else {
-      BoundExpression constant = new Binder(CONSTANT_SCOPE).bindAssignment(expression, type);
-      try {
-        defaultValue = build().convertValue(constant.evaluate(Row.EMPTY, new Object[0]));
-      } catch (DatabaseException error) {
-        throw createInvalidDefaultError(error.getMessage());
-      }
-      defaultKind = DefaultKind.VALUE;
+      setLiteralDefault(DefaultExpressions.evaluateLiteral(clause.value(), type));
     }
     return this;
+  }
+
+  private void setLiteralDefault(@Nullable Object value) {
+    if (value != null && StorageSizes.isStoredApart(type)) {
+      throw SqlError.DEFAULT_NOT_ALLOWED.toException(
+          "BLOB, TEXT, GEOMETRY or JSON column '" + name + "' can't have a default value");
+    }
+    try {
+      defaultValue = build().convertValue(value);
+    } catch (DatabaseException error) {
+      throw createInvalidDefaultError(error.getMessage());
+    }
+    defaultKind = DefaultKind.VALUE;
   }
 
   ColumnBuilder dropDefault() {
@@ -158,6 +156,8 @@ final class ColumnBuilder {
         switch (defaultKind) {
           case VALUE -> defaultValue;
           case CURRENT_TIMESTAMP -> getCurrentTimestamp();
+          case EXPRESSION ->
+              DefaultExpressions.evaluateOnce((String) requireNonNull(defaultValue), type);
           case NONE, DROPPED -> nullable ? null : getImplicitDefault();
         };
     absentValue = defaultKind == DefaultKind.VALUE ? value : build().convertValue(value);
@@ -174,6 +174,11 @@ final class ColumnBuilder {
               .formatted(previous.name()));
     }
     absentValue = previous.absentValue();
+    return this;
+  }
+
+  ColumnBuilder setAbsentValue(@Nullable Object value) {
+    absentValue = value;
     return this;
   }
 

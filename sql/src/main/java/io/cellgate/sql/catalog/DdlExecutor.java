@@ -7,6 +7,8 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.Transaction;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.schema.IndexDefinition;
 import java.util.List;
@@ -45,39 +47,56 @@ public final class DdlExecutor {
   /** What an edit returned, and the position of a cut that includes the edit. */
   private record Commit<T>(T result, long position) {}
 
+  /** {@code build} is null unless the statement has added indexes to a table. */
+  private record StatementEdit(@Nullable IndexBuild build, long affectedRows, Warnings warnings) {}
+
   public DdlExecutor(Cluster cluster, EventLoop loop, CatalogCache cache) {
     this.cluster = cluster;
     this.loop = loop;
     this.cache = cache;
   }
 
-  /** Runs {@code statement}, updates the cache, and returns the position for the caller's token. */
+  /** Runs {@code statement} and updates the cache. */
   public Cancellable execute(
       DdlStatement statement,
       @Nullable String currentDatabase,
       String currentUser,
-      Callback<Long> callback) {
+      Callback<DdlResult> callback) {
     DdlOperation operation = new DdlOperation(cluster, loop);
-    Consumer<Commit<Optional<IndexBuild>>> onCommit =
-        commit ->
-            commit
-                .result()
-                .ifPresentOrElse(
-                    build ->
-                        buildIndexes(
-                            operation,
-                            build,
-                            commit.position(),
-                            explainFailure(statement, callback)),
-                    () -> callback.onSuccess(commit.position()));
+    Function<CatalogEditor, StatementEditor> createEditor =
+        editor -> new StatementEditor(editor, currentDatabase, currentUser);
+    Consumer<Commit<StatementEdit>> onCommit =
+        commit -> {
+          StatementEdit edit = commit.result();
+          Callback<Long> respond =
+              Callback.of(
+                  position ->
+                      callback.onSuccess(
+                          new DdlResult(position, edit.affectedRows(), edit.warnings())),
+                  callback::onFailure);
+          IndexBuild build = edit.build();
+          if (build == null) {
+            respond.onSuccess(commit.position());
+            return;
+          }
+          buildIndexes(
+              operation,
+              build,
+              commit.position(),
+              editor ->
+                  build.isStaged()
+                      ? createEditor
+                          .apply(editor)
+                          .completeAlteration((DdlStatement.AlterTable) statement, build)
+                      : editor.completeBuild(build),
+              respond);
+        };
     Consumer<Consumer<DatabaseException>> applyStatement =
         onFailure ->
             changeCatalog(
                 operation,
                 RETRYABLE_ERRORS,
-                editor ->
-                    new StatementEditor(editor, currentDatabase, currentUser)
-                        .applyStatement(statement),
+                editor -> applyStatement(createEditor.apply(editor), statement),
                 Callback.of(onCommit, onFailure));
     applyStatement.accept(error -> {
       if (error.hasCode(ClusterError.SCHEMA_CHANGED)) {
@@ -118,7 +137,9 @@ public final class DdlExecutor {
     completeIndexes(
         new DdlOperation(cluster, loop),
         build,
+        List.of(),
         position,
+        editor -> editor.completeBuild(build),
         Callback.of(
             _ -> LOGGER.info("Rebuilt indexes {} of table id {}", names, build.tableId()),
             error ->
@@ -129,36 +150,34 @@ public final class DdlExecutor {
                     error.getMessage())));
   }
 
-  /** Unlike in MySQL, a failed build does not undo the other clauses, so its error must say so. */
-  private static Callback<Long> explainFailure(DdlStatement statement, Callback<Long> callback) {
-    if (statement instanceof DdlStatement.AlterTable alter
-        && !alter.alterations().stream().allMatch(DdlStatement.AddKey.class::isInstance)) {
-      return Callback.of(
-          callback::onSuccess,
-          error ->
-              callback.onFailure(
-                  (error.hasCode(ClusterError.INTERRUPTED)
-                          ? ClusterError.INTERRUPTED
-                          : ClusterError.OUTCOME_UNKNOWN)
-                      .toException(
-                          "ALTER TABLE was applied except for its new indexes, whose build failed with error %d: %s"
-                              .formatted(error.getCode(), error.getMessage()))));
-    }
-    return callback;
+  private static StatementEdit applyStatement(StatementEditor editor, DdlStatement statement) {
+    Warnings warnings = new Warnings().setStrict(true);
+    Optional<IndexBuild> build = warnings.callCollecting(() -> editor.applyStatement(statement));
+    return new StatementEdit(build.orElse(null), editor.getAffectedRows(), warnings);
   }
 
   private void buildIndexes(
-      DdlOperation operation, IndexBuild build, long position, Callback<Long> callback) {
+      DdlOperation operation,
+      IndexBuild build,
+      long position,
+      Function<CatalogEditor, IndexBuild> completeBuild,
+      Callback<Long> callback) {
     completeIndexes(
         operation,
         build,
+        List.of(),
         position,
-        Callback.of(
-            callback::onSuccess, error -> dropIndexes(build, () -> callback.onFailure(error))));
+        completeBuild,
+        Callback.of(callback::onSuccess, error -> abortBuild(build, error, callback)));
   }
 
   private void completeIndexes(
-      DdlOperation operation, IndexBuild build, long position, Callback<Long> callback) {
+      DdlOperation operation,
+      IndexBuild build,
+      List<byte[]> checkpoints,
+      long position,
+      Function<CatalogEditor, IndexBuild> completeBuild,
+      Callback<Long> callback) {
     int dataLossCount = cache.getDataLossCount();
     Function<CatalogEditor, IndexBuild> markReadable =
         editor -> {
@@ -166,7 +185,7 @@ public final class DdlExecutor {
             throw ClusterError.INTERRUPTED.toException(
                 "A forced recovery may have discarded entries of the new index; repeat the statement");
           }
-          return editor.completeBuild(build);
+          return completeBuild.apply(editor);
         };
     Consumer<Long> complete =
         backfillPosition ->
@@ -176,17 +195,57 @@ public final class DdlExecutor {
                 backfillPosition,
                 markReadable,
                 Callback.of(commit -> callback.onSuccess(commit.position()), callback::onFailure));
-    new IndexBackfill(operation, build, position, Callback.of(complete, callback::onFailure))
-        .start();
+    CatalogTable table = cache.getCatalog().findTableById(build.tableId());
+    boolean writesGlobalEntries =
+        table != null
+            && build.indexes().stream().anyMatch(index -> index.isGlobal(table.definition()));
+    new IndexBackfill(
+            operation,
+            build,
+            writesGlobalEntries,
+            position,
+            Callback.of(complete, callback::onFailure))
+        .start(checkpoints);
   }
 
-  /** If this fails too, the indexes stay unreadable until a later statement replaces them. */
-  private void dropIndexes(IndexBuild build, Runnable onCompletion) {
+  /** Continues a build that its router has left. Only a duplicate makes this drop the index. */
+  void resumeBuild(IndexBuild build, List<byte[]> checkpoints, Callback<Long> callback) {
+    completeIndexes(
+        new DdlOperation(cluster, loop),
+        build,
+        checkpoints,
+        cache.getCatalog().getPosition(),
+        editor -> editor.completeBuild(build),
+        Callback.of(
+            callback::onSuccess,
+            error -> {
+              if (error.hasCode(SqlError.DUPLICATE_KEY)) {
+                abortBuild(build, error, callback);
+              } else {
+                callback.onFailure(error);
+              }
+            }));
+  }
+
+  /** Drops the indexes and fails with {@code cause}, unless another router has completed them. */
+  void abortBuild(IndexBuild build, DatabaseException cause, Callback<Long> callback) {
+    DatabaseException unknownOutcome =
+        ClusterError.OUTCOME_UNKNOWN.toException(
+            "The index build failed with error %d and could not be undone, so a router will resume it: %s"
+                .formatted(cause.getCode(), cause.getMessage()));
     changeCatalog(
         new DdlOperation(cluster, loop),
         RETRYABLE_ERRORS,
         editor -> editor.abortBuild(build),
-        Callback.of(_ -> onCompletion.run(), _ -> onCompletion.run()));
+        Callback.of(
+            commit -> {
+              if (commit.result()) {
+                callback.onFailure(cause);
+              } else {
+                callback.onSuccess(commit.position());
+              }
+            },
+            _ -> callback.onFailure(build.isStaged() ? cause : unknownOutcome)));
   }
 
   private <T> void changeCatalog(

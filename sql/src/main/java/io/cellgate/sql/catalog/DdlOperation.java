@@ -116,7 +116,7 @@ final class DdlOperation {
       boolean isRetryable = retryableErrors.stream().anyMatch(error::hasCode);
       if (isRetryable && loop.nanoTime() - deadlineNanos < 0) {
         loop.schedule(loop.getRandom().nextLong(RETRY_DELAY_NANOS), this::start);
-      } else if (isRetryable || cancelled) {
+      } else if (isRetryable || cancelled || error.hasCode(ClusterError.INTERRUPTED)) {
         fail(error);
       } else {
         callback.onFailure(error);

@@ -19,7 +19,8 @@ public final class DuplicateKeyError {
         index.columns().stream()
             .map(column ->
                 TextFormat.formatString(
-                    table.getColumnType(column), requireNonNull(row.getValue(column))))
+                    index.getColumn(table, column).type(),
+                    requireNonNull(index.readValue(row, column))))
             .collect(Collectors.joining("-"));
     return SqlError.DUPLICATE_KEY.toException(
         "Duplicate entry '%.192s' for key '%s.%s'".formatted(entry, table.name(), index.name()));

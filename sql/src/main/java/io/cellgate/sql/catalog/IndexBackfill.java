@@ -7,9 +7,11 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,12 @@ final class IndexBackfill {
 
   private static final int SPLIT_FACTOR = 16;
 
+  /**
+   * A transaction with global entries spans many shards, so only this many shards start them at
+   * once.
+   */
+  private static final int MAX_SHARDS_WITH_GLOBAL_ENTRIES = 8;
+
   /** A transaction that meets an ALTER TABLE runs again, with the new definition. */
   private static final List<ClusterError> TRANSIENT_ERRORS =
       Stream.concat(DdlExecutor.TRANSIENT_ERRORS.stream(), Stream.of(ClusterError.SCHEMA_CHANGED))
@@ -42,25 +50,77 @@ final class IndexBackfill {
   private final IndexBuild build;
   private final long startPosition;
   private final Callback<Long> callback;
+  private final boolean writesGlobalEntries;
+  private List<byte[]> checkpoints = List.of();
+  private int nextShard;
   private int runningShardCount;
   private long highestPosition;
   private @Nullable DatabaseException failure;
 
   /** {@code callback} gets a position whose cut includes every entry. */
   IndexBackfill(
-      DdlOperation operation, IndexBuild build, long startPosition, Callback<Long> callback) {
+      DdlOperation operation,
+      IndexBuild build,
+      boolean writesGlobalEntries,
+      long startPosition,
+      Callback<Long> callback) {
+    this.writesGlobalEntries = writesGlobalEntries;
     this.operation = operation;
     this.build = build;
     this.startPosition = startPosition;
     this.callback = callback;
   }
 
-  void start() {
-    runningShardCount = operation.getShardCount();
-    byte[] firstKey = Keys.getIndexPrefix(build.tableId(), IndexDefinition.PRIMARY_ID);
-    for (int shard = 0; shard < operation.getShardCount(); shard++) {
-      new Round(shard).start(List.of(), firstKey);
+  /**
+   * {@code shardCheckpoints} is empty for a new build, and so is the element of a shard without
+   * one.
+   */
+  void start(List<byte[]> shardCheckpoints) {
+    checkpoints = shardCheckpoints;
+    int shardCount =
+        Math.min(
+            operation.getShardCount(),
+            writesGlobalEntries ? MAX_SHARDS_WITH_GLOBAL_ENTRIES : Integer.MAX_VALUE);
+    runningShardCount = shardCount;
+    nextShard = shardCount;
+    for (int shard = 0; shard < shardCount; shard++) {
+      startShard(shard);
     }
+  }
+
+  private void startShard(int shard) {
+    boolean isResumed = !checkpoints.isEmpty() && checkpoints.get(shard).length > 0;
+    new Round(shard)
+        .start(
+            List.of(),
+            isResumed
+                ? checkpoints.get(shard)
+                : Keys.getIndexPrefix(build.tableId(), IndexDefinition.PRIMARY_ID));
+  }
+
+  /** Commits {@code request}, which indexes rows, together with their global entries. */
+  private void commitEntries(
+      Transaction transaction, ShardRequest request, Callback<byte[]> callback) {
+    if (!writesGlobalEntries) {
+      Sessions.executeAndCommit(transaction, request, callback);
+      return;
+    }
+    transaction.execute(
+        List.of(request),
+        Callback.of(
+            pages -> {
+              byte[] output = pages.getFirst().output();
+              List<ShardRequest> requests =
+                  BackfillPrograms.createGlobalRequests(output, operation.getShardCount());
+              if (requests.isEmpty()) {
+                transaction.commit(
+                    Callback.of(_ -> callback.onSuccess(output), callback::onFailure));
+              } else {
+                transaction.executeAndCommit(
+                    requests, Callback.of(_ -> callback.onSuccess(output), callback::onFailure));
+              }
+            },
+            callback::onFailure));
   }
 
   /** Indexes one page of keys, and meanwhile lists the next. */
@@ -74,8 +134,11 @@ final class IndexBackfill {
     }
 
     void start(List<byte[]> keys, byte[] scanStart) {
+      ShardRequest scan =
+          BackfillPrograms.createScanRequest(
+              shard, build, scanStart, keys.isEmpty() ? new byte[0] : keys.getFirst());
       runProgram(
-          BackfillPrograms.createScanRequest(shard, build, scanStart),
+          (transaction, attempt) -> Sessions.executeAndCommit(transaction, scan, attempt),
           output -> nextKeys = BackfillPrograms.decodeKeys(output),
           null);
       indexRows(keys, ROWS_PER_TRANSACTION);
@@ -85,8 +148,9 @@ final class IndexBackfill {
     private void indexRows(List<byte[]> keys, int batchSize) {
       for (int first = 0; first < keys.size(); first += batchSize) {
         List<byte[]> batch = keys.subList(first, Math.min(first + batchSize, keys.size()));
+        ShardRequest write = BackfillPrograms.createWriteRequest(shard, build, batch);
         runProgram(
-            BackfillPrograms.createWriteRequest(shard, build, batch),
+            (transaction, attempt) -> commitEntries(transaction, write, attempt),
             _ -> {},
             batch.size() == 1
                 ? null
@@ -96,16 +160,17 @@ final class IndexBackfill {
 
     /** With {@code onLocked} the program does not queue for a lock: that runs instead. */
     private void runProgram(
-        ShardRequest request, Consumer<byte[]> acceptOutput, @Nullable Runnable onLocked) {
+        BiConsumer<Transaction, Callback<byte[]>> commitProgram,
+        Consumer<byte[]> acceptOutput,
+        @Nullable Runnable onLocked) {
       pendingCount++;
       operation.<byte[]>runTransaction(
           startPosition,
           onLocked == null ? Sessions.LOCK_WAIT_TIMEOUT_NANOS : BATCH_LOCK_WAIT_TIMEOUT_NANOS,
           onLocked == null ? TRANSIENT_ERRORS : BATCH_TRANSIENT_ERRORS,
           (transaction, attempt) ->
-              Sessions.executeAndCommit(
+              commitProgram.accept(
                   transaction,
-                  request,
                   Callback.of(
                       output -> {
                         highestPosition = Math.max(highestPosition, transaction.getPosition());
@@ -134,6 +199,8 @@ final class IndexBackfill {
       }
       if (failure == null && !nextKeys.isEmpty()) {
         new Round(shard).start(nextKeys, KeyRange.getSuccessor(nextKeys.getLast()));
+      } else if (failure == null && nextShard < operation.getShardCount()) {
+        startShard(nextShard++);
       } else if (--runningShardCount == 0) {
         if (failure == null) {
           callback.onSuccess(highestPosition);

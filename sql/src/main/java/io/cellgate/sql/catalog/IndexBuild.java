@@ -1,5 +1,7 @@
 package io.cellgate.sql.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
@@ -9,6 +11,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The indexes that one statement added to a table, and that it must backfill. */
 record IndexBuild(long tableId, List<IndexDefinition> indexes) {
+  /** Returns whether the other clauses of the statement apply when the build ends. */
+  boolean isStaged() {
+    return indexes.getFirst().stagedColumns() != null;
+  }
+
+  /** {@code table} came from {@link #requireIndexes}. */
+  boolean isComplete(CatalogTable table) {
+    return indexes.stream()
+        .allMatch(index -> requireNonNull(table.findIndex(index.id())).readable());
+  }
+
+  List<byte[]> getCheckpointKeys() {
+    return indexes.stream()
+        .map(index -> CatalogKeys.getCheckpointKey(tableId, index.id()))
+        .toList();
+  }
+
   boolean includes(IndexDefinition index) {
     return indexes.stream().anyMatch(added -> added.id() == index.id());
   }

@@ -7,66 +7,31 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.Cursor;
-import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.KeyRange;
-import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardProgram;
-import io.cellgate.core.shard.ShardRequest;
-import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.IntStream;
+import io.cellgate.sql.type.Numbers;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the highest AUTO_INCREMENT value that any row of a table has, or 0. */
 final class MaxIdScan {
-  private final ShardSession session;
-  private final Callback<Long> callback;
-  private long maximum;
-
-  private MaxIdScan(ShardSession session, Callback<Long> callback) {
-    this.session = session;
-    this.callback = Sessions.closeBefore(session, callback);
-  }
+  private MaxIdScan() {}
 
   /** Reads replicas at or above {@code minPosition}. */
   static void start(
       Cluster cluster, CatalogTable table, long minPosition, Callback<Long> callback) {
-    ByteWriter writer = new ByteWriter();
-    table.writeTo(writer);
-    byte[] arguments = writer.toByteArray();
-    new MaxIdScan(
-            cluster.openCut(new CutOptions(minPosition, Cluster.MAX_STALENESS_NANOS)), callback)
-        .fetchPages(
-            IntStream.range(0, cluster.getShardCount())
-                .mapToObj(shard -> CatalogPrograms.Kind.SCAN_MAX_ID.createRequest(shard, arguments))
-                .toList());
-  }
-
-  private void fetchPages(List<ShardRequest> requests) {
-    if (requests.isEmpty()) {
-      callback.onSuccess(maximum);
-    } else {
-      session.execute(
-          requests, Callback.of(pages -> addPages(requests, pages), callback::onFailure));
-    }
-  }
-
-  private void addPages(List<ShardRequest> requests, List<Page> pages) {
-    List<ShardRequest> nextRequests = new ArrayList<>();
-    for (int index = 0; index < pages.size(); index++) {
-      Page page = pages.get(index);
-      maximum = Math.max(maximum, new ByteReader(page.output()).readLong());
-      if (page.continuation() != null) {
-        nextRequests.add(requests.get(index).withContinuation(page.continuation()));
-      }
-    }
-    fetchPages(nextRequests);
+    long[] maximum = {0};
+    TableScans.scanAllShards(
+        cluster,
+        CatalogPrograms.Kind.SCAN_MAX_ID,
+        table,
+        minPosition,
+        page -> maximum[0] = Math.max(maximum[0], page.readLong()),
+        Callback.of(_ -> callback.onSuccess(maximum[0]), callback::onFailure));
   }
 
   /** The shard program. It reads one row if an index starts with the column, and else all. */
@@ -91,9 +56,8 @@ final class MaxIdScan {
       for (int keyCount = 1; nextEnd == null && cursor.advance(); keyCount++) {
         row.reset(
             index.isPrimary() ? cursor.getValue() : requireNonNull(view.get(cursor.getValue())));
-        // A value above 2^63 - 1 is not a Long, and is never generated.
-        if (row.getValue(column) instanceof Long id) {
-          maximum = Math.max(maximum, id);
+        if (row.getValue(column) instanceof Number id) {
+          maximum = Math.max(maximum, Numbers.toSaturatedLong(id));
           if (isSorted) {
             break;
           }

@@ -5,6 +5,7 @@ import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.SqlType;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -24,8 +25,11 @@ public final class RowIdColumn {
     return !table.columns().isEmpty() && table.columns().getFirst().equals(DEFINITION) ? 1 : 0;
   }
 
-  /** Returns the indexes that the user declared. */
+  /** Returns the indexes that the user declared, in the order of MySQL's metadata. */
   public static List<IndexDefinition> getVisibleIndexes(TableDefinition table) {
-    return table.indexes().subList(getFirstVisibleColumn(table), table.indexes().size());
+    return table.indexes().stream()
+        .skip(getFirstVisibleColumn(table))
+        .sorted(Comparator.comparingInt(index -> index.getRank(table)))
+        .toList();
   }
 }

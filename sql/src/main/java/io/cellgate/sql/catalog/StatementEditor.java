@@ -1,12 +1,16 @@
 package io.cellgate.sql.catalog;
 
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.type.Collation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one DDL statement to a catalog. */
@@ -14,13 +18,23 @@ final class StatementEditor {
   private final CatalogEditor editor;
   private final CatalogObjects objects;
   private final @Nullable String currentDatabase;
+  private final String currentUser;
   private final AccountEditor accounts;
+  private final ViewEditor views;
+  private long affectedRows;
 
   StatementEditor(CatalogEditor editor, @Nullable String currentDatabase, String currentUser) {
     this.editor = editor;
     this.objects = editor.getObjects();
     this.currentDatabase = currentDatabase;
+    this.currentUser = currentUser;
     this.accounts = new AccountEditor(objects, currentUser);
+    this.views = new ViewEditor(editor);
+  }
+
+  /** Returns MySQL's count for the statement: 1 for a database, or the tables that were in it. */
+  long getAffectedRows() {
+    return affectedRows;
   }
 
   /** Returns the indexes that still need a backfill. */
@@ -33,6 +47,7 @@ final class StatementEditor {
             new Database(
                 database.name(),
                 ColumnBuilder.resolveCollation(alter.options(), database.collation())));
+        affectedRows = 1;
       }
       case DdlStatement.DropDatabase drop -> dropDatabase(drop);
       case DdlStatement.CreateTable create -> createTable(create);
@@ -45,7 +60,16 @@ final class StatementEditor {
         }
       }
       case DdlStatement.DropTables drop ->
-          drop.tables().forEach(name -> dropTable(name, drop.ifExists()));
+          dropObjects(drop.tables(), drop.ifExists(), this::dropTable);
+      case DdlStatement.CreateView create -> {
+        String database = resolveDatabase(create.view().database());
+        views.createView(create, database, database.equals(currentDatabase), currentUser);
+      }
+      case DdlStatement.DropViews drop ->
+          dropObjects(
+              drop.views(),
+              drop.ifExists(),
+              name -> views.dropView(resolveDatabase(name.database()), name.name()));
       case DdlStatement.TruncateTable truncate -> {
         CatalogTable table = getTable(truncate.table());
         objects.tables.remove(table.definition().id());
@@ -56,10 +80,16 @@ final class StatementEditor {
         return alterTable(alter);
       }
       case DdlStatement.CreateUser create -> accounts.createUser(create);
+      case DdlStatement.SetUserDefault set -> accounts.setDefault(set);
       case DdlStatement.AlterUser alter -> accounts.alterUser(alter);
       case DdlStatement.DropUsers drop -> accounts.dropUsers(drop);
       case DdlStatement.Grant grant -> accounts.grantLevel(grant);
       case DdlStatement.Revoke revoke -> accounts.revokeLevel(revoke);
+      case DdlStatement.ChangeTableLocks change ->
+          TableLock.applyChange(
+              change, change.tables().stream().map(this::getTable).toList(), editor);
+      case DdlStatement.AnalyzeTables analyze ->
+          analyze.statistics().forEach(objects::putStatistics);
       case DdlStatement.FlushPrivileges _ -> {}
     }
     return Optional.empty();
@@ -68,23 +98,31 @@ final class StatementEditor {
   private void createDatabase(DdlStatement.CreateDatabase create) {
     String name =
         Names.checkName(resolveDatabase(create.name()), SqlError.INVALID_DATABASE_NAME, "database");
+    affectedRows = 1;
     if (!objects.databases.containsKey(name)) {
       CatalogEditor.checkObjectCount(objects.databases, "databases");
       objects.putDatabase(
           new Database(name, ColumnBuilder.resolveCollation(create.options(), Collation.DEFAULT)));
-    } else if (!create.ifNotExists()) {
-      throw SqlError.DATABASE_EXISTS.toException(
+    } else {
+      DdlWarnings.raiseOrNote(
+          create.ifNotExists(),
+          SqlError.DATABASE_EXISTS,
           "Can't create database '" + name + "'; database exists");
     }
   }
 
   private void dropDatabase(DdlStatement.DropDatabase drop) {
     String name = resolveDatabase(drop.name());
-    if (objects.databases.remove(name) == null && !drop.ifExists()) {
-      throw SqlError.DROP_UNKNOWN_DATABASE.toException(
+    if (objects.databases.remove(name) == null) {
+      DdlWarnings.raiseOrNote(
+          drop.ifExists(),
+          SqlError.DROP_UNKNOWN_DATABASE,
           "Can't drop database '" + name + "'; database doesn't exist");
     }
+    int tableCount = objects.tables.size() + objects.views.size();
+    objects.views.values().removeIf(view -> view.shape().database().equals(name));
     objects.tables.values().removeIf(table -> table.definition().database().equals(name));
+    affectedRows = (long) tableCount - objects.tables.size() - objects.views.size();
   }
 
   private void createTable(DdlStatement.CreateTable create) {
@@ -95,7 +133,8 @@ final class StatementEditor {
   }
 
   private boolean isCreatable(TableName name, boolean ifNotExists) {
-    if (ifNotExists && findTable(name) != null) {
+    if (ifNotExists && isNameUsed(name)) {
+      Warnings.raiseNote(SqlError.TABLE_EXISTS, "Table '" + name.name() + "' already exists");
       return false;
     }
     checkUnusedName(name);
@@ -105,22 +144,53 @@ final class StatementEditor {
 
   private void checkUnusedName(TableName name) {
     editor.getDatabase(resolveDatabase(name.database()));
-    if (findTable(name) != null) {
+    if (isNameUsed(name)) {
       throw SqlError.TABLE_EXISTS.toException("Table '" + name.name() + "' already exists");
     }
   }
 
-  private void dropTable(TableName name, boolean ifExists) {
+  private boolean dropTable(TableName name) {
     CatalogTable table = findTable(name);
-    if (table != null) {
-      objects.tables.remove(table.definition().id());
-    } else if (!ifExists) {
-      throw SqlError.DROP_UNKNOWN_TABLE.toException(
-          "Unknown table '" + resolveDatabase(name.database()) + "." + name.name() + "'");
+    return table != null && objects.tables.remove(table.definition().id()) != null;
+  }
+
+  /** {@code dropObject} returns false for an unknown name. */
+  private void dropObjects(
+      List<TableName> objectNames, boolean ifExists, Predicate<TableName> dropObject) {
+    Set<String> names = new HashSet<>();
+    List<String> unknownNames = new ArrayList<>();
+    for (TableName name : objectNames) {
+      String qualifiedName = resolveDatabase(name.database()) + "." + name.name();
+      if (!names.add(qualifiedName)) {
+        throw SqlError.DUPLICATE_ALIAS.toException("Not unique table/alias: '" + name.name() + "'");
+      }
+      if (!dropObject.test(name)) {
+        unknownNames.add(qualifiedName);
+      }
     }
+    if (!ifExists && !unknownNames.isEmpty()) {
+      throw SqlError.DROP_UNKNOWN_TABLE.toException(
+          "Unknown table '" + String.join(",", unknownNames) + "'");
+    }
+    unknownNames.forEach(
+        name -> Warnings.raiseNote(SqlError.DROP_UNKNOWN_TABLE, "Unknown table '" + name + "'"));
+  }
+
+  private boolean isNameUsed(TableName name) {
+    return findTable(name) != null || findView(name) != null;
+  }
+
+  private @Nullable View findView(TableName name) {
+    return objects.findView(resolveDatabase(name.database()), name.name());
   }
 
   private void renameTable(DdlStatement.Rename rename) {
+    View view = findView(rename.source());
+    if (view != null) {
+      checkUnusedName(rename.target());
+      views.renameView(view, resolveDatabase(rename.target().database()), rename.target().name());
+      return;
+    }
     TableBuilder builder = new TableBuilder(getTable(rename.source()));
     checkUnusedName(rename.target());
     builder.rename(resolveDatabase(rename.target().database()), rename.target().name());
@@ -132,6 +202,35 @@ final class StatementEditor {
       return Optional.empty();
     }
     CatalogTable table = getTable(alter.table());
+    TableBuilder builder = applyClauses(alter, table);
+    CatalogTable altered = builder.build(editor.getGeneration());
+    views.checkAlteration(table, altered);
+    boolean isStaged =
+        !altered.findIndexesAddedTo(table).isEmpty() && alter.alterations().size() > 1;
+    editor.putTable(isStaged ? StagedIndexes.stageIndexes(table, altered) : builder);
+    return editor.findBuild(table);
+  }
+
+  /**
+   * Applies {@code alter}, whose staged indexes {@code build} has filled, and returns the build.
+   */
+  IndexBuild completeAlteration(DdlStatement.AlterTable alter, IndexBuild build) {
+    CatalogTable staged = build.requireIndexes(objects.tables.get(build.tableId()));
+    if (build.isComplete(staged)) {
+      return build; // An earlier attempt has committed.
+    }
+    if (!staged.equals(findTable(alter.table()))) {
+      throw StagedIndexes.createChangedError(staged);
+    }
+    CatalogTable table = StagedIndexes.removeIndexes(staged, build);
+    TableBuilder builder = applyClauses(alter, table);
+    StagedIndexes.adoptIndexes(builder, table, build);
+    views.checkAlteration(table, builder.build(editor.getGeneration()));
+    editor.putTable(builder);
+    return build;
+  }
+
+  private TableBuilder applyClauses(DdlStatement.AlterTable alter, CatalogTable table) {
     TableBuilder builder = new TableBuilder(table);
     // As in MySQL, the order of the clauses is irrelevant: options apply to every column that the
     // statement defines, and a key can name a column that a later clause adds.
@@ -149,24 +248,25 @@ final class StatementEditor {
         case DdlStatement.AddKey add -> addedKeys.add(add);
         case DdlStatement.DropKey drop -> builder.dropKey(drop);
         case DdlStatement.RenameTo(TableName target) -> {
-          if (!table.equals(findTable(target))) {
+          CatalogTable existing = findTable(target);
+          if (existing == null || existing.definition().id() != table.definition().id()) {
             checkUnusedName(target);
           }
           builder.rename(resolveDatabase(target.database()), target.name());
         }
+        case DdlStatement.ToggleKeys _ ->
+            Warnings.raiseNote(
+                SqlError.UNSUPPORTED_ENGINE_OPTION,
+                "Table storage engine for '"
+                    + table.definition().name()
+                    + "' doesn't have this option");
         case DdlStatement.SetOptions _ -> {}
       }
     }
 
-    // The other clauses commit before the backfill, so a duplicate could not undo them.
-    if (addedKeys.size() < alter.alterations().size()
-        && addedKeys.stream().anyMatch(add -> add.key().kind() == DdlStatement.KeyKind.UNIQUE)) {
-      throw SqlError.unsupported(
-          "adding a unique key together with other changes; add it in its own ALTER TABLE");
-    }
     addedKeys.forEach(add -> builder.addKey(add.key(), add.ifNotExists()));
-    editor.putTable(builder);
-    return editor.findBuild(table);
+    builder.checkNewParts();
+    return builder;
   }
 
   /** Returns the last value that {@code alterations} give for each option. */
@@ -192,7 +292,10 @@ final class StatementEditor {
   private CatalogTable getTable(TableName name) {
     CatalogTable table = findTable(name);
     if (table == null) {
-      throw Catalog.createUnknownTableError(resolveDatabase(name.database()), name.name());
+      String database = resolveDatabase(name.database());
+      throw findView(name) == null
+          ? Catalog.createUnknownTableError(database, name.name())
+          : Catalog.createWrongTypeError(database, name.name(), "BASE TABLE");
     }
     return table;
   }

@@ -6,10 +6,13 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.SqlType;
 import java.util.List;
 
 /** The AUTO_INCREMENT values that one attempt of a statement generates or gives explicitly. */
 public final class StatementIds {
+  private static final String REFUSAL_PREFIX = "The generated AUTO_INCREMENT value ";
+
   private final Cluster cluster;
   private final EventLoop loop;
   private final CatalogTable table;
@@ -23,8 +26,25 @@ public final class StatementIds {
   }
 
   public static DatabaseException createExhaustedError(TableDefinition table) {
+    SqlType type = table.getColumnType(table.findAutoIncrementColumn());
+    if (type.equals(SqlType.UNSIGNED_BIGINT)) {
+      return SqlError.unsupported(
+          "generating AUTO_INCREMENT values above 2^63 - 1, as table '" + table.name() + "' needs");
+    }
     return SqlError.AUTO_INCREMENT_EXHAUSTED.toException(
         "The AUTO_INCREMENT values of table '" + table.name() + "' are exhausted");
+  }
+
+  /** Returns the error with which a shard refuses the generated value {@code id}. */
+  public static DatabaseException createRefusal(long id) {
+    return SqlError.AUTO_INCREMENT_CONFLICT.toException(
+        REFUSAL_PREFIX + id + " was already inserted explicitly; retry the statement");
+  }
+
+  /** Returns whether new values can cure {@code error}. MySQL's own error of that code is final. */
+  public static boolean isRefusal(DatabaseException error) {
+    return error.hasCode(SqlError.AUTO_INCREMENT_CONFLICT)
+        && error.getMessage().startsWith(REFUSAL_PREFIX);
   }
 
   /** Returns the first of {@code count} consecutive values. Later ones can exceed the column. */

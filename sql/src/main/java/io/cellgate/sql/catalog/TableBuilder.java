@@ -3,15 +3,16 @@ package io.cellgate.sql.catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.DdlStatement.ColumnSpec;
 import io.cellgate.sql.ast.DdlStatement.KeyKind;
 import io.cellgate.sql.ast.DdlStatement.KeySpec;
-import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
+import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -93,12 +94,13 @@ final class TableBuilder {
           primaryKey.columns().stream().anyMatch(column.name()::equalsIgnoreCase);
       builder.appendColumn(new ColumnBuilder(column, builder.collation, inPrimaryKey));
     }
-    builder.indexes.add(IndexDefinition.ofPrimaryKey(builder.resolveKeyColumns(primaryKey)));
+    builder.indexes.add(builder.createIndex(IndexDefinition.PRIMARY_ID, "PRIMARY", primaryKey));
     List<KeySpec> secondaryKeys = new ArrayList<>(create.keys());
     secondaryKeys.remove(primaryKey);
     secondaryKeys.forEach(key -> builder.addKey(key, false));
     builder.markReadable(_ -> true);
-    builder.indexes.sort(Comparator.comparingInt(builder::getIndexRank));
+    TableDefinition unsorted = builder.createDefinition();
+    builder.indexes.sort(Comparator.comparingInt(index -> index.getRank(unsorted)));
     TableRules.checkAutoIncrement(builder.createDefinition());
     String shardColumn =
         Objects.requireNonNullElse(create.shardColumn(), primaryKey.columns().getFirst());
@@ -107,6 +109,7 @@ final class TableBuilder {
       throw SqlError.UNKNOWN_SHARD_COLUMN.toException(
           "Unknown column '" + shardColumn + "' in PARTITION BY");
     }
+    builder.checkNewParts();
     return builder;
   }
 
@@ -155,7 +158,7 @@ final class TableBuilder {
     columns.set(column, new ColumnBuilder(columns.get(column)).setName(newName).build());
   }
 
-  void setColumnDefault(String columnName, @Nullable Expression defaultValue) {
+  void setColumnDefault(String columnName, DdlStatement.@Nullable ColumnDefault defaultValue) {
     int column = claimOriginalColumn(columnName);
     ColumnBuilder builder = new ColumnBuilder(columns.get(column));
     columns.set(
@@ -183,13 +186,7 @@ final class TableBuilder {
       }
       throw SqlError.DUPLICATE_INDEX.toException("Duplicate key name '" + indexName + "'");
     }
-    indexes.add(
-        new IndexDefinition(
-            nextIndexId++,
-            Names.checkName(indexName, SqlError.INVALID_INDEX_NAME, "index"),
-            keyColumns,
-            key.kind() == KeyKind.UNIQUE,
-            false));
+    indexes.add(createIndex(nextIndexId++, indexName, key));
     TableRules.checkIndexCount(indexes.size());
   }
 
@@ -212,22 +209,46 @@ final class TableBuilder {
 
   /** Gives the selected indexes new ids, and so no entries, and marks them as damaged. */
   void resetIndexes(Predicate<IndexDefinition> selector) {
-    indexes.replaceAll(index ->
-        selector.test(index)
-            ? new IndexDefinition(
-                nextIndexId++, index.name(), index.columns(), index.unique(), false, true)
-            : index);
+    indexes.replaceAll(
+        index -> selector.test(index) ? index.withState(nextIndexId++, false, true) : index);
   }
 
   void markReadable(Predicate<IndexDefinition> selector) {
-    indexes.replaceAll(index ->
-        selector.test(index)
-            ? new IndexDefinition(index.id(), index.name(), index.columns(), index.unique(), true)
-            : index);
+    indexes.replaceAll(
+        index -> selector.test(index) ? index.withState(index.id(), true, false) : index);
   }
 
   void removeIndexes(Predicate<IndexDefinition> selector) {
     indexes.removeIf(selector);
+  }
+
+  /** Adds an index that has an id which this table never used. */
+  void appendIndex(IndexDefinition index) {
+    indexes.add(index);
+    nextIndexId = Math.max(nextIndexId, index.id() + 1);
+  }
+
+  /** Lets {@code added}, a new index, take over the complete entries of {@code built}. */
+  void adoptEntries(IndexDefinition added, IndexDefinition built) {
+    indexes.set(indexes.indexOf(added), added.withState(built.id(), true, false));
+    for (int part = 0; part < added.columns().size(); part++) {
+      int column = added.columns().get(part);
+      int builtColumn = built.columns().get(part);
+      if (builtColumn < 0) {
+        // A default such as the current time must be the value that was indexed.
+        Object indexedValue = built.readValue(Row.EMPTY, builtColumn);
+        columns.set(
+            column, new ColumnBuilder(columns.get(column)).setAbsentValue(indexedValue).build());
+      }
+    }
+  }
+
+  /** Applies the rules that MySQL has for the columns and keys that a statement defines. */
+  void checkNewParts() {
+    TableDefinition definition = createDefinition();
+    TableRules.checkTable(definition);
+    TableRules.checkSizes(definition, original == null ? null : original.definition());
+    DdlWarnings.checkDuplicateIndexes(definition, original == null ? 0 : original.nextIndexId());
   }
 
   /** Validates the table. It gets {@code version} unless it is unchanged. */
@@ -246,18 +267,15 @@ final class TableBuilder {
         : new CatalogTable(definition, version, nextIndexId, autoIncrementStart);
   }
 
-  /** Rows are then spread by the row id, which no unique key or shard key could follow. */
+  /** Rows are then spread by the row id, which takes the table's AUTO_INCREMENT counter. */
   private KeySpec addRowId(DdlStatement.CreateTable create) {
     if (create.shardColumn() != null
-        || create.keys().stream().anyMatch(key -> key.kind() == KeyKind.UNIQUE)
         || create.columns().stream().anyMatch(ColumnSpec::autoIncrement)) {
       throw SqlError.PRIMARY_KEY_REQUIRED.toException(
-          "Table '"
-              + name
-              + "' needs a PRIMARY KEY, because it has a unique key, a shard key or AUTO_INCREMENT");
+          "Table '" + name + "' needs a PRIMARY KEY, because it has a shard key or AUTO_INCREMENT");
     }
     columns.add(RowIdColumn.DEFINITION);
-    return new KeySpec(KeyKind.PRIMARY, null, List.of(RowIdColumn.DEFINITION.name()));
+    return KeySpec.ofColumn(KeyKind.PRIMARY, RowIdColumn.DEFINITION.name());
   }
 
   private TableDefinition createDefinition() {
@@ -269,12 +287,21 @@ final class TableBuilder {
         id, database, name, columns, selectedIndexes, shardKeyColumn, collation, comment);
   }
 
-  /** MySQL's order of keys. It decides which duplicate an INSERT reports or updates. */
-  private int getIndexRank(IndexDefinition index) {
-    if (!index.unique()) {
-      return 2;
+  private IndexDefinition createIndex(int indexId, String indexName, KeySpec key) {
+    if (key.requestsHash()) {
+      Warnings.raiseNote(
+          SqlError.UNSUPPORTED_INDEX_ALGORITHM,
+          "This storage engine does not support the HASH index algorithm, storage engine default was used instead.");
     }
-    return index.columns().stream().anyMatch(column -> columns.get(column).nullable()) ? 1 : 0;
+    return new IndexDefinition(
+        indexId,
+        Names.checkName(indexName, SqlError.INVALID_INDEX_NAME, "index"),
+        resolveKeyColumns(key),
+        key.kind() != KeyKind.NON_UNIQUE,
+        false,
+        false,
+        key.options(),
+        null);
   }
 
   private void appendColumn(ColumnBuilder column) {

@@ -6,18 +6,22 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.TypeKind;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The conditions that every table definition meets. The limits are InnoDB's. */
 final class TableRules {
   private static final int MAX_COLUMNS = 1017;
   private static final int MAX_INDEXES = 64;
   private static final int MAX_KEY_COLUMNS = 16;
-  private static final int MAX_KEY_STRING_BYTES = 3072;
-  private static final int MAX_BYTES_PER_CHARACTER = 4;
+  private static final int MAX_KEY_BYTES = 3072;
+  private static final int MAX_ROW_BYTES = 65535;
+  private static final int INLINE_BYTES_LIMIT = 8126;
+  private static final int MAX_INDEX_COMMENT_LENGTH = 1024;
 
   /** Defaults, comments and ENUM members could otherwise make a definition of any size. */
   private static final int MAX_DEFINITION_BYTES = 128 * 1024;
@@ -63,31 +67,71 @@ final class TableRules {
       throw SqlError.TOO_MANY_KEY_PARTS.toException(
           "Too many key parts; the maximum is " + MAX_KEY_COLUMNS);
     }
-    int stringBytes =
-        index.columns().stream()
-            .mapToInt(column -> getKeyStringBytes(table.columns().get(column)))
-            .sum();
-    if (stringBytes > MAX_KEY_STRING_BYTES) {
-      throw SqlError.KEY_TOO_LONG.toException(
-          "Key '%s' is too long; the maximum is %d bytes"
-              .formatted(index.name(), MAX_KEY_STRING_BYTES));
+    if (index.options().comment().length() > MAX_INDEX_COMMENT_LENGTH) {
+      throw SqlError.INDEX_COMMENT_TOO_LONG.toException(
+          "Comment for index '%s' is too long (max = %d)"
+              .formatted(index.name(), MAX_INDEX_COMMENT_LENGTH));
     }
-    if (index.unique() && !index.columns().contains(table.shardKeyColumn())) {
+    index.columns().forEach(column -> checkKeyColumn(index.getColumn(table, column)));
+    if (index.isPrimary() && !index.columns().contains(table.shardKeyColumn())) {
       throw SqlError.UNIQUE_KEY_WITHOUT_SHARD_COLUMN.toException(
-          "Unique key '%s' must include the shard key '%s', because each shard checks only its own rows"
-              .formatted(index.name(), table.columns().get(table.shardKeyColumn()).name()));
+          "The PRIMARY KEY must include the shard key '%s'"
+              .formatted(table.columns().get(table.shardKeyColumn()).name()));
+    }
+    if (index.isPrimary() && index.options().global()) {
+      throw SqlError.unsupported("a GLOBAL primary key");
     }
   }
 
-  private static int getKeyStringBytes(ColumnDefinition column) {
-    return switch (column.type().kind()) {
-      case TEXT, BLOB, JSON ->
-          throw SqlError.KEY_WITHOUT_LENGTH.toException(
-              "BLOB, TEXT or JSON column '" + column.name() + "' cannot be part of a key");
-      case CHAR, VARCHAR -> MAX_BYTES_PER_CHARACTER * column.type().length();
-      case BINARY, VARBINARY -> column.type().length();
-      default -> 0;
-    };
+  private static void checkKeyColumn(ColumnDefinition column) {
+    if (column.type().kind() == TypeKind.JSON) {
+      throw SqlError.JSON_KEY.toException(
+          "JSON column '"
+              + column.name()
+              + "' supports indexing only via generated columns on a specified JSON path.");
+    }
+    if (StorageSizes.isStoredApart(column.type())) {
+      throw SqlError.KEY_WITHOUT_LENGTH.toException(
+          "BLOB/TEXT column '"
+              + column.name()
+              + "' used in key specification without a key length");
+    }
+  }
+
+  /**
+   * Earlier releases accepted larger rows and keys, which may stay as large as in {@code previous}.
+   */
+  static void checkSizes(TableDefinition table, @Nullable TableDefinition previous) {
+    for (IndexDefinition index : table.indexes()) {
+      long previousBytes =
+          previous == null
+              ? 0
+              : previous.indexes().stream()
+                  .filter(older -> older.name().equals(index.name()))
+                  .mapToLong(older -> StorageSizes.computeKeyBytes(previous, older))
+                  .sum();
+      if (StorageSizes.computeKeyBytes(table, index) > Math.max(MAX_KEY_BYTES, previousBytes)) {
+        throw SqlError.KEY_TOO_LONG.toException(
+            "Specified key was too long; max key length is " + MAX_KEY_BYTES + " bytes");
+      }
+    }
+    if (StorageSizes.computeRowBytes(table)
+        > Math.max(MAX_ROW_BYTES, previous == null ? 0 : StorageSizes.computeRowBytes(previous))) {
+      throw SqlError.ROW_TOO_LARGE.toException(
+          "Row size too large. The maximum row size for the used table type, not counting BLOBs, is "
+              + MAX_ROW_BYTES
+              + ". This includes storage overhead, check the manual. You have to change some columns to TEXT or BLOBs");
+    }
+    if (StorageSizes.computeInlineBytes(table)
+        > Math.max(
+            INLINE_BYTES_LIMIT - 1,
+            previous == null ? 0 : StorageSizes.computeInlineBytes(previous))) {
+      throw SqlError.ROW_TOO_LARGE.toException(
+          "Row size too large (> "
+              + INLINE_BYTES_LIMIT
+              + "). Changing some columns to TEXT or BLOB may help."
+              + " In current row format, BLOB prefix of 0 bytes is stored inline.");
+    }
   }
 
   /** Unlike InnoDB's, the column need not come first in its key: the shard key often does. */

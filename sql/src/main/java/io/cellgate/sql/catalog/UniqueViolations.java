@@ -20,10 +20,11 @@ public final class UniqueViolations {
 
   private UniqueViolations() {}
 
-  public static void recordViolation(
-      ShardView view, TableDefinition table, IndexDefinition index, Row row) {
-    String message = DuplicateKeyError.create(table, index, row).getMessage();
-    view.put(getKey(table, index), CatalogKeys.startValue().writeString(message).toByteArray());
+  /** Returns the value to store under {@link #getKey}. */
+  public static byte[] encodeViolation(TableDefinition table, IndexDefinition index, Row row) {
+    return CatalogKeys.startValue()
+        .writeString(DuplicateKeyError.create(table, index, row).getMessage())
+        .toByteArray();
   }
 
   /** Locks {@code key}, which came from {@link #getKey}, and throws error 1062 if it is present. */
@@ -34,7 +35,7 @@ public final class UniqueViolations {
     }
   }
 
-  static byte[] getKey(TableDefinition table, IndexDefinition index) {
+  public static byte[] getKey(TableDefinition table, IndexDefinition index) {
     return new ByteWriter()
         .writeRaw(Keys.getIndexPrefix(table.id(), index.id()))
         .writeByte(KEY_SUFFIX)

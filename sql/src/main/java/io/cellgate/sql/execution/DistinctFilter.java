@@ -1,37 +1,38 @@
 package io.cellgate.sql.execution;
 
 import io.cellgate.sql.program.EncodedRow;
-import java.nio.ByteBuffer;
-import java.util.HashSet;
-import java.util.Set;
+import io.cellgate.sql.spill.DistinctRows;
+import io.cellgate.sql.spill.QueryMemory;
 import org.jspecify.annotations.Nullable;
 
-/** Returns the first row of each distinct key. */
+/** Returns the first row of each distinct key. A sorted input stays sorted. */
 final class DistinctFilter implements RowSource {
-  private static final int KEY_OVERHEAD_BYTES = 112;
-
   private final RowSource input;
-  private final QueryMemory memory;
-  private final Set<ByteBuffer> keys = new HashSet<>();
+  private final DistinctRows distinctRows;
+  private @Nullable RowSource deferredRows;
+  private boolean isInputFinished;
 
   DistinctFilter(RowSource input, QueryMemory memory) {
     this.input = input;
-    this.memory = memory;
+    distinctRows = new DistinctRows(memory);
   }
 
   @Override
   public @Nullable EncodedRow pollRow() {
-    for (EncodedRow row = input.pollRow(); row != null; row = input.pollRow()) {
-      if (keys.add(ByteBuffer.wrap(row.distinctKey()))) {
-        memory.addBytes((long) KEY_OVERHEAD_BYTES + row.distinctKey().length);
-        return row;
+    if (!isInputFinished) {
+      for (EncodedRow row = input.pollRow(); row != null; row = input.pollRow()) {
+        if (distinctRows.offerRow(row)) {
+          return row;
+        }
       }
+      isInputFinished = input.isFinished();
+      deferredRows = isInputFinished ? distinctRows.finish() : null;
     }
-    return null;
+    return deferredRows == null ? null : deferredRows.pollRow();
   }
 
   @Override
   public boolean isFinished() {
-    return input.isFinished();
+    return isInputFinished;
   }
 }

@@ -25,6 +25,11 @@ public interface Execution {
       case Operation.Insert insert -> new InsertExecution(insert, complete, callback);
       case Operation.Modify modify -> new ModifyExecution(modify, complete, callback);
       case Operation.ModifyByKeys modify -> new ModifyByKeysExecution(modify, complete, callback);
+      case Operation.ModifyInRouter modify ->
+          new ModifyInRouterExecution(modify, complete, callback);
+      case Operation.Tree tree -> new TreeExecution(tree, false, complete, sink, callback);
+      case Operation.ExplainAnalyze explain ->
+          new TreeExecution(explain.tree(), true, complete, sink, callback);
       case Operation.Explain explain ->
           new ExplainExecution(explain.plan(), complete, sink, callback);
     };

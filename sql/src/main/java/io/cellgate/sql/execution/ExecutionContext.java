@@ -50,12 +50,12 @@ public record ExecutionContext(
     return environment.getResources().getPageLimits(shardCount, session instanceof Transaction);
   }
 
-  int getShardCount() {
+  public int getShardCount() {
     return environment.getCluster().getShardCount();
   }
 
   /** Evaluates LIMIT or OFFSET, and returns {@code absentCount} if the statement has none. */
-  long evaluateRowCount(@Nullable BoundExpression expression, long absentCount) {
+  public long evaluateRowCount(@Nullable BoundExpression expression, long absentCount) {
     if (expression == null) {
       return absentCount;
     }

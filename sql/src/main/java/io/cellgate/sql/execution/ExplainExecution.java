@@ -5,12 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.operator.TreeProfile;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.plan.Route;
+import io.cellgate.sql.plan.WriteSource;
 import io.cellgate.sql.program.AccessPath;
 import io.cellgate.sql.program.Aggregation;
-import io.cellgate.sql.program.KeyCondition;
 import io.cellgate.sql.program.Projection;
 import io.cellgate.sql.program.TableScan;
 import io.cellgate.sql.schema.ShardHash;
@@ -48,24 +49,52 @@ final class ExplainExecution extends StepwiseExecution {
               read.route().table(),
               read.route().path(),
               findShards(read.route()),
-              List.of("point read"));
+              read.route().lookup() == null
+                  ? List.of("point read")
+                  : List.of("global lookup", "point read"));
       case Operation.KeyListRead read -> describeQuery(read.query(), List.of());
       case Operation.Query query -> describeQuery(query, List.of());
-      case Operation.Insert insert ->
-          writeRow(
-              insert.program().table().definition(), null, findShards(insert), List.of("insert"));
+      case Operation.Insert insert -> {
+        if (insert.source() != null) {
+          describeSource(insert.source(), "");
+        }
+        writeRow(
+            insert.program().table().definition(),
+            null,
+            insert.source() == null ? findShards(insert) : Set.of(),
+            List.of("insert"));
+      }
       case Operation.Modify modify -> {
-        List<String> details = describeScan(modify.scan());
+        List<String> details = modify.scan().describe();
+        addIf(details, findEntryShards(modify.route()) != null, "global lookup");
         details.add("modify while scanning");
         writeRow(
             modify.route().table(), modify.route().path(), findShards(modify.route()), details);
       }
       case Operation.ModifyByKeys modify ->
           describeQuery(modify.keyQuery(), List.of("modify by collected keys"));
-      case Operation.Explain _ -> throw SqlError.unsupported("EXPLAIN of EXPLAIN");
+      case Operation.ModifyInRouter modify ->
+          describeSource(modify.source(), "modify in the router");
+      case Operation.Tree tree -> describeTree(tree);
+      case Operation.Explain _, Operation.ExplainAnalyze _ ->
+          throw SqlError.unsupported("EXPLAIN of EXPLAIN");
     }
     complete(StatementResult.ofQuery(rowCount));
     return true;
+  }
+
+  /** The shards of an operator depend on the rows before it, so only EXPLAIN ANALYZE has them. */
+  private void describeTree(Operation.Tree tree) {
+    TreeProfile.visitTree(
+        tree, (_, description) -> writeValues(List.of("", "", "", "", "", description)));
+  }
+
+  private void describeSource(WriteSource source, String finalStep) {
+    if (source.operation() instanceof Operation.Tree tree) {
+      describeTree(tree);
+    } else {
+      describeQuery((Operation.Query) source.operation(), List.of(finalStep));
+    }
   }
 
   private void describeQuery(Operation.Query query, List<String> finalSteps) {
@@ -73,22 +102,14 @@ final class ExplainExecution extends StepwiseExecution {
     List<TableScan> scans = query.program().scans();
     for (int level = 0; level < scans.size(); level++) {
       TableScan scan = scans.get(level);
-      List<String> details = describeScan(scan);
+      List<String> details = scan.describe();
+      addIf(details, level == 0 && findEntryShards(query.route()) != null, "global lookup");
       if (level == scans.size() - 1) {
         details.addAll(describeSteps(query));
         details.addAll(finalSteps);
       }
       writeRow(scan.getDefinition(), scan.path(), shards, details);
     }
-  }
-
-  private static List<String> describeScan(TableScan scan) {
-    List<String> details = new ArrayList<>();
-    addIf(details, scan.outer(), "left join");
-    addIf(details, scan.path().descending(), "descending");
-    addIf(details, scan.indexOnly(), "index only");
-    addIf(details, !scan.filters().isEmpty() || !scan.joinConditions().isEmpty(), "filter");
-    return details;
   }
 
   private static List<String> describeSteps(Operation.Query query) {
@@ -114,15 +135,15 @@ final class ExplainExecution extends StepwiseExecution {
     }
   }
 
-  private static String describeAccess(AccessPath path) {
-    if (path.selectsSingleKeys()) {
-      return path.selectsAtMostOneRow() ? "key" : "keys";
-    }
-    return path.conditions().contains(KeyCondition.ALL_KEYS) ? "all" : "range";
+  private Set<Integer> findShards(Route route) {
+    Set<Integer> entryShards = findEntryShards(route);
+    return entryShards != null
+        ? entryShards
+        : route.computeSpans(context.parameters(), context.getShardCount()).keySet();
   }
 
-  private Set<Integer> findShards(Route route) {
-    return route.computeSpans(context.parameters(), context.getShardCount()).keySet();
+  private @Nullable Set<Integer> findEntryShards(Route route) {
+    return GlobalLookup.findEntryShards(route, context.parameters(), context.getShardCount());
   }
 
   /** A row whose shard key has yet to be generated can go to any shard. */
@@ -130,7 +151,7 @@ final class ExplainExecution extends StepwiseExecution {
     TableDefinition table = insert.program().table().definition();
     int shardCount = context.getShardCount();
     Set<Integer> shards = new TreeSet<>();
-    for (@Nullable Object[] values : InsertedRows.evaluate(insert, context).rows()) {
+    for (@Nullable Object[] values : InsertedRows.evaluate(insert, context, List.of()).rows()) {
       Object shardKey = values[table.shardKeyColumn()];
       if (shardKey == null) {
         IntStream.range(0, shardCount).forEach(shards::add);
@@ -151,18 +172,26 @@ final class ExplainExecution extends StepwiseExecution {
             .map(shard -> environment.getCluster().findReplicaId(shard, usesPrimaries))
             .map(replicaId -> Objects.requireNonNullElse(replicaId, "unavailable"));
     boolean isStored = path != null && plan.access() != Plan.Access.ROUTER;
-    ByteWriter row = new ByteWriter();
-    writeText(row, table.name());
-    writeText(row, isStored ? requireNonNull(path).index().name() : "");
-    writeText(row, isStored ? describeAccess(requireNonNull(path)) : "");
-    writeText(row, shards.stream().map(String::valueOf).collect(Collectors.joining(",")));
-    writeText(row, replicas.collect(Collectors.joining(",")));
-    writeText(row, String.join("; ", details));
+    writeValues(
+        List.of(
+            table.name(),
+            isStored ? requireNonNull(path).index().name() : "",
+            isStored ? requireNonNull(path).describeAccess() : "",
+            shards.stream().map(String::valueOf).collect(Collectors.joining(",")),
+            replicas.collect(Collectors.joining(",")),
+            String.join("; ", details)));
+  }
+
+  private void writeValues(List<String> values) {
+    ByteWriter row = encodeTextRow(values);
     sink.writeRow(row.getBuffer(), 0, row.getSize());
     rowCount++;
   }
 
-  private static void writeText(ByteWriter row, String text) {
-    TextRows.writeValue(row, SqlType.STRING, text.isEmpty() ? null : text);
+  /** An empty one of {@code values} is NULL. */
+  static ByteWriter encodeTextRow(List<String> values) {
+    ByteWriter row = new ByteWriter();
+    values.forEach(text -> TextRows.writeValue(row, SqlType.STRING, text.isEmpty() ? null : text));
+    return row;
   }
 }

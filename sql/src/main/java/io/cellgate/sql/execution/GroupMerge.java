@@ -7,25 +7,22 @@ import io.cellgate.sql.program.Aggregation;
 import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.GroupTable;
 import io.cellgate.sql.program.Projection;
+import io.cellgate.sql.spill.GroupAggregator;
+import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Merges partial groups, and returns the result rows of those that satisfy HAVING. If the input is
- * sorted, a group is complete when the next one starts, so only two are in memory.
- */
+/** Merges partial groups, and returns the result rows of those that satisfy HAVING. */
 final class GroupMerge implements RowSource {
   private final RowSource input;
   private final Aggregation aggregation;
   private final Operation.Query query;
   private final @Nullable Object[] parameters;
-  private final QueryMemory memory;
-  private final GroupTable groups;
+  private final GroupAggregator groups;
   private final ByteWriter scratch = new ByteWriter();
-  private long countedBytes;
-  private boolean inputFinished;
+  private boolean isInputFinished;
 
   GroupMerge(
       RowSource input,
@@ -37,21 +34,27 @@ final class GroupMerge implements RowSource {
     this.aggregation = aggregation;
     this.query = query;
     this.parameters = parameters;
-    this.memory = memory;
-    groups = new GroupTable(aggregation);
+    groups = new GroupAggregator(aggregation, memory);
   }
 
   @Override
   public @Nullable EncodedRow pollRow() {
-    while (completeFirstGroup()) {
-      Row group = groups.removeFirstGroup();
-      countMemory();
-      EncodedRow row = ValueBudget.<@Nullable EncodedRow>callLimited(() -> projectGroup(group));
+    for (GroupTable.Group group = pollGroup(); group != null; group = pollGroup()) {
+      @Nullable Object[] values =
+          new Object[aggregation.firstAggregateSlot() + aggregation.aggregates().size()];
+      group.copyValues(aggregation, index -> aggregation.firstAggregateSlot() + index, values);
+      EncodedRow row =
+          ValueBudget.<@Nullable EncodedRow>callLimited(() -> projectGroup(Row.of(values)));
       if (row != null) {
         return row;
       }
     }
     return null;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return isInputFinished;
   }
 
   /** Returns null if {@code group} does not satisfy HAVING. */
@@ -65,32 +68,21 @@ final class GroupMerge implements RowSource {
     return projection.encodeRow(sortKey, group, parameters, scratch);
   }
 
-  @Override
-  public boolean isFinished() {
-    return inputFinished;
-  }
-
-  /** Reads input until the first group is complete, and returns whether there is such a group. */
-  private boolean completeFirstGroup() {
-    while (!inputFinished && !(aggregation.sorted() && groups.getGroupCount() > 1)) {
+  /** Reads input until a group is complete, and returns null if none is. */
+  private GroupTable.@Nullable Group pollGroup() {
+    GroupTable.Group group = groups.pollGroup();
+    while (group == null && !isInputFinished) {
       EncodedRow partialGroup = input.pollRow();
       if (partialGroup != null) {
-        groups.mergePartialGroup(partialGroup);
-        countMemory();
-      } else if (!input.isFinished()) {
-        return false;
+        groups.addPartialGroup(partialGroup);
+      } else if (input.isFinished()) {
+        isInputFinished = true;
+        groups.finishInput();
       } else {
-        inputFinished = true;
-        if (aggregation.groupKeys().isEmpty() && groups.getGroupCount() == 0) {
-          groups.addEmptyGroup();
-        }
+        return null;
       }
+      group = groups.pollGroup();
     }
-    return groups.getGroupCount() > 0;
-  }
-
-  private void countMemory() {
-    memory.addBytes(groups.getRetainedBytes() - countedBytes);
-    countedBytes = groups.getRetainedBytes();
+    return group;
   }
 }

@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
-import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.catalog.RowIdColumn;
+import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.plan.EncodedProgram;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.InsertProgram;
@@ -16,6 +16,7 @@ import io.cellgate.sql.schema.RowFormat;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,8 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the rows of an INSERT, generates their ids and sends each row to its shard. */
 final class InsertExecution extends WriteExecution {
+  private static final Object[] NO_VALUES = {};
+
   private final Operation.Insert insert;
   private final InsertProgram program;
+  private final @Nullable SourceRows source;
+  private List<@Nullable Object[]> sourceRows = List.of();
+  private int rowCount;
   private @Nullable InsertedRows inserted;
 
   /** Null unless the table has an AUTO_INCREMENT column. */
@@ -41,17 +47,25 @@ final class InsertExecution extends WriteExecution {
     super(insert.program().table().definition(), context, callback);
     this.insert = insert;
     program = insert.program();
-    outcome = new InsertOutcome(insert.rows().size(), null);
+    outcome = new InsertOutcome(0, null);
+    source = insert.source() == null ? null : new SourceRows(insert.source(), this);
     warnings.setStrict(program.isStrict());
   }
 
   @Override
   boolean prepareRequests() {
     if (inserted == null) {
-      inserted = InsertedRows.evaluate(insert, context);
+      List<@Nullable Object[]> readRows = source == null ? sourceRows : source.readRows();
+      if (readRows == null) {
+        return false;
+      }
+      sourceRows = readRows;
+      rowCount = insert.hasQuery() ? sourceRows.size() : insert.rows().size();
+      inserted = InsertedRows.evaluate(insert, context, sourceRows);
       evaluationWarnings = program.canSkipRows() ? new Warnings().copyFrom(warnings) : null;
       if (table.findAutoIncrementColumn() >= 0) {
-        ids = new InsertIds(program, inserted.rows(), insert.rows().size(), getStatementIds());
+        ids =
+            new InsertIds(program, inserted.rows(), rowCount, insert.hasQuery(), getStatementIds());
       }
     }
     if (ids != null && !ids.assignIds(this)) {
@@ -64,7 +78,9 @@ final class InsertExecution extends WriteExecution {
     if (inserted.failure() != null) {
       // The earlier rows still run, because an error of theirs comes first.
       deferCommit();
-    } else if (context.commit() && shardCount > 1 && program.isPlain()) {
+    } else if (context.commit()
+        && (shardCount > 1 || insert.entryProgram() != null)
+        && program.isPlain()) {
       tryCommitDirectly(createResult());
     }
     return true;
@@ -83,9 +99,9 @@ final class InsertExecution extends WriteExecution {
 
   @Override
   boolean rollBackForRepetition() {
-    if (outcome.getFailure() != null
-        || ids == null
-        || !(ids.restartBelowSkippedIds(outcome) || ids.passUnusedIdsOn(outcome))) {
+    if (ids == null
+        || !(ids.restartBelowSkippedIds(outcome)
+            || (outcome.getFailure() == null && ids.passUnusedIdsOn(outcome)))) {
       return false;
     }
     // The transaction keeps its locks, so the same rows are duplicates again.
@@ -117,35 +133,53 @@ final class InsertExecution extends WriteExecution {
 
   @Override
   void handleFailure(DatabaseException error) {
-    if (ids != null && error.hasCode(SqlError.GENERATED_ID_TAKEN)) {
+    if (ids != null && StatementIds.isRefusal(error)) {
       ids.reportRefusal();
-    } else if (ids != null && insert.rows().size() == 1 && InsertResult.isRowError(error)) {
+    } else if (ids != null && rowCount == 1 && InsertResult.isRowError(error)) {
       ids.releaseUnusedIds(new InsertOutcome(1, new InsertResult.Failure(1, error)));
     }
   }
 
   private StatementResult createResult() {
     boolean isIdVisible = RowIdColumn.getFirstVisibleColumn(table) == 0;
-    return outcome.toResult(isIdVisible ? ids : null, !program.isStrict());
+    return outcome.toResult(isIdVisible ? ids : null, !program.isStrict(), insert.hasQuery());
   }
 
   /** Returns the number of shards. */
   private int addRequests(InsertedRows rows) {
-    outcome = new InsertOutcome(insert.rows().size(), rows.failure());
+    outcome = new InsertOutcome(rowCount, rows.failure());
     SqlType shardKeyType = table.getColumnType(table.shardKeyColumn());
     Map<Integer, List<InsertProgram.NewRow>> rowsByShard = new TreeMap<>();
     for (int index = 0; index < rows.rows().size(); index++) {
       @Nullable Object[] values = rows.rows().get(index);
       int shard =
-          ShardHash.getShard(shardKeyType, values[table.shardKeyColumn()], context.getShardCount());
+          insert.entryProgram() != null
+              ? ALL_SHARDS
+              : ShardHash.getShard(
+                  shardKeyType, values[table.shardKeyColumn()], context.getShardCount());
       InsertProgram.IdSource idSource =
           ids == null ? InsertProgram.IdSource.CLAIMED : ids.getSource(index);
       rowsByShard
           .computeIfAbsent(shard, _ -> new ArrayList<>())
-          .add(new InsertProgram.NewRow(index + 1, RowFormat.encode(table, values), idSource));
+          .add(
+              new InsertProgram.NewRow(
+                  index + 1,
+                  RowFormat.encode(table, values),
+                  idSource,
+                  ids == null ? InsertProgram.IdInterval.EMPTY : ids.getInterval(index),
+                  getOtherValues(index)));
     }
     rowsByShard.forEach(this::addShardRequests);
     return rowsByShard.size();
+  }
+
+  /** Returns what the update of the row at {@code index} reads of subqueries and other tables. */
+  private @Nullable Object[] getOtherValues(int index) {
+    if (program.update() == null || sourceRows.isEmpty()) {
+      return NO_VALUES;
+    }
+    @Nullable Object[] sourceRow = sourceRows.get(insert.hasQuery() ? index : 0);
+    return Arrays.copyOfRange(sourceRow, insert.selectedCount(), sourceRow.length);
   }
 
   private void addShardRequests(int shard, List<InsertProgram.NewRow> shardRows) {
@@ -153,20 +187,23 @@ final class InsertExecution extends WriteExecution {
     @Nullable Object[] parameters = encoded.selectParameters(context.parameters());
     int maxRowCount = getRowsPerPage(encoded, table);
     int maxByteCount = getPageLimits(encoded).byteCount();
-    boolean reportsFailure = insert.rows().size() > 1;
-    int start = 0;
-    long byteCount = 0;
-    for (int end = 1; end <= shardRows.size(); end++) {
-      byteCount += shardRows.get(end - 1).rowBytes().length;
-      if (end == shardRows.size() || end - start == maxRowCount || byteCount >= maxByteCount) {
-        addRequest(
-            shard,
-            encoded,
-            InsertProgram.encodeArguments(
-                shardRows.subList(start, end), parameters, reportsFailure));
-        start = end;
-        byteCount = 0;
-      }
+    boolean reportsFailure = rowCount > 1;
+    for (List<InsertProgram.NewRow> page :
+        splitIntoPages(shardRows, maxRowCount, maxByteCount, row -> row.rowBytes().length)) {
+      addPageRequest(shard, InsertProgram.encodeArguments(page, parameters, reportsFailure));
+    }
+  }
+
+  private void addPageRequest(int shard, byte[] arguments) {
+    byte[] entryProgram = insert.entryProgram();
+    if (entryProgram == null) {
+      addRequest(shard, insert.encodedProgram(), arguments);
+    } else {
+      memory.addBytes(arguments.length);
+      addRouterWrite(
+          entryProgram,
+          program.isStrict(),
+          (shards, output) -> program.writeRows(shards, arguments, output));
     }
   }
 }

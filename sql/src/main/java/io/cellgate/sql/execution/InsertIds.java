@@ -1,5 +1,7 @@
 package io.cellgate.sql.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.InsertProgram.IdSource;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * generated one past it.
  */
 final class InsertIds {
+  private static final int MAX_BULK_INTERVAL = 65535;
+
   private final InsertProgram program;
   private final TableDefinition table;
   private final int column;
@@ -30,14 +34,17 @@ final class InsertIds {
   private final int statementRowCount;
   private final StatementIds ids;
 
+  /** Whether MySQL would not know the number of rows in advance, as for INSERT ... SELECT. */
+  private final boolean isBulk;
+
   /** By row index. */
   private final BitSet generatedRows = new BitSet();
 
   /** The rows whose explicit values an earlier run showed not to be inserted. */
   private final BitSet skippedRows = new BitSet();
 
-  /** By the index of the row that took an interval, its last value. */
-  private final NavigableMap<Integer, Long> intervalEnds = new TreeMap<>();
+  /** By the index of the row that took an interval, that interval. */
+  private final NavigableMap<Integer, InsertProgram.IdInterval> intervals = new TreeMap<>();
 
   private List<Long> unclaimedIds = new ArrayList<>();
   private int rowIndex;
@@ -53,7 +60,9 @@ final class InsertIds {
       InsertProgram program,
       List<@Nullable Object[]> rows,
       int statementRowCount,
+      boolean isBulk,
       StatementIds ids) {
+    this.isBulk = isBulk;
     this.program = program;
     this.table = program.table().definition();
     this.column = table.findAutoIncrementColumn();
@@ -95,6 +104,12 @@ final class InsertIds {
     return claimExplicitIds(execution);
   }
 
+  InsertProgram.IdInterval getInterval(int index) {
+    return generatedRows.get(index)
+        ? requireNonNull(intervals.floorEntry(index)).getValue()
+        : InsertProgram.IdInterval.EMPTY;
+  }
+
   IdSource getSource(int index) {
     if (precedesGeneratedIds(index)) {
       return IdSource.CLAIMED_BEFORE_GENERATED;
@@ -115,17 +130,25 @@ final class InsertIds {
   boolean restartBelowSkippedIds(InsertOutcome outcome) {
     int[] skipped =
         IntStream.range(0, rows.size())
-            .filter(index -> precedesGeneratedIds(index) && !outcome.isInserted(index))
+            .filter(index ->
+                precedesGeneratedIds(index)
+                    && index < outcome.getLastReachedIndex()
+                    && !outcome.isInserted(index))
+            // An update to the value raises the counter, from which only a first interval is still
+            // to come.
+            .filter(index ->
+                index > generatedRows.nextSetBit(0)
+                    || !outcome.isUpdatedTo(index, getExplicitId(index)))
             .toArray();
     if (Arrays.stream(skipped)
-        .noneMatch(index -> getExplicitId(index) == getId(generatedRows.nextSetBit(0)) - 1)) {
+        .noneMatch(index -> getExplicitId(index) == getId(generatedRows.nextSetBit(index)) - 1)) {
       return false;
     }
     Arrays.stream(skipped).forEach(skippedRows::set);
     ids.release(0);
     generatedRows.stream().forEach(index -> rows.get(index)[column] = null);
     generatedRows.clear();
-    intervalEnds.clear();
+    intervals.clear();
     rowIndex = 0;
     previousId = 0;
     intervalEnd = 0;
@@ -146,9 +169,11 @@ final class InsertIds {
     for (int index = 0; index < rows.size(); index++) {
       if (generatedRows.get(index)) {
         unusedIds.add(getId(index));
-        changed |= outcome.isInserted(index) && unusedIds.size() > 1;
-        rows.get(index)[column] =
-            outcome.isInserted(index) ? unusedIds.removeFirst() : unusedIds.getFirst();
+        boolean usesId =
+            outcome.isInserted(index)
+                || (program.assignsId() && outcome.isUpdatedTo(index, getId(index)));
+        changed |= usesId && unusedIds.size() > 1;
+        rows.get(index)[column] = usesId ? unusedIds.removeFirst() : unusedIds.getFirst();
       } else if (outcome.isInserted(index)) {
         long explicitId = getExplicitId(index);
         unusedIds.removeIf(id -> id <= explicitId);
@@ -162,8 +187,15 @@ final class InsertIds {
    * inserted.
    */
   void releaseUnusedIds(InsertOutcome outcome) {
-    Map.Entry<Integer, Long> interval = intervalEnds.floorEntry(outcome.getLastReachedIndex());
-    long highestUsed = interval == null ? 0 : interval.getValue();
+    Map.Entry<Integer, InsertProgram.IdInterval> interval =
+        intervals.floorEntry(outcome.getLastReachedIndex());
+    long highestUsed = interval == null ? 0 : interval.getValue().last();
+    if (isBulk && interval != null) {
+      int lastIndex = generatedRows.previousSetBit(outcome.getLastReachedIndex());
+      long first = interval.getValue().first();
+      highestUsed =
+          Math.min(highestUsed, first - 1 + roundUpBulkCount(getId(lastIndex) - first + 1));
+    }
     for (int index = 0; index < rows.size(); index++) {
       highestUsed = Math.max(highestUsed, outcome.isInserted(index) ? getExplicitId(index) : 0);
     }
@@ -188,10 +220,19 @@ final class InsertIds {
     return rows.get(index)[column] instanceof Number id ? id.longValue() : 0;
   }
 
+  /** Returns what InnoDB reserves for {@code count} rows, in intervals of 1, 2, 4 and so on. */
+  private static long roundUpBulkCount(long count) {
+    long reserved = 0;
+    for (long size = 1; reserved < count; size = Math.min(2 * size, MAX_BULK_INTERVAL)) {
+      reserved += size;
+    }
+    return reserved;
+  }
+
   private boolean precedesGeneratedIds(int index) {
     return passesUnusedIdsOn
         && skippedRows.isEmpty()
-        && index < generatedRows.nextSetBit(0)
+        && generatedRows.nextSetBit(index) > index
         && getExplicitId(index) > 0;
   }
 
@@ -212,14 +253,17 @@ final class InsertIds {
   }
 
   private void takeInterval(StepwiseExecution execution) {
-    int firstIndex = intervalEnds.isEmpty() ? rowIndex : intervalEnds.firstKey();
-    int count = statementRowCount - (rowIndex - firstIndex);
+    int firstIndex = intervals.isEmpty() ? rowIndex : intervals.firstKey();
+    int count =
+        isBulk
+            ? (int) roundUpBulkCount(statementRowCount - rowIndex)
+            : statementRowCount - (rowIndex - firstIndex);
     ids.allocate(
         count,
         execution.awaitResult(firstId -> {
           previousId = firstId - 1;
           intervalEnd = previousId + Math.min(count, Long.MAX_VALUE - previousId);
-          intervalEnds.put(rowIndex, intervalEnd);
+          intervals.put(rowIndex, new InsertProgram.IdInterval(firstId, intervalEnd));
         }));
   }
 }

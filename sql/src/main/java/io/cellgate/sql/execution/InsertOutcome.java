@@ -45,6 +45,12 @@ final class InsertOutcome {
         && (conflict == null || conflict.action() == Action.REPLACED);
   }
 
+  /** Returns whether the row at {@code index} was a duplicate, whose update gave it {@code id}. */
+  boolean isUpdatedTo(int index, long id) {
+    Conflict conflict = conflictsByIndex.get(index);
+    return conflict != null && conflict.action() == Action.UPDATED && conflict.id() == id;
+  }
+
   long getHighestUpdatedId() {
     return conflictsByIndex.values().stream()
         .filter(conflict -> conflict.action() == Action.UPDATED)
@@ -53,7 +59,7 @@ final class InsertOutcome {
   }
 
   /** {@code ids} is null unless the table has a visible AUTO_INCREMENT column. */
-  StatementResult toResult(@Nullable InsertIds ids, boolean ignoresErrors) {
+  StatementResult toResult(@Nullable InsertIds ids, boolean ignoresErrors, boolean hasQuery) {
     long writtenCount = rowCount;
     long deletedCount = 0;
     long updatedCount = 0;
@@ -85,6 +91,6 @@ final class InsertOutcome {
         writtenCount + deletedCount + matchedCount,
         insertId,
         generatedId != 0,
-        rowCount > 1 ? counts : null);
+        rowCount > 1 || hasQuery ? counts : null);
   }
 }

@@ -25,7 +25,9 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
           + " (INSERT INTO ... VALUES (...) AS alias) and replace VALUES(col) in the ON DUPLICATE KEY"
           + " UPDATE clause with alias.col instead";
 
-  static InsertedRows evaluate(Operation.Insert insert, ExecutionContext context) {
+  /** {@code sourceRows} is empty if the statement has no source. */
+  static InsertedRows evaluate(
+      Operation.Insert insert, ExecutionContext context, List<@Nullable Object[]> sourceRows) {
     List<ColumnDefinition> columns = insert.program().table().definition().columns();
     // MySQL warns when it parses the statement, so not when it executes a prepared one.
     for (int call = 0;
@@ -33,13 +35,19 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
         call++) {
       Warnings.raiseWarning(SqlError.DEPRECATED_SYNTAX, VALUES_DEPRECATION);
     }
-    List<@Nullable Object[]> rows = new ArrayList<>(insert.rows().size());
-    for (List<ColumnAssignment> assignments : insert.rows()) {
+    int rowCount = insert.hasQuery() ? sourceRows.size() : insert.rows().size();
+    List<@Nullable Object[]> rows = new ArrayList<>(rowCount);
+    while (rows.size() < rowCount) {
+      List<ColumnAssignment> assignments = insert.rows().get(insert.hasQuery() ? 0 : rows.size());
+      Row sourceRow =
+          sourceRows.isEmpty()
+              ? Row.EMPTY
+              : Row.of(sourceRows.get(insert.hasQuery() ? rows.size() : 0));
       Warnings.setRowNumber(rows.size() + 1L);
       @Nullable Object[] values = new Object[columns.size()];
       try {
         for (ColumnAssignment assignment : assignments) {
-          Object value = assignment.value().evaluate(Row.EMPTY, context.parameters());
+          Object value = assignment.value().evaluate(sourceRow, context.parameters());
           values[assignment.column()] =
               convertValue(columns.get(assignment.column()), value, context.environment());
         }

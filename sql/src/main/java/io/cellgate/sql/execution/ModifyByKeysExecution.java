@@ -2,6 +2,7 @@ package io.cellgate.sql.execution;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.plan.Route;
 import io.cellgate.sql.program.KeySpan;
@@ -9,6 +10,7 @@ import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.TextRows;
 import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +27,10 @@ final class ModifyByKeysExecution extends WriteExecution implements RowSink {
   /** The keys that are not yet in a request. */
   private final Map<Integer, List<KeySpan>> keysByShard = new TreeMap<>();
 
+  /** By shard, the rank of the first of those keys, if they are consecutive in the statement. */
+  private final Map<Integer, Long> firstRowNumbers = new HashMap<>();
+
+  private long rowCount;
   private @Nullable QueryCursor cursor;
 
   ModifyByKeysExecution(
@@ -56,6 +62,12 @@ final class ModifyByKeysExecution extends WriteExecution implements RowSink {
     }
     int shard = route.getShard(values[table.shardKeyColumn()], context.getShardCount());
     List<KeySpan> keys = keysByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
+    rowCount++;
+    if (keys.isEmpty()) {
+      firstRowNumbers.put(shard, rowCount);
+    } else if (firstRowNumbers.getOrDefault(shard, 0L) + keys.size() != rowCount) {
+      firstRowNumbers.remove(shard);
+    }
     keys.add(KeySpan.ofKey(Keys.encodeKey(table, table.getPrimaryKey(), Row.of(values))));
     if (keys.size() == getRowsPerPage(modify.encodedProgram(), table)) {
       addKeysRequest(shard, keys);
@@ -69,6 +81,11 @@ final class ModifyByKeysExecution extends WriteExecution implements RowSink {
   }
 
   private void addKeysRequest(int shard, List<KeySpan> keys) {
-    addScanRequest(shard, modify.encodedProgram(), keys, Long.MAX_VALUE);
+    addScanRequest(
+        shard,
+        modify.encodedProgram(),
+        keys,
+        Long.MAX_VALUE,
+        firstRowNumbers.getOrDefault(shard, Warnings.UNKNOWN_ROW_NUMBER));
   }
 }

@@ -1,6 +1,7 @@
 package io.cellgate.sql.execution;
 
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.plan.Operation;
 
 /** Runs an UPDATE or DELETE that changes rows as it finds them. */
@@ -17,11 +18,15 @@ final class ModifyExecution extends WriteExecution {
   boolean prepareRequests() {
     long rowLimit = context.evaluateRowCount(modify.limit(), Long.MAX_VALUE);
     if (rowLimit > 0) {
-      modify
-          .route()
-          .computeSpans(context.parameters(), context.getShardCount())
-          .forEach(
-              (shard, spans) -> addScanRequest(shard, modify.encodedProgram(), spans, rowLimit));
+      GlobalLookup.findSpans(
+          modify.route(),
+          context.parameters(),
+          this,
+          spansByShard -> {
+            long firstRowNumber = spansByShard.size() == 1 ? 1 : Warnings.UNKNOWN_ROW_NUMBER;
+            spansByShard.forEach((shard, spans) ->
+                addScanRequest(shard, modify.encodedProgram(), spans, rowLimit, firstRowNumber));
+          });
     }
     return true;
   }

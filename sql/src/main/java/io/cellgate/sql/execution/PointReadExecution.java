@@ -1,18 +1,26 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.sql.plan.GlobalRoute;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.plan.Route;
 import io.cellgate.sql.program.AccessPath;
+import io.cellgate.sql.program.GlobalLookupProgram;
 import io.cellgate.sql.program.KeySpan;
+import io.cellgate.sql.schema.GlobalEntry;
+import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.type.Row;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Sends one key to one shard, and passes the bytes of the reply to the sink. */
+/**
+ * Sends one key to one shard, and passes the bytes of the reply to the sink. For a global unique
+ * key, the reply of its entry's shard gives that key.
+ */
 final class PointReadExecution implements Execution, Callback<List<Page>>, AccessPath.SpanConsumer {
   private static final StatementResult NO_ROW = StatementResult.ofQuery(0);
   private static final StatementResult ONE_ROW = StatementResult.ofQuery(1);
@@ -24,6 +32,7 @@ final class PointReadExecution implements Execution, Callback<List<Page>>, Acces
   private @Nullable ShardRequest request;
   private @Nullable DatabaseException cancellation;
   private boolean started;
+  private boolean isReadingEntry;
 
   PointReadExecution(
       Operation.PointRead read,
@@ -45,7 +54,14 @@ final class PointReadExecution implements Execution, Callback<List<Page>>, Acces
     try {
       if (context.evaluateRowCount(read.limit(), context.environment().getSelectLimit()) > 0) {
         Route route = read.route();
-        route.path().computeSpans(route.table(), Row.EMPTY, context.parameters(), this);
+        GlobalRoute lookup = route.lookup();
+        route
+            .path()
+            .computeSpans(
+                lookup == null ? route.table() : lookup.entryTable(),
+                Row.EMPTY,
+                context.parameters(),
+                this);
       }
     } catch (RuntimeException e) {
       callback.onFailure(ExecutionErrors.translateException(e));
@@ -53,17 +69,32 @@ final class PointReadExecution implements Execution, Callback<List<Page>>, Acces
     }
     if (request == null) {
       callback.onSuccess(NO_ROW);
-    } else if (context.commit()) {
-      context.getTransaction().executeAndCommit(List.of(request), this);
     } else {
-      context.getSession().execute(List.of(request), this);
+      sendRequest(request);
     }
   }
 
   @Override
   public void accept(KeySpan span, @Nullable Object shardKey) {
-    int shard = read.route().getShard(shardKey, context.getShardCount());
-    request = new ShardRequest(shard, read.program(), span.start(), null);
+    Route route = read.route();
+    GlobalRoute lookup = route.lookup();
+    isReadingEntry = lookup != null;
+    request =
+        lookup == null
+            ? new ShardRequest(
+                route.getShard(shardKey, context.getShardCount()),
+                read.program(),
+                span.start(),
+                null)
+            : GlobalLookup.createRequest(route, span, shardKey, context.getShardCount());
+  }
+
+  private void sendRequest(ShardRequest next) {
+    if (context.commit() && !isReadingEntry) {
+      context.getTransaction().executeAndCommit(List.of(next), this);
+    } else {
+      context.getSession().execute(List.of(next), this);
+    }
   }
 
   @Override
@@ -87,6 +118,15 @@ final class PointReadExecution implements Execution, Callback<List<Page>>, Acces
       callback.onFailure(cancellation);
     } else if (row.length == 0) {
       callback.onSuccess(NO_ROW);
+    } else if (isReadingEntry) {
+      isReadingEntry = false;
+      GlobalEntry.RowLocation location = GlobalLookupProgram.readLocation(new ByteReader(row));
+      sendRequest(
+          new ShardRequest(
+              ShardHash.getShard(location.shardHash(), context.getShardCount()),
+              read.program(),
+              location.primaryKey(),
+              null));
     } else {
       sink.writeRow(row, 0, row.length);
       callback.onSuccess(ONE_ROW);

@@ -1,38 +1,43 @@
 package io.cellgate.sql.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Page;
-import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
-import io.cellgate.sql.plan.EncodedProgram;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.Aggregation;
 import io.cellgate.sql.program.EncodedRow;
-import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.program.KeySpan;
 import io.cellgate.sql.program.ProgramDecoder;
-import io.cellgate.sql.program.Projection;
-import io.cellgate.sql.program.ScanArguments;
 import io.cellgate.sql.program.UnlockProgram;
-import java.util.ArrayList;
+import io.cellgate.sql.spill.QueryMemory;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The router's part of a query: it fetches pages and pulls their rows through its stages. */
+/**
+ * Runs one {@link Operation.Query} on the event loop. If its rows outgrow their share of memory, it
+ * continues on a {@link QueryWorker}, which can spill.
+ */
 final class QueryCursor {
   private final Operation.Query query;
   private final StepwiseExecution execution;
   private final boolean endsStatement;
-  private final List<ShardStream> streams = new ArrayList<>();
-  private final RowSource rows;
+  private final QueryMemory memory;
   private final long offset;
 
   /** OFFSET plus LIMIT. */
   private final long endIndex;
 
+  /** Null until the shards are known. */
+  private @Nullable QueryStages stages;
+
   private long rowIndex;
   private boolean finished;
+  private @Nullable QueryWorker worker;
 
   /** The sort key of the row that reached the limit, if shards must release locks beyond it. */
   private byte @Nullable [] lastLockedKey;
@@ -42,32 +47,54 @@ final class QueryCursor {
     this.query = query;
     this.execution = execution;
     this.endsStatement = endsStatement;
-    long absentLimit =
-        endsStatement ? execution.context.environment().getSelectLimit() : Long.MAX_VALUE;
-    long limit = execution.context.evaluateRowCount(query.limit(), absentLimit);
-    offset = execution.context.evaluateRowCount(query.offset(), 0);
+    ExecutionContext context = execution.context;
+    long absentLimit = endsStatement ? context.environment().getSelectLimit() : Long.MAX_VALUE;
+    long limit = context.evaluateRowCount(query.limit(), absentLimit);
+    offset = context.evaluateRowCount(query.offset(), 0);
     endIndex = limit == 0 ? 0 : offset + Math.min(limit, Long.MAX_VALUE - offset);
-    if (execution.context.session() instanceof Transaction transaction
-        && query.program().readsSnapshot()) {
+    if (context.session() instanceof Transaction transaction && query.program().readsSnapshot()) {
       transaction.requireSnapshot();
     }
-    openStreams();
-    rows = createStages();
+    memory = execution.createCursorMemory();
+    if (query.inlineRows() != null || endIndex == 0) {
+      openStages(query.route().computeSpans(context.parameters(), 1));
+    } else {
+      GlobalLookup.findSpans(query.route(), context.parameters(), execution, this::openStages);
+    }
+  }
+
+  private void openStages(NavigableMap<Integer, List<KeySpan>> spansByShard) {
+    ExecutionContext context = execution.context;
+    ShardSession session = context.session();
+    if (query.inlineRows() == null && session != null) {
+      spansByShard.keySet().removeIf(shard -> !session.includesShard(shard));
+    }
+    var options =
+        new QueryStages.Options(
+            context.parameters(), spansByShard, endIndex, Integer.MAX_VALUE, false);
+    stages = new QueryStages(query, options, context, memory);
   }
 
   /** Passes rows to {@code sink}, and returns false if it stopped because that is full. */
   boolean transferRows(RowSink sink) {
+    if (stages == null) {
+      return true;
+    }
+    if (worker != null) {
+      boolean proceeds = worker.transferRows(sink);
+      finished = worker.isFinished();
+      return proceeds;
+    }
     while (rowIndex < endIndex) {
       if (sink.isFull()) {
         return false;
       }
-      EncodedRow row = rows.pollRow();
+      EncodedRow row = stages.pollRow();
       if (row == null) {
-        if (rows.isFinished()) {
+        if (stages.isFinished()) {
           break;
         }
-        fetchPages();
-        return true;
+        return fetchPages(stages, sink);
       }
       if (rowIndex++ >= offset) {
         sink.writeRow(row.buffer(), row.offset(), row.length());
@@ -77,7 +104,7 @@ final class QueryCursor {
       }
     }
     // An autocommit statement is about to release all its locks.
-    if (lastLockedKey == null || streams.size() == 1 || execution.context.commit()) {
+    if (lastLockedKey == null || stages.getShards().size() == 1 || execution.context.commit()) {
       finished = true;
     } else {
       unlockSurplus(lastLockedKey);
@@ -88,8 +115,8 @@ final class QueryCursor {
   private void unlockSurplus(byte[] lastSortKey) {
     boolean descending = query.route().path().descending();
     execution.sendBatch(
-        streams.stream()
-            .map(stream -> UnlockProgram.createRequest(stream.shard, lastSortKey, descending))
+        requireNonNull(stages).getShards().stream()
+            .map(shard -> UnlockProgram.createRequest(shard, lastSortKey, descending))
             .toList(),
         false,
         _ -> finished = true);
@@ -104,78 +131,45 @@ final class QueryCursor {
     return rowIndex;
   }
 
-  private void openStreams() {
-    ExecutionContext context = execution.context;
-    int shardCount = query.inlineRows() == null ? context.getShardCount() : 1;
-    var spansByShard = query.route().computeSpans(context.parameters(), shardCount);
-    EncodedProgram program = query.encodedProgram();
-    PageLimits pageLimits = program.scalePageLimits(context.getPageLimits(spansByShard.size()));
-    @Nullable Object[] parameters = program.selectParameters(context.parameters());
-    spansByShard.forEach((shard, spans) -> {
-      byte[] arguments = new ScanArguments(pageLimits, endIndex, spans, parameters).encode();
-      execution.memory.addBytes(arguments.length);
-      ShardRequest request = new ShardRequest(shard, program.bytes(), arguments, null);
-      streams.add(new ShardStream(request, execution.memory));
-    });
-  }
-
-  private RowSource createStages() {
-    Projection projection = query.projection();
-    RowSource source;
-    if (query.program().rowOutput() instanceof Aggregation aggregation) {
-      source = combineShards(aggregation.sorted());
-      source =
-          new GroupMerge(
-              source, aggregation, query, execution.context.parameters(), execution.memory);
-    } else {
-      source =
-          combineShards(
-              query.program().mergesByKey()
-                  || (projection.sorted() && !projection.sortKeys().isEmpty()));
-    }
-    if (projection.distinct()) {
-      source = new DistinctFilter(source, execution.memory);
-    }
-    int runBytes = execution.context.getPageLimits(1).byteCount();
-    return projection.sorted() ? source : new RowSort(source, endIndex, runBytes, execution.memory);
-  }
-
-  private RowSource combineShards(boolean sorted) {
-    return sorted && streams.size() > 1
-        ? new SortedMerge(streams)
-        : new ShardConcatenation(streams);
-  }
-
-  private void fetchPages() {
-    List<ShardStream> fetched = new ArrayList<>(streams.size());
-    List<ShardRequest> requests = new ArrayList<>(streams.size());
-    boolean isLast = endsStatement;
-    for (ShardStream stream : streams) {
-      ShardRequest request = stream.getRequestToSend();
-      if (request == null) {
-        isLast &= stream.isFinished();
-      } else {
-        fetched.add(stream);
-        requests.add(request);
-      }
-    }
-    Consumer<List<Page>> handler =
-        pages -> {
-          for (int index = 0; index < pages.size(); index++) {
-            fetched.get(index).addPage(pages.get(index), execution.warnings);
-          }
-        };
+  private boolean fetchPages(QueryStages source, RowSink sink) {
     NavigableMap<byte[], byte[]> inlineRows = query.inlineRows();
+    if (inlineRows == null && retainsRows() && memory.exceedsShare()) {
+      worker =
+          new QueryWorker(execution, memory, null, thread -> produceRemainingRows(source, thread));
+      return transferRows(sink);
+    }
+    QueryStages.Batch batch = source.createBatch();
+    Consumer<List<Page>> handler = pages -> batch.addPages(pages, execution.warnings);
     if (inlineRows == null) {
-      execution.sendBatch(requests, isLast, handler);
+      execution.sendBatch(batch.getRequests(), endsStatement && batch.isLast(), handler);
     } else {
       EventLoop loop = execution.context.environment().getLoop();
       new InlineShard(inlineRows)
           .execute(
               ProgramDecoder.addScopes(query.program(), false),
-              requests.getFirst(),
+              batch.getRequests().getFirst(),
               loop,
               execution.awaitResult(handler));
     }
+    return true;
+  }
+
+  private boolean retainsRows() {
+    return !query.projection().sorted()
+        || query.projection().distinct()
+        || (query.program().rowOutput() instanceof Aggregation aggregation
+            && !aggregation.sorted());
+  }
+
+  private void produceRemainingRows(QueryStages source, QueryWorker thread) {
+    thread.readRows(
+        source,
+        false,
+        row -> {
+          if (rowIndex++ >= offset) {
+            thread.writeRow(row.buffer(), row.offset(), row.length());
+          }
+          return rowIndex < endIndex;
+        });
   }
 }

@@ -3,6 +3,7 @@ package io.cellgate.sql.execution;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.program.PageLimits;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The page sizes and the query memory of one router. Thread-safe. */
@@ -18,6 +19,9 @@ public final class QueryResources {
   private final long queryMemoryBytes;
   private final long totalMemoryBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong spilledBytes = new AtomicLong();
+  private Path spillDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+  private long statementSpillBytes = 16L << 30;
 
   /** {@code totalMemoryBytes} limits all statements together, and {@code queryMemoryBytes} each. */
   public QueryResources(
@@ -45,6 +49,49 @@ public final class QueryResources {
     return usedBytes.get();
   }
 
+  /**
+   * Each statement may write {@code byteLimit} bytes, and all together twice that. Call it before
+   * any runs.
+   */
+  public QueryResources setSpillLimit(Path directory, long byteLimit) {
+    spillDirectory = directory;
+    statementSpillBytes = byteLimit;
+    return this;
+  }
+
+  public long getQueryMemoryBytes() {
+    return queryMemoryBytes;
+  }
+
+  /** Returns whether statements should spill, so that others can still get memory. */
+  public boolean isMemoryShort() {
+    return usedBytes.get() > totalMemoryBytes / 2;
+  }
+
+  public Path getSpillDirectory() {
+    return spillDirectory;
+  }
+
+  /** Returns the size of the temporary files of running statements. */
+  public long getSpilledBytes() {
+    return spilledBytes.get();
+  }
+
+  /** Lets a statement's file of {@code fileBytes} grow by {@code addedBytes}, or throws. */
+  public void reserveSpillBytes(long fileBytes, int addedBytes) {
+    if (spilledBytes.addAndGet(addedBytes) > 2 * statementSpillBytes
+        || fileBytes + addedBytes > statementSpillBytes) {
+      releaseSpillBytes(addedBytes);
+      throw SqlError.SPILL_FAILED.toException(
+          "The temporary file is full: a statement may spill %d bytes, and a router twice that"
+              .formatted(statementSpillBytes));
+    }
+  }
+
+  public void releaseSpillBytes(long byteCount) {
+    spilledBytes.addAndGet(-byteCount);
+  }
+
   PageLimits getPageLimits(int shardCount, boolean onPrimaries) {
     PageLimits pageLimits = onPrimaries ? primaryPages : replicaPages;
     long share = queryMemoryBytes / BATCHES_PER_QUERY_MEMORY / Math.max(1, shardCount);
@@ -52,11 +99,10 @@ public final class QueryResources {
   }
 
   /** Changes a statement's memory from {@code oldBytes}, or throws and leaves it as it was. */
-  void resizeReservation(long oldBytes, long newBytes) {
+  public void resizeReservation(long oldBytes, long newBytes) {
     if (newBytes > queryMemoryBytes) {
       throw SqlError.QUERY_MEMORY_EXCEEDED.toException(
-          ("The statement needs more than the %d bytes of query memory to sort, group or collect"
-                  + " rows; add a LIMIT or an index in that order")
+          "The statement needs more than the %d bytes of query memory for rows that cannot spill to disk"
               .formatted(queryMemoryBytes));
     }
     long change = newBytes - oldBytes;

@@ -2,16 +2,13 @@ package io.cellgate.sql.execution;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.sql.program.EncodedRow;
+import io.cellgate.sql.spill.QueryMemory;
 import org.jspecify.annotations.Nullable;
 
 /** Serialized {@link EncodedRow}s, which count as query memory until the last one is read. */
 final class RowBuffer implements RowSource {
   private final ByteReader reader;
   private final QueryMemory memory;
-
-  RowBuffer(byte[] rows, QueryMemory memory) {
-    this(rows, rows.length, memory);
-  }
 
   RowBuffer(byte[] rows, int length, QueryMemory memory) {
     this.reader = new ByteReader(rows, 0, length);
@@ -26,9 +23,13 @@ final class RowBuffer implements RowSource {
     }
     EncodedRow row = EncodedRow.readFrom(reader);
     if (isFinished()) {
-      memory.addBytes(-reader.getBuffer().length);
+      releaseMemory();
     }
     return row;
+  }
+
+  void releaseMemory() {
+    memory.addBytes(-reader.getBuffer().length);
   }
 
   @Override

@@ -4,7 +4,7 @@ import io.cellgate.sql.program.EncodedRow;
 import org.jspecify.annotations.Nullable;
 
 /** A stage of a query in the router. The last stage pulls rows through those before it. */
-interface RowSource {
+public interface RowSource {
   /**
    * Returns the next row, valid until the next call. Returns null if there is none, or none until
    * more pages arrive.

@@ -6,6 +6,7 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.program.EncodedRow;
+import io.cellgate.sql.spill.QueryMemory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardStream implements RowSource {
   final int shard;
   private final QueryMemory memory;
+  private final int argumentBytes;
   private final Deque<RowBuffer> pages = new ArrayDeque<>(2);
   private @Nullable ShardRequest nextRequest;
 
@@ -21,6 +23,13 @@ final class ShardStream implements RowSource {
     this.shard = firstRequest.shard();
     this.nextRequest = firstRequest;
     this.memory = memory;
+    argumentBytes = firstRequest.arguments().length;
+    memory.addBytes(argumentBytes);
+  }
+
+  void releaseMemory() {
+    memory.addBytes(-argumentBytes);
+    pages.forEach(RowBuffer::releaseMemory);
   }
 
   /** Returns null if the shard has sent its last page, or if a whole page is waiting already. */

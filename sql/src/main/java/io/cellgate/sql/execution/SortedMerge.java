@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges inputs that are each in sort key order. Ties go to the earlier input. */
-final class SortedMerge implements RowSource {
+public final class SortedMerge implements RowSource {
   private final List<? extends RowSource> inputs;
 
   /** The next row of each input, with the input's index as its sequence. */
@@ -20,7 +20,7 @@ final class SortedMerge implements RowSource {
   private final Deque<Integer> inputsWithoutHead = new ArrayDeque<>();
 
   /** The rows of {@code inputs} must stay valid after later calls. */
-  SortedMerge(List<? extends RowSource> inputs) {
+  public SortedMerge(List<? extends RowSource> inputs) {
     this.inputs = inputs;
     IntStream.range(0, inputs.size()).forEach(inputsWithoutHead::add);
   }

@@ -27,6 +27,11 @@ public interface StatementEnvironment {
     return false;
   }
 
+  /** Returns whether the running statement's transaction is at READ COMMITTED. */
+  default boolean isReadCommitted() {
+    return false;
+  }
+
   void setLastInsertId(long id);
 
   /** Returns the row limit of a SELECT without LIMIT, or {@link Long#MAX_VALUE}. */

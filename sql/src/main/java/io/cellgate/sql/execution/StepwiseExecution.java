@@ -8,6 +8,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.sql.Warnings;
+import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.type.ValueBudget;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,6 +30,8 @@ abstract class StepwiseExecution implements Execution {
   private @Nullable StatementResult result;
   private @Nullable DatabaseException failure;
   private @Nullable DatabaseException cancellation;
+  private @Nullable QueryWorker worker;
+  private @Nullable QueryMemory cursorMemory;
   private boolean hasSentRequests;
   private boolean committed;
   private boolean running;
@@ -86,6 +89,25 @@ abstract class StepwiseExecution implements Execution {
             }));
   }
 
+  /** Returns the memory of the statement's one cursor, which a worker can take over. */
+  final QueryMemory createCursorMemory() {
+    if (cursorMemory != null) {
+      cursorMemory.releaseAll();
+    }
+    cursorMemory = new QueryMemory(context.environment().getResources());
+    return cursorMemory;
+  }
+
+  /** The statement ends only after {@code newWorker} has. */
+  final void attachWorker(QueryWorker newWorker) {
+    worker = newWorker;
+  }
+
+  final void sendWorkerBatch(List<ShardRequest> requests, Callback<List<Page>> onPages) {
+    hasSentRequests = true;
+    context.getSession().execute(requests, onPages);
+  }
+
   /** Completes with {@code statementResult} if the commit succeeds, and otherwise goes on. */
   final void tryCommitDirectly(List<ShardRequest> requests, StatementResult statementResult) {
     hasSentRequests = true;
@@ -127,20 +149,32 @@ abstract class StepwiseExecution implements Execution {
       running = false;
     }
     finished = result != null || failure != null;
-    if (finished) {
-      memory.releaseAll();
-      if (failure == null) {
-        callback.onSuccess(requireNonNull(result));
-      } else {
-        handleFailure(failure);
-        callback.onFailure(failure);
-      }
+    if (finished && worker != null) {
+      worker.stop(this::reportOutcome);
+    } else if (finished) {
+      reportOutcome();
+    }
+  }
+
+  private void reportOutcome() {
+    memory.releaseAll();
+    if (cursorMemory != null) {
+      cursorMemory.releaseAll();
+    }
+    if (failure == null) {
+      callback.onSuccess(requireNonNull(result));
+    } else {
+      handleFailure(failure);
+      callback.onFailure(failure);
     }
   }
 
   @Override
   public final void cancel(DatabaseException error) {
     cancellation = error;
+    if (worker != null) {
+      worker.abort(error);
+    }
     resume();
   }
 

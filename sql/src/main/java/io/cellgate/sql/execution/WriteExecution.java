@@ -18,6 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +26,13 @@ import org.jspecify.annotations.Nullable;
  * also commits, so an autocommit write that fits one page of one shard is a single request.
  */
 abstract class WriteExecution extends StepwiseExecution {
+  /** Stands for the shard of a {@link RouterWrite}, whose pages run in order like one shard's. */
+  static final int ALL_SHARDS = -1;
+
   final TableDefinition table;
 
   private final NavigableMap<Integer, Deque<ShardRequest>> requestsByShard = new TreeMap<>();
+  private final Deque<RouterWrite> routerWrites = new ArrayDeque<>(0);
   private final List<Long> unclaimedIds = new ArrayList<>(0);
   private @Nullable StatementIds statementIds;
   private long changedRows;
@@ -65,7 +70,13 @@ abstract class WriteExecution extends StepwiseExecution {
 
   /** Tries all the added requests at once. {@code result} is what they return unless one fails. */
   final void tryCommitDirectly(StatementResult result) {
-    tryCommitDirectly(requestsByShard.values().stream().flatMap(Deque::stream).toList(), result);
+    List<ShardRequest> requests =
+        routerWrites.size() == 1
+            ? routerWrites.getFirst().createOptimisticRequests()
+            : requestsByShard.values().stream().flatMap(Deque::stream).toList();
+    if (!requests.isEmpty()) {
+      tryCommitDirectly(requests, result);
+    }
   }
 
   final void deferCommit() {
@@ -79,15 +90,23 @@ abstract class WriteExecution extends StepwiseExecution {
         .add(new ShardRequest(shard, program.bytes(), arguments, null));
   }
 
-  final void addScanRequest(int shard, EncodedProgram program, List<KeySpan> spans, long rowLimit) {
+  final void addScanRequest(
+      int shard, EncodedProgram program, List<KeySpan> spans, long rowLimit, long firstRowNumber) {
     @Nullable Object[] parameters = program.selectParameters(context.parameters());
     addRequest(
         shard,
         program,
-        new ScanArguments(getPageLimits(program), rowLimit, spans, parameters).encode());
+        new ScanArguments(getPageLimits(program), rowLimit, spans, parameters, firstRowNumber)
+            .encode());
+  }
+
+  /** {@code program} is the {@link EntryProgram} of the table that {@code computation} writes. */
+  final void addRouterWrite(byte[] program, boolean isStrict, RouterWrite.Computation computation) {
+    routerWrites.add(new RouterWrite(this, program, isStrict, computation));
   }
 
   final void discardRequests(int shard) {
+    routerWrites.clear();
     requestsByShard.remove(shard);
   }
 
@@ -98,6 +117,23 @@ abstract class WriteExecution extends StepwiseExecution {
   /** Returns how many rows of {@code table} one page of {@code program} writes. */
   final int getRowsPerPage(EncodedProgram program, TableDefinition table) {
     return Math.ceilDiv(getPageLimits(program).keyCount(), table.indexes().size());
+  }
+
+  /** A page ends with the row that reaches either limit. */
+  static <T> List<List<T>> splitIntoPages(
+      List<T> rows, int maxRowCount, long maxByteCount, ToLongFunction<T> computeBytes) {
+    List<List<T>> pages = new ArrayList<>(1);
+    int start = 0;
+    long byteCount = 0;
+    for (int end = 1; end <= rows.size(); end++) {
+      byteCount += computeBytes.applyAsLong(rows.get(end - 1));
+      if (end == rows.size() || end - start == maxRowCount || byteCount >= maxByteCount) {
+        pages.add(rows.subList(start, end));
+        start = end;
+        byteCount = 0;
+      }
+    }
+    return pages;
   }
 
   final StatementIds getStatementIds() {
@@ -117,6 +153,10 @@ abstract class WriteExecution extends StepwiseExecution {
       prepared = prepareRequests();
     } else if (!requestsByShard.isEmpty()) {
       sendNextRequests();
+    } else if (!routerWrites.isEmpty()) {
+      routerWrites
+          .getFirst()
+          .runAttempt(routerWrites.size() == 1 && !isCommitDeferred, this::finishRouterWrite);
     } else if (!unclaimedIds.isEmpty()) {
       getStatementIds().claim(List.copyOf(unclaimedIds), awaitResult(_ -> unclaimedIds.clear()));
     } else if (rollBackForRepetition()) {
@@ -138,22 +178,36 @@ abstract class WriteExecution extends StepwiseExecution {
 
   private void addPages(List<ShardRequest> batch, List<Page> pages) {
     for (int index = 0; index < pages.size(); index++) {
-      Page page = pages.get(index);
       ShardRequest request = batch.get(index);
-      warnings.addFromPage(page.output());
-      List<Long> ids = addOutput(request.shard(), new ByteReader(page.output()));
-      memory.addBytes((long) ids.size() * Long.BYTES);
-      unclaimedIds.addAll(ids);
-      byte[] continuation = page.continuation();
-      boolean isDeferred = Arrays.equals(continuation, WriteResult.COMMIT_DEFERRED);
-      isCommitDeferred |= isDeferred || !ids.isEmpty();
-      if (continuation != null && !isDeferred) {
+      byte[] continuation = addPage(request.shard(), pages.get(index));
+      if (continuation != null) {
         requestsByShard
             .computeIfAbsent(request.shard(), _ -> new ArrayDeque<>(1))
             .addFirst(request.withContinuation(continuation));
       }
     }
-    // Complete in this step, so that a cancellation cannot hide the commit.
+    completeIfCommitted();
+  }
+
+  private void finishRouterWrite(Page page) {
+    routerWrites.removeFirst();
+    addPage(ALL_SHARDS, page);
+    completeIfCommitted();
+  }
+
+  /** Returns the continuation of a request that has more rows to write, or null. */
+  private byte @Nullable [] addPage(int shard, Page page) {
+    warnings.addFromPage(page.output());
+    List<Long> ids = addOutput(shard, new ByteReader(page.output()));
+    memory.addBytes((long) ids.size() * Long.BYTES);
+    unclaimedIds.addAll(ids);
+    boolean isDeferred = Arrays.equals(page.continuation(), WriteResult.COMMIT_DEFERRED);
+    isCommitDeferred |= isDeferred || !ids.isEmpty();
+    return isDeferred ? null : page.continuation();
+  }
+
+  /** Completes in this step, so that a cancellation cannot hide the commit. */
+  private void completeIfCommitted() {
     if (isCommitted()) {
       complete(finishStatement());
     }

@@ -1,5 +1,7 @@
 package io.cellgate.sql.expression;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
@@ -28,6 +30,7 @@ public final class Accumulator {
   /** For DISTINCT, one value per key; they are combined only in {@link #getResult}. */
   private final @Nullable NavigableMap<byte[], Object> distinctValues;
 
+  private final @Nullable ValueList valueList;
   private long distinctBytes;
   private long count;
 
@@ -36,15 +39,35 @@ public final class Accumulator {
 
   Accumulator(Aggregate aggregate) {
     this.aggregate = aggregate;
-    distinctValues = aggregate.distinct() ? new TreeMap<>(KeyRange.KEY_ORDER) : null;
+    Concatenation concatenation = aggregate.concatenation();
+    valueList = concatenation == null ? null : new ValueList(aggregate, concatenation);
+    distinctValues =
+        aggregate.distinct() && valueList == null ? new TreeMap<>(KeyRange.KEY_ORDER) : null;
   }
 
   public void add(Row row, @Nullable Object[] parameters) {
-    addValue(aggregate.argument().evaluate(row, parameters), 1);
+    if (valueList == null) {
+      addValue(aggregate.argument().evaluate(row, parameters), 1);
+    } else {
+      valueList.add(row, parameters);
+    }
+  }
+
+  /** Undoes {@link #add} of {@code row}, if the aggregate {@link Aggregate#isInvertible}. */
+  public void remove(Row row, @Nullable Object[] parameters) {
+    Object value = aggregate.argument().evaluate(row, parameters);
+    if (value != null) {
+      combineValue(
+          aggregate.function() == AggregateFunction.COUNT ? value : toExactNumber(value).negate(),
+          -1);
+      combined = count == 0 ? null : combined;
+    }
   }
 
   public void writeState(ByteWriter writer) {
-    if (distinctValues == null) {
+    if (valueList != null) {
+      valueList.writeState(writer);
+    } else if (distinctValues == null) {
       Values.write(writer.writeVarLong(count), combined);
     } else {
       writer.writeList(distinctValues.values(), (value, output) -> Values.write(output, value));
@@ -53,6 +76,10 @@ public final class Accumulator {
 
   /** Adds the rows that another accumulator of the same aggregate has seen. */
   public void mergeState(ByteReader reader) {
+    if (valueList != null) {
+      valueList.mergeState(reader);
+      return;
+    }
     long valueCount = reader.readVarLong();
     if (distinctValues == null) {
       addValue(Values.read(reader), valueCount);
@@ -72,13 +99,16 @@ public final class Accumulator {
     return switch (aggregate.function()) {
       case COUNT -> count;
       case MIN, MAX -> combined;
+      case GROUP_CONCAT, JSON_ARRAYAGG, JSON_OBJECTAGG -> requireNonNull(valueList).getResult();
       case SUM, AVG -> combined == null ? null : getSumOrAverage((BigDecimal) combined);
     };
   }
 
   /** Returns an estimate of the heap that this holds, for query memory limits. */
   public long getRetainedBytes() {
-    return BASE_BYTES + distinctBytes + Values.getVariableBytes(combined);
+    return BASE_BYTES
+        + (valueList == null ? distinctBytes : valueList.getRetainedBytes())
+        + Values.getVariableBytes(combined);
   }
 
   private void addValue(@Nullable Object value, long rowCount) {
@@ -100,17 +130,20 @@ public final class Accumulator {
     count += rowCount;
     combined =
         switch (aggregate.function()) {
-          case COUNT -> count;
+          case COUNT, GROUP_CONCAT, JSON_ARRAYAGG, JSON_OBJECTAGG -> count;
           case SUM, AVG -> {
-            BigDecimal number =
-                value instanceof Double || value instanceof Float
-                    ? new BigDecimal(Numbers.toDouble(value))
-                    : Numbers.toDecimal(value);
+            BigDecimal number = toExactNumber(value);
             yield combined == null ? number : number.add((BigDecimal) combined);
           }
           case MIN -> combined == null || compareValues(value, combined) < 0 ? value : combined;
           case MAX -> combined == null || compareValues(value, combined) > 0 ? value : combined;
         };
+  }
+
+  private static BigDecimal toExactNumber(Object value) {
+    return value instanceof Double || value instanceof Float
+        ? new BigDecimal(Numbers.toDouble(value))
+        : Numbers.toDecimal(value);
   }
 
   private Object getSumOrAverage(BigDecimal sum) {

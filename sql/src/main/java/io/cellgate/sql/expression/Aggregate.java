@@ -7,20 +7,35 @@ import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.AggregateFunction;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An aggregate call. COUNT(*) counts a constant.
  *
  * @param ordersByIndex whether MIN and MAX order an ENUM as an index does, not as strings
+ * @param concatenation null except for GROUP_CONCAT and the JSON aggregates
  */
 public record Aggregate(
-    AggregateFunction function, boolean distinct, BoundExpression argument, boolean ordersByIndex) {
+    AggregateFunction function,
+    boolean distinct,
+    BoundExpression argument,
+    boolean ordersByIndex,
+    @Nullable Concatenation concatenation) {
   /** MySQL gives a sum this many more digits than its argument. */
   private static final int SUM_DIGIT_INCREMENT = 22;
 
+  /** The type of MIN and MAX of a FLOAT. No column has it. */
+  static final SqlType FLOAT_EXTREME = SqlType.of(TypeKind.FLOAT, 23, 0);
+
+  private static final int GROUP_CONCAT_LENGTH = 65_535;
+  private static final SqlType COUNT_TYPE = IntegerDigits.createType(20);
+
   Aggregate(AggregateFunction function, boolean distinct, BoundExpression argument) {
-    this(function, distinct, argument, false);
+    this(function, distinct, argument, false, null);
   }
 
   /** Binds {@code node}, whose argument is in the scope of {@code argumentBinder}. */
@@ -29,7 +44,7 @@ public record Aggregate(
     BoundExpression argument =
         switch (node.function()) {
           case SUM, AVG -> argumentBinder.bindNumber(syntax);
-          case COUNT, MIN, MAX -> argumentBinder.bind(syntax);
+          default -> argumentBinder.bind(syntax);
         };
     boolean isExtreme =
         node.function() == AggregateFunction.MIN || node.function() == AggregateFunction.MAX;
@@ -41,7 +56,7 @@ public record Aggregate(
   }
 
   public Aggregate withIndexOrder() {
-    return new Aggregate(function, distinct, argument, true);
+    return new Aggregate(function, distinct, argument, true, concatenation);
   }
 
   /** Returns this aggregate of values without the digits that a quotient has beyond its scale. */
@@ -51,7 +66,8 @@ public record Aggregate(
             function,
             distinct,
             Call.of(Operator.ROUND_TO_SCALE, argument.type(), argument),
-            ordersByIndex)
+            ordersByIndex,
+            concatenation)
         : this;
   }
 
@@ -61,7 +77,12 @@ public record Aggregate(
         type.scale()
             + (function == AggregateFunction.AVG ? Arithmetic.DIVISION_SCALE_INCREMENT : 0);
     return switch (function) {
-      case COUNT -> SqlType.BIGINT;
+      case COUNT -> COUNT_TYPE;
+      case GROUP_CONCAT ->
+          type.getFamily() == TypeFamily.BYTES
+              ? SqlType.of(TypeKind.BLOB, GROUP_CONCAT_LENGTH, 0)
+              : SqlType.ofString(TypeKind.TEXT, GROUP_CONCAT_LENGTH, type.collation());
+      case JSON_ARRAYAGG, JSON_OBJECTAGG -> SqlType.JSON;
       case SUM, AVG ->
           type.getFamily().isExactNumber()
               ? getDecimalType(scale, function == AggregateFunction.SUM ? SUM_DIGIT_INCREMENT : 0)
@@ -69,6 +90,9 @@ public record Aggregate(
       case MIN, MAX ->
           switch (type.kind()) {
             case DECIMAL -> getDecimalType(scale, 0);
+            case BIGINT ->
+                type.unsigned() ? type : IntegerDigits.createType(IntegerDigits.count(argument));
+            case FLOAT -> FLOAT_EXTREME;
             case TINYINT -> SqlType.ofInteger(TypeKind.TINYINT, type.unsigned());
             case ENUM -> SqlType.ofString(type.collation());
             default -> type;
@@ -82,13 +106,44 @@ public record Aggregate(
     return SqlType.of(TypeKind.DECIMAL, Math.min(precision, SqlType.MAX_PRECISION), boundedScale);
   }
 
+  /** Returns the expressions that are evaluated on each row. */
+  public Stream<BoundExpression> getExpressions() {
+    return concatenation == null
+        ? Stream.of(argument)
+        : Stream.of(
+            argument,
+            concatenation.orderKey(),
+            concatenation.distinctKey(),
+            concatenation.maxLength());
+  }
+
+  public Aggregate mapExpressions(UnaryOperator<BoundExpression> mapping) {
+    return new Aggregate(
+        function,
+        distinct,
+        mapping.apply(argument),
+        ordersByIndex,
+        concatenation == null ? null : concatenation.mapExpressions(mapping));
+  }
+
+  /** Returns whether {@link Accumulator#remove} can undo a row. */
+  public boolean isInvertible() {
+    return !distinct
+        && (function == AggregateFunction.COUNT
+            || function == AggregateFunction.SUM
+            || function == AggregateFunction.AVG);
+  }
+
   public Accumulator createAccumulator() {
     return new Accumulator(this);
   }
 
   public void writeTo(ByteWriter writer) {
     argument.writeTo(writer.writeEnum(function).writeBoolean(distinct));
-    writer.writeBoolean(ordersByIndex);
+    writer.writeBoolean(ordersByIndex).writeBoolean(concatenation != null);
+    if (concatenation != null) {
+      concatenation.writeTo(writer);
+    }
   }
 
   public static Aggregate readFrom(ByteReader reader) {
@@ -96,6 +151,7 @@ public record Aggregate(
         reader.readEnum(AggregateFunction.values()),
         reader.readBoolean(),
         BoundExpression.readFrom(reader),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.readBoolean() ? Concatenation.readFrom(reader) : null);
   }
 }

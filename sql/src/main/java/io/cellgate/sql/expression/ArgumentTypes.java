@@ -36,7 +36,7 @@ final class ArgumentTypes {
           index == 1 ? SqlType.BIGINT : SqlType.STRING;
       case "LOCATE", "SUBSTRING_INDEX" -> index == 2 ? SqlType.BIGINT : SqlType.STRING;
       case "FROM_UNIXTIME" -> index == 0 ? DECIMAL : SqlType.STRING;
-      case "DATE_FORMAT" -> index == 0 ? DATETIME : SqlType.STRING;
+      case "DATE_FORMAT", "CONVERT_TZ" -> index == 0 ? DATETIME : SqlType.STRING;
       case "DATE",
           "DAYOFMONTH",
           "MONTHNAME",
@@ -68,6 +68,12 @@ final class ArgumentTypes {
   static boolean countsCharacters(String functionName) {
     return functionName.matches(
         "LEFT|RIGHT|SUBSTR(ING)?|MID|[LR]PAD|REVERSE|CHAR(ACTER)?_LENGTH|LOCATE|INSTR|UPPER|LOWER|[UL]CASE");
+  }
+
+  /** Returns whether a parameter of the function can be a time, a date or the text of either. */
+  static boolean acceptsAnyTime(String functionName) {
+    DateField field = DateField.find(functionName);
+    return functionName.equals("TIMEDIFF") || (field != null && field.isTimeField());
   }
 
   private static SqlType getFieldType(@Nullable DateField field) {

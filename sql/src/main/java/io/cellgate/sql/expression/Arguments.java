@@ -1,5 +1,6 @@
 package io.cellgate.sql.expression;
 
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import java.util.List;
 
@@ -8,8 +9,7 @@ record Arguments(String functionName, List<BoundExpression> values) {
   /** Returns these arguments, or throws error 1582 if their number is outside the given range. */
   Arguments requireCount(int minimum, int maximum) {
     if (values.size() < minimum || values.size() > maximum) {
-      throw SqlError.WRONG_ARGUMENT_COUNT.toException(
-          "Incorrect parameter count in the call to native function '" + functionName + "'");
+      throw createCountError(functionName);
     }
     return this;
   }
@@ -28,5 +28,10 @@ record Arguments(String functionName, List<BoundExpression> values) {
 
   BoundExpression getOrDefault(int index, Object defaultValue) {
     return index < values.size() ? get(index) : Constant.of(defaultValue);
+  }
+
+  static DatabaseException createCountError(String functionName) {
+    return SqlError.WRONG_ARGUMENT_COUNT.toException(
+        "Incorrect parameter count in the call to native function '" + functionName + "'");
   }
 }

@@ -165,10 +165,14 @@ final class Arithmetic {
   }
 
   static Evaluator createBitOperator(LongBinaryOperator operator) {
-    return Evaluator.propagateNull((_, values) ->
-        Numbers.fromUnsignedBits(
-            operator.applyAsLong(
-                Conversions.toBits(values[0], true), Conversions.toBits(values[1], true))));
+    return Evaluator.propagateNull((_, values) -> {
+      if (!(values[0] instanceof Number && values[1] instanceof Number)) {
+        throw SqlError.unsupported("bit operators on a string parameter; send a number");
+      }
+      return Numbers.fromUnsignedBits(
+          operator.applyAsLong(
+              Conversions.toBits(values[0], true), Conversions.toBits(values[1], true)));
+    });
   }
 
   private static Object computeResult(

@@ -15,6 +15,9 @@ final class ArithmeticBinder {
   /** FLOOR and CEILING of a DECIMAL with at most this many integer digits are BIGINT. */
   private static final int MAX_ROUNDED_BIGINT_DIGITS = 16;
 
+  /** The complement of a value is its exclusive OR with this. */
+  static final Constant ALL_BITS = Constant.of(-1L);
+
   private final Coercions coercions;
 
   ArithmeticBinder(Coercions coercions) {
@@ -31,21 +34,51 @@ final class ArithmeticBinder {
   }
 
   Call bindBitOperator(Operator operator, BoundExpression left, BoundExpression right) {
+    if (isStringParameter(left) || isStringParameter(right)) {
+      // Only values are refused, since an execution with numbers gives these parameters new types.
+      boolean isBinary =
+          left.type().getFamily() == TypeFamily.BYTES
+              && (right.type().getFamily() == TypeFamily.BYTES
+                  || operator == Operator.SHIFT_LEFT
+                  || operator == Operator.SHIFT_RIGHT
+                  || right.equals(ALL_BITS));
+      return Call.of(operator, isBinary ? SqlType.BYTES : SqlType.UNSIGNED_BIGINT, left, right);
+    }
     for (BoundExpression operand : List.of(left, right)) {
       TypeFamily family = operand.type().getFamily();
-      if (!family.isExactNumber()
+      if (!family.isNumber()
           && family != TypeFamily.NULL
-          && !Coercions.isHexadecimal(operand)) {
+          && !Coercions.isHexadecimal(operand)
+          && !isNumericText(operand)) {
         throw SqlError.unsupported("bit operators on " + operand.type().kind());
       }
     }
     return Call.of(operator, SqlType.UNSIGNED_BIGINT, toBitOperand(left), toBitOperand(right));
   }
 
+  private static boolean isStringParameter(BoundExpression operand) {
+    return operand.type().getFamily().isStringOrBytes()
+        && (operand instanceof ParameterSlot
+            || operand.getOperands().stream().anyMatch(ArithmeticBinder::isStringParameter));
+  }
+
+  private static boolean isNumericText(BoundExpression operand) {
+    TypeKind kind = operand.type().kind();
+    return (kind == TypeKind.CHAR || kind == TypeKind.VARCHAR || kind == TypeKind.TEXT)
+        && (operand instanceof ColumnSlot || operand instanceof Constant);
+  }
+
   private BoundExpression toBitOperand(BoundExpression operand) {
+    if (isNumericText(operand)) {
+      return Call.of(Operator.TEXT_TO_BITS, SqlType.BIGINT, operand);
+    }
+    if (Coercions.isMalformedParameter(operand)) {
+      return Call.of(Operator.TEXT_TO_BITS, SqlType.BIGINT, operand.getOperands().getFirst());
+    }
     // A CASE passes on the bits of an unsigned branch.
     boolean isCase = operand instanceof Call call && call.operator() == Operator.CASE;
-    return operand.type().kind() == TypeKind.DECIMAL && !isCase
+    return (operand.type().kind() == TypeKind.DECIMAL && !isCase)
+            || operand.type().getFamily() == TypeFamily.FLOATING_POINT
         ? coercions.toLong(operand)
         : coercions.toNumber(operand);
   }

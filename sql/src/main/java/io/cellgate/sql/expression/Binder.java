@@ -41,6 +41,11 @@ public final class Binder {
     }
     BoundExpression resolved = scope.resolve(node);
     BoundExpression bound = resolved != null ? resolved : bindSyntax(node);
+    if (node instanceof Literal
+        && bound instanceof Constant constant
+        && MalformedText.isMarkedIn(scope.getConnectionCollation())) {
+      bound = MalformedText.markIfMalformed(constant, constant.value());
+    }
     return bound.type().equals(SqlType.HEXADECIMAL)
         ? coercions.convert(bound, SqlType.BYTES)
         : CollationResolution.applyConnectionCollation(bound, scope.getConnectionCollation());
@@ -57,6 +62,9 @@ public final class Binder {
     BoundExpression value = bindWithActualType(node, columnType);
     SqlType type = value.type();
     TypeFamily columnFamily = columnType.getFamily();
+    if (columnFamily == TypeFamily.BYTES && MalformedText.isMalformed(value)) {
+      return coercions.convert(value, SqlType.BYTES);
+    }
     if (columnFamily.isNumber()
         && (type.kind() == TypeKind.ENUM || Coercions.isHexadecimal(value))) {
       return coercions.toNumber(value);
@@ -134,6 +142,8 @@ public final class Binder {
       case Expression.Case caseNode -> bindCase(caseNode);
       case Expression.Cast cast -> bindCast(cast.operand(), cast.type());
       case Expression.Collate collate -> bindCollate(collate);
+      case Expression.Call call when JsonConstructionBinder.isConstruction(call.name()) ->
+          new JsonConstructionBinder(this, coercions).bindCall(call);
       case Expression.Call call -> functions.bindCall(call.name(), bindArguments(call));
       case Expression.Column column ->
           throw SqlError.UNKNOWN_COLUMN.toException("Unknown column '" + column.name() + "'");
@@ -178,13 +188,9 @@ public final class Binder {
           bindLogic(Operator.valueOf(unary.operator().name()), List.of(unary.operand()));
       case IS_NULL -> Call.of(Operator.IS_NULL, SqlType.TRUTH_VALUE, bind(unary.operand()));
       case NEGATE -> arithmetic.bindNegation(bind(unary.operand()));
-      case BIT_NOT -> {
-        BoundExpression operand = bindWithActualType(unary.operand(), SqlType.BIGINT);
-        // MySQL derives a binary string, and NULL does not change that type.
-        yield operand instanceof ParameterSlot && operand.type().kind() == TypeKind.NULL
-            ? new Constant(null, SqlType.BYTES)
-            : arithmetic.bindBitOperator(Operator.BIT_XOR, operand, Constant.of(-1L));
-      }
+      case BIT_NOT ->
+          arithmetic.bindBitOperator(
+              Operator.BIT_XOR, bind(unary.operand()), ArithmeticBinder.ALL_BITS);
     };
   }
 
@@ -195,17 +201,8 @@ public final class Binder {
           comparisons.bindRowComparison(operator, bindRow(binary.left()), bindRow(binary.right()));
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO ->
           arithmetic.bindArithmetic(operator, bind(binary.left()), bind(binary.right()));
-      // A string parameter makes these operations on bytes, so it must not be read as a number.
-      case SHIFT_LEFT, SHIFT_RIGHT ->
-          arithmetic.bindBitOperator(
-              operator, bindWithActualType(binary.left(), SqlType.BIGINT), bind(binary.right()));
-      case BIT_AND, BIT_OR, BIT_XOR ->
-          arithmetic.bindBitOperator(
-              operator,
-              binary.right() instanceof Expression.Parameter
-                  ? bindWithActualType(binary.left(), SqlType.BIGINT)
-                  : bind(binary.left()),
-              bind(binary.right()));
+      case SHIFT_LEFT, SHIFT_RIGHT, BIT_AND, BIT_OR, BIT_XOR ->
+          arithmetic.bindBitOperator(operator, bind(binary.left()), bind(binary.right()));
       case XOR -> bindLogic(operator, List.of(binary.left(), binary.right()));
     };
   }
@@ -265,6 +262,13 @@ public final class Binder {
     }
     if (inference != null && node instanceof Expression.Parameter parameter) {
       inference.inheritType(parameter);
+    }
+    if (inference != null
+        && type.kind() == TypeKind.TIME
+        && !(node instanceof Expression.Parameter)
+        && inference.isUntyped(node)) {
+      // MySQL reads these parameters as dates.
+      throw SqlError.unsupported("CAST of a choice among parameters to TIME; cast each parameter");
     }
     expectType(node, type);
     BoundExpression operand = bind(node);

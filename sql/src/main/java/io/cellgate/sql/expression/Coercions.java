@@ -22,6 +22,20 @@ final class Coercions {
     if (source.kind() == TypeKind.NULL) {
       return new Constant(null, type);
     }
+    if (type.getFamily() == TypeFamily.BYTES && MalformedText.isMalformed(operand)) {
+      return convert(operand.getOperands().getFirst(), type);
+    }
+    if (type.getFamily().isStringOrBytes() && source.equals(Aggregate.FLOAT_EXTREME)) {
+      // MySQL's text has 6 or 17 digits, depending on its plan.
+      throw SqlError.unsupported("MIN or MAX of a FLOAT as text; add CAST(... AS DOUBLE)");
+    }
+    if (type.getFamily().isStringOrBytes()
+        && isComputedChoice(operand)
+        && (source.kind() == TypeKind.FLOAT || source.kind() == TypeKind.BIT)) {
+      // MySQL formats these as the widest number of their family.
+      SqlType widest = source.kind() == TypeKind.BIT ? SqlType.BIGINT : SqlType.DOUBLE;
+      return convert(Call.of(Operator.CONVERT, widest, operand), type);
+    }
     boolean hasRepresentation =
         switch (type.getFamily()) {
           case NULL -> true;
@@ -39,6 +53,12 @@ final class Coercions {
       return operand;
     }
     checkConvertible(source, type);
+    if (type.getFamily().isNumber()
+        && operand instanceof ParameterSlot
+        && source.kind() == TypeKind.TIME) {
+      // MySQL drops its sign.
+      throw SqlError.unsupported("a TIME parameter as a number");
+    }
     if (type.getFamily().isNumber() && hasDateBranch(operand)) {
       // MySQL's number has the digits of a time in some contexts only.
       throw SqlError.unsupported("a choice between a DATE and a DATETIME as a number; add a CAST");
@@ -93,6 +113,15 @@ final class Coercions {
       }
     }
     return new Call(Operator.CASE, type, operands);
+  }
+
+  /** Returns whether {@code operand} chooses a value, but unlike CASE not the value's text. */
+  static boolean isComputedChoice(BoundExpression operand) {
+    return operand instanceof Call call
+        && switch (call.operator()) {
+          case COALESCE, ANY_VALUE, GREATEST, LEAST -> true;
+          default -> false;
+        };
   }
 
   private static boolean hasDateBranch(BoundExpression operand) {

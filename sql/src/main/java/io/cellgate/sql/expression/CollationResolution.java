@@ -56,7 +56,10 @@ final class CollationResolution {
     SqlType type = SqlType.ofString(collation);
     return switch (expression) {
       case Constant constant -> new Constant(constant.value(), type);
-      case ParameterSlot parameter -> new ParameterSlot(parameter.slot(), type);
+      case ParameterSlot parameter ->
+          new ParameterSlot(
+              parameter.slot(),
+              SqlType.ofString(parameter.type().kind(), type.length(), collation));
       case ColumnSlot _, Call _ -> Call.of(Operator.CONVERT, type, expression);
     };
   }

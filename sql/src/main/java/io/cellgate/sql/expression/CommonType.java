@@ -30,7 +30,6 @@ final class CommonType {
         || (first.getFamily().isNumber()
             // Drivers would read a result of TINYINT(1) as a Boolean.
             && !first.equals(SqlType.BOOLEAN)
-            && first.kind() != TypeKind.BIT
             && types.stream().allMatch(first::equals))) {
       return first;
     }
@@ -59,15 +58,14 @@ final class CommonType {
     if (kind.getFamily() != TypeFamily.INTEGER) {
       return kind == TypeKind.DECIMAL ? SqlType.ofDecimal(scale) : SqlType.of(kind, 0, 0);
     }
-    TypeKind widest = kind == TypeKind.BIT ? TypeKind.BIGINT : kind;
     boolean isUnsigned = types.stream().allMatch(SqlType::unsigned);
-    if (isUnsigned || types.stream().noneMatch(type -> type.unsigned() && type.kind() == widest)) {
-      return SqlType.ofInteger(widest, isUnsigned);
+    if (isUnsigned || types.stream().noneMatch(type -> type.unsigned() && type.kind() == kind)) {
+      return SqlType.ofInteger(kind, isUnsigned);
     }
     // A signed type needs the next width to hold the unsigned values.
-    return widest == TypeKind.BIGINT
+    return kind == TypeKind.BIGINT
         ? SqlType.ofDecimal(0)
-        : SqlType.ofInteger(INTEGER_KINDS.get(INTEGER_KINDS.indexOf(widest) + 1), false);
+        : SqlType.ofInteger(INTEGER_KINDS.get(INTEGER_KINDS.indexOf(kind) + 1), false);
   }
 
   private static TypeKind mergeKinds(TypeKind left, TypeKind right) {
@@ -80,15 +78,14 @@ final class CommonType {
       return left == TypeKind.BIGINT
               || kinds.contains(TypeKind.INT)
               || kinds.contains(TypeKind.DECIMAL)
+              || kinds.contains(TypeKind.BIT)
           ? TypeKind.DOUBLE
           : TypeKind.FLOAT;
     }
-    if (kinds.contains(TypeKind.DECIMAL)) {
+    if (kinds.contains(TypeKind.DECIMAL) || kinds.contains(TypeKind.BIT)) {
       return TypeKind.DECIMAL;
     }
-    return kinds.contains(TypeKind.BIT)
-        ? TypeKind.BIGINT
-        : INTEGER_KINDS.get(Math.max(INTEGER_KINDS.indexOf(left), INTEGER_KINDS.indexOf(right)));
+    return INTEGER_KINDS.get(Math.max(INTEGER_KINDS.indexOf(left), INTEGER_KINDS.indexOf(right)));
   }
 
   private static boolean allMatch(List<SqlType> types, Predicate<TypeFamily> test) {

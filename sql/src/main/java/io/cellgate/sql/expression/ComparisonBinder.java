@@ -159,6 +159,12 @@ final class ComparisonBinder {
       throw SqlError.unsupported(
           "comparing a date or time with computed text in a row; add a CAST");
     }
+    if (date.type().getFamily() == TypeFamily.DATETIME
+        && isString(text)
+        && text instanceof Constant) {
+      ArithmeticBinder.evaluateConstant(
+          Call.of(Operator.COMPARISON_CONVERT, Coercions.PRECISE_DATETIME, text));
+    }
   }
 
   /** Binds BETWEEN, whose operands are the value and its two bounds. */
@@ -167,6 +173,11 @@ final class ComparisonBinder {
     BoundExpression value = countRepetition(unified.getFirst());
     if (isString(value) && hasMixedTypes(unified.stream().skip(1))) {
       throw SqlError.unsupported("a string BETWEEN bounds of different types");
+    }
+    if (isTimeComparedAsText(value, unified.get(1))
+        != isTimeComparedAsText(value, unified.get(2))) {
+      // MySQL then compares both bounds as text.
+      throw SqlError.unsupported("a TIME BETWEEN bounds of different types; add a CAST");
     }
     return Call.of(
         Operator.AND,
@@ -183,9 +194,14 @@ final class ComparisonBinder {
       throw SqlError.unsupported("comparing a string with dates or times and other types at once");
     }
     List<BoundExpression> unified = unifyCollations(operands);
+    // An ENUM is compared with a number by its index, which a conversion would lose.
     return unified.stream()
         .skip(1)
-        .map(candidate -> bindComparison(Operator.EQUAL, unified.getFirst(), candidate))
+        .map(candidate ->
+            bindComparison(
+                Operator.EQUAL,
+                (candidate.type().getFamily().isNumber() ? operands : unified).getFirst(),
+                candidate))
         .toList();
   }
 

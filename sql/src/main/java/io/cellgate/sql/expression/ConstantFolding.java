@@ -33,7 +33,7 @@ public final class ConstantFolding {
     }
     return call.operator() == Operator.IN && areConstants(operands.subList(1, operands.size()))
         ? sortCandidates(folded)
-        : folded;
+        : CandidateIndex.indexTerms(folded);
   }
 
   private static boolean areConstants(List<BoundExpression> operands) {

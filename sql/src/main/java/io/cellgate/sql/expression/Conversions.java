@@ -54,9 +54,7 @@ final class Conversions {
 
   /** Returns NULL for invalid text only where MySQL does, and refuses the rest. */
   static @Nullable Object convertToTemporal(SqlType target, Object value) {
-    if (target.kind() == TypeKind.TIME
-        && value instanceof String text
-        && text.matches(".*\\dT\\d.*")) {
+    if (target.kind() == TypeKind.TIME && value instanceof String text && hasIsoSeparator(text)) {
       // MySQL reads only the year of such text, as minutes and seconds.
       throw createInvalidTemporalError(target, value);
     }
@@ -72,6 +70,10 @@ final class Conversions {
               + Assignment.quote(value));
     }
     return result;
+  }
+
+  static boolean hasIsoSeparator(String text) {
+    return text.matches(".*\\dT\\d.*");
   }
 
   /** MySQL compares invalid text as a zero date, which cellgate cannot represent. */
@@ -96,8 +98,18 @@ final class Conversions {
   static Object convertToIntegerComparand(Call call, Object[] values) {
     checkNumericText(TypeFamily.FLOATING_POINT, call.getOperandType(0), values[0]);
     double number = Numbers.toDouble(values[0]);
+    if (values[0] instanceof Double && number == 0x1p63) {
+      // MySQL compares with 2^63 or with 2^63 - 1, depending on the column and the protocol.
+      throw SqlError.unsupported(
+          "comparing an integer column with the DOUBLE 2^63; send an integer");
+    }
     BigDecimal integer = Numbers.roundToInteger(values[0]);
     return integer.doubleValue() == number ? integer : BigDecimal.valueOf(number);
+  }
+
+  static Object convertTextToBits(Call call, Object[] values) {
+    checkNumericText(TypeFamily.INTEGER, call.getOperandType(0), values[0]);
+    return toBits(truncateText(values[0]), true);
   }
 
   static Object requireInteger(Call call, Object[] values) {

@@ -68,7 +68,7 @@ final class DateFunctionBinder {
               coercions.toDate(arguments.get(2)));
       case "DATEDIFF" ->
           Call.of(
-              Operator.TIMESTAMPDIFF,
+              Operator.DATEDIFF,
               SqlType.BIGINT,
               Constant.of(IntervalUnit.DAY.name()),
               coercions.convert(arguments.requireCount(2).get(1), SqlType.DATE),
@@ -80,6 +80,7 @@ final class DateFunctionBinder {
               SqlType.DATE,
               coercions.convert(arguments.getOnly(), SqlType.DATE));
       case "DATE_FORMAT" -> bindFormat(arguments.requireCount(2).get(0), arguments.get(1));
+      case "CONVERT_TZ" -> bindZoneConversion(arguments.requireCount(3));
       case "UNIX_TIMESTAMP" ->
           bindUnixTime(arguments.values().isEmpty() ? bindNow(arguments) : arguments.getOnly());
       case "FROM_UNIXTIME" -> bindFromUnixTime(arguments.requireCount(1, 2));
@@ -126,7 +127,12 @@ final class DateFunctionBinder {
       throw SqlError.unsupported(
           "EXTRACT from " + value.type().kind() + "; add CAST(... AS DATETIME)");
     }
-    return bindField(getUnitName(arguments.get(0)), value);
+    String unitName = getUnitName(arguments.get(0));
+    Call field = bindField(unitName, value);
+    return unitName.equals("MICROSECOND")
+        ? new Call(
+            field.operator(), IntegerDigits.createType(SqlType.MAX_SECONDS_SCALE), field.operands())
+        : field;
   }
 
   private Call bindField(String fieldName, BoundExpression value) {
@@ -180,6 +186,20 @@ final class DateFunctionBinder {
         SqlType.ofTime(Math.max(left.type().scale(), right.type().scale())),
         left,
         right);
+  }
+
+  private Call bindZoneConversion(Arguments arguments) {
+    BoundExpression value = arguments.get(0);
+    int scale =
+        value.type().getFamily() == TypeFamily.DATETIME
+            ? value.type().scale()
+            : getTextScale(value);
+    return Call.of(
+        Operator.CONVERT_TZ,
+        SqlType.ofDateTime(scale),
+        coercions.convert(value, Coercions.PRECISE_DATETIME),
+        coercions.toText(arguments.get(1)),
+        coercions.toText(arguments.get(2)));
   }
 
   private Call bindFormat(BoundExpression date, BoundExpression format) {

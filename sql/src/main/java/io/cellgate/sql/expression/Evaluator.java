@@ -1,6 +1,7 @@
 package io.cellgate.sql.expression;
 
 import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.TypeKind;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a call, and decides which of its operands to evaluate. */
@@ -14,8 +15,36 @@ interface Evaluator {
     @Nullable Object apply(Call call, Object[] values);
   }
 
-  /** Returns an evaluator whose result is NULL if any operand is. */
-  static Evaluator propagateNull(Body body) {
+  /**
+   * Returns an evaluator whose result is NULL at the first operand that is. Later operands raise no
+   * warning or error. {@code operandOrder} lists all indexes, or is empty for left to right.
+   */
+  static Evaluator propagateNull(Body body, int... operandOrder) {
+    return (call, row, parameters) -> {
+      Object[] values = new Object[call.operands().size()];
+      for (int step = 0; step < values.length; step++) {
+        int index = operandOrder.length == 0 ? step : operandOrder[step];
+        Object value = call.evaluateOperand(index, row, parameters);
+        if (value == null) {
+          return null;
+        }
+        values[index] = value;
+      }
+      return body.apply(call, values);
+    };
+  }
+
+  /** As in MySQL, only DECIMAL arithmetic skips the operand after a NULL. */
+  static Evaluator createArithmetic(Body body) {
+    Evaluator onDecimals = propagateNull(body);
+    Evaluator onOthers = evaluateAllOperands(body);
+    return (call, row, parameters) ->
+        (call.type().kind() == TypeKind.DECIMAL ? onDecimals : onOthers)
+            .evaluate(call, row, parameters);
+  }
+
+  /** Returns an evaluator that evaluates every operand, and whose result is NULL if any is. */
+  static Evaluator evaluateAllOperands(Body body) {
     return (call, row, parameters) -> {
       Object[] values = new Object[call.operands().size()];
       boolean hasNull = false;

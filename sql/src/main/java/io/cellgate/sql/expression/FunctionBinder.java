@@ -121,12 +121,13 @@ final class FunctionBinder {
   private Call bindNullIf(Arguments arguments) {
     BoundExpression value = comparisons.countRepetition(arguments.get(0));
     if (value.isConstant()
-        && value.type().getFamily().isStringOrBytes()
         && arguments.get(1) instanceof ColumnSlot column
+        && (value.type().getFamily().isStringOrBytes()
+            || (value.type().unsigned() && !column.type().unsigned()))
         && (column.type().kind() == TypeKind.BIGINT || column.type().kind() == TypeKind.TIME)) {
       // MySQL can return the constant converted to the type of the column.
       throw SqlError.unsupported(
-          "NULLIF of a constant string and a BIGINT or TIME column; add a CAST");
+          "NULLIF of a string or unsigned constant and a BIGINT or TIME column; add a CAST");
     }
     // MySQL makes a date or time a string here.
     boolean isText = value.type().getFamily().isTemporal() || value.type().equals(SqlType.YEAR);
@@ -172,11 +173,15 @@ final class FunctionBinder {
         first.getFamily().isStringOrBytes()
             ? coercions.convertAll(operands, SqlType.ofString(first.collation()))
             : operands;
-    return bindCase(
-        comparisons.bindEqualities(compared).stream().map(comparisons::countRepetition).toList(),
-        IntStream.rangeClosed(1, operands.size())
-            .<BoundExpression>mapToObj(position -> Constant.of((long) position % operands.size()))
-            .toList());
+    Call position =
+        bindCase(
+            comparisons.bindEqualities(compared).stream()
+                .map(comparisons::countRepetition)
+                .toList(),
+            IntStream.rangeClosed(1, operands.size())
+                .<BoundExpression>mapToObj(index -> Constant.of((long) index % operands.size()))
+                .toList());
+    return new Call(position.operator(), IntegerDigits.createType(2), position.operands());
   }
 
   private Call bindStringComparison(Arguments arguments) {

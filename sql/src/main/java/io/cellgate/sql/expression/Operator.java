@@ -1,5 +1,7 @@
 package io.cellgate.sql.expression;
 
+import static io.cellgate.sql.expression.Evaluator.createArithmetic;
+import static io.cellgate.sql.expression.Evaluator.evaluateAllOperands;
 import static io.cellgate.sql.expression.Evaluator.propagateNull;
 import static io.cellgate.sql.expression.StringFunctions.acceptBytes;
 
@@ -36,6 +38,12 @@ public enum Operator {
   IN_SORTED(Logic::evaluateSortedIn),
   /** Pairs of a condition and its result, then the result if no condition is true. */
   CASE(Logic::evaluateCase),
+  /**
+   * The compared values of a long OR or CASE, then its {@link CandidateIndex}. Never sent to a
+   * node.
+   */
+  OR_INDEXED(CandidateIndex::evaluateOr),
+  CASE_INDEXED(CandidateIndex::evaluateCase),
   COALESCE(Logic::evaluateCoalesce),
   /** Its operand, which ONLY_FULL_GROUP_BY then accepts. */
   ANY_VALUE(Logic::evaluateCoalesce),
@@ -58,27 +66,35 @@ public enum Operator {
   /** CONVERT to a date or time that refuses a malformed value. */
   COMPARISON_CONVERT(propagateNull(Conversions::convertForComparison)),
 
+  /** The 64 bits of text in a bit operation. */
+  TEXT_TO_BITS(propagateNull(Conversions::convertTextToBits)),
+  /** A string that is refused as text. See {@link MalformedText}. */
+  MALFORMED_TEXT(propagateNull(MalformedText::requireValidText)),
   /** Its operand, which is refused unless it is an integer. */
   REQUIRE_INTEGER(propagateNull(Conversions::requireInteger)),
   /** A negative number, 0 or a positive number, by the order of JSON values. */
   JSON_COMPARE(propagateNull(JsonComparison::compare)),
 
+  /** Pairs of a value and whether it is descending, as bytes in that order. */
+  SORT_KEY(Concatenation::evaluateSortKey),
   ROUND_TO_SCALE(propagateNull(Conversions::roundToScale)),
 
-  ADD(propagateNull(Arithmetic::add)),
-  SUBTRACT(propagateNull(Arithmetic::subtract)),
-  MULTIPLY(propagateNull(Arithmetic::multiply)),
-  DIVIDE(propagateNull(Arithmetic::divide)),
+  ADD(createArithmetic(Arithmetic::add)),
+  SUBTRACT(createArithmetic(Arithmetic::subtract)),
+  MULTIPLY(createArithmetic(Arithmetic::multiply)),
+  DIVIDE(createArithmetic(Arithmetic::divide)),
   INTEGER_DIVIDE(propagateNull(Arithmetic::divideToInteger)),
-  MODULO(propagateNull(Arithmetic::getRemainder)),
+  MODULO(createArithmetic(Arithmetic::getRemainder)),
   NEGATE(propagateNull(Arithmetic::negate)),
   ABS(propagateNull(Arithmetic::getAbsoluteValue)),
   SIGN(propagateNull((_, values) -> (long) Numbers.toDecimal(values[0]).signum())),
-  ROUND(propagateNull((call, values) -> Arithmetic.round(call, values, RoundingMode.HALF_UP))),
-  TRUNCATE(propagateNull((call, values) -> Arithmetic.round(call, values, RoundingMode.DOWN))),
+  ROUND(
+      evaluateAllOperands((call, values) -> Arithmetic.round(call, values, RoundingMode.HALF_UP))),
+  TRUNCATE(
+      evaluateAllOperands((call, values) -> Arithmetic.round(call, values, RoundingMode.DOWN))),
   FLOOR(propagateNull((call, values) -> Arithmetic.round(call, values, RoundingMode.FLOOR))),
   CEILING(propagateNull((call, values) -> Arithmetic.round(call, values, RoundingMode.CEILING))),
-  POWER(propagateNull(Arithmetic::raiseToPower)),
+  POWER(evaluateAllOperands(Arithmetic::raiseToPower)),
   SQRT(propagateNull(Arithmetic::getSquareRoot)),
   EXP(propagateNull(Arithmetic::getExponential)),
   LN(Arithmetic.createLogarithm(StrictMath::log)),
@@ -94,14 +110,13 @@ public enum Operator {
   LOCATE(acceptBytes(StringSearch::locate)),
   FIND_IN_SET(acceptBytes(StringSearch::findInSet)),
   REPLACE(acceptBytes(StringSearch::replace)),
-  SUBSTRING_INDEX(acceptBytes(StringSearch::getSubstringByDelimiter)),
+  SUBSTRING_INDEX(acceptBytes(StringSearch::getSubstringByDelimiter, 0, 2, 1)),
   CONCAT(acceptBytes(StringFunctions::concatenate)),
   CONCAT_WS(StringFunctions::evaluateConcatWithSeparator),
   CHAR_LENGTH(
       acceptBytes((_, values) -> (long) StringFunctions.countCharacters((String) values[0]))),
   UPPER(acceptBytes(CaseMapping::mapCase)),
   LOWER(acceptBytes(CaseMapping::mapCase)),
-  /** A string, and the highest code point that it may have. */
   SUBSTRING(acceptBytes(StringFunctions::getSubstring)),
   LEFT(acceptBytes((_, values) -> StringFunctions.getPrefix((String) values[0], (Long) values[1]))),
   RIGHT(
@@ -109,9 +124,11 @@ public enum Operator {
   TRIM(acceptBytes((_, values) -> StringFunctions.trim(values, true, true))),
   LTRIM(acceptBytes((_, values) -> StringFunctions.trim(values, true, false))),
   RTRIM(acceptBytes((_, values) -> StringFunctions.trim(values, false, true))),
-  LPAD(acceptBytes((_, values) -> StringFunctions.pad(values, true))),
-  RPAD(acceptBytes((_, values) -> StringFunctions.pad(values, false))),
-  REPEAT(acceptBytes((_, values) -> StringFunctions.repeat((String) values[0], (Long) values[1]))),
+  LPAD(acceptBytes((_, values) -> StringFunctions.pad(values, true), 0, 2, 1)),
+  RPAD(acceptBytes((_, values) -> StringFunctions.pad(values, false), 0, 2, 1)),
+  REPEAT(
+      acceptBytes(
+          (_, values) -> StringFunctions.repeat((String) values[0], (Long) values[1]), 1, 0)),
   REVERSE(acceptBytes((_, values) -> new StringBuilder((String) values[0]).reverse().toString())),
   STRCMP(propagateNull(StringFunctions::compare)),
   ASCII(propagateNull(StringFunctions::getFirstByte)),
@@ -123,8 +140,10 @@ public enum Operator {
   /** The name of a {@link DateField}, then the date or time. */
   EXTRACT(propagateNull((_, values) -> DateField.valueOf((String) values[0]).getValue(values[1]))),
   /** The name of an {@link IntervalUnit}, the amount and the date. */
-  DATE_ADD(propagateNull(DateFunctions::addInterval)),
+  DATE_ADD(propagateNull(DateFunctions::addInterval, 0, 2, 1)),
   TIMESTAMPDIFF(propagateNull(DateFunctions::getDifference)),
+  /** Has the operands of TIMESTAMPDIFF. */
+  DATEDIFF(evaluateAllOperands(DateFunctions::getDifference)),
   TIMEDIFF(propagateNull(DateFunctions::getTimeDifference)),
   TRUNCATE_TIME(propagateNull(DateFunctions::truncateTime)),
   LAST_DAY(propagateNull(DateFunctions::getLastDay)),
@@ -132,6 +151,15 @@ public enum Operator {
   UNIX_TIMESTAMP(propagateNull(DateFunctions::toUnixTime)),
   FROM_UNIXTIME(propagateNull(DateFunctions::fromUnixTime)),
 
+  CONVERT_TZ(propagateNull(TimeZones::convert)),
+  TO_JSON(propagateNull(JsonConstruction::convertValue)),
+  TO_JSON_BOOLEAN(propagateNull((_, values) -> String.valueOf(Values.isTrue(values[0])))),
+  JSON_ARRAY(JsonConstruction::createArray),
+  JSON_OBJECT(JsonConstruction::createObject),
+  JSON_SET(JsonConstruction.createAssignment(true, true)),
+  JSON_INSERT(JsonConstruction.createAssignment(true, false)),
+  JSON_REPLACE(JsonConstruction.createAssignment(false, true)),
+  JSON_REMOVE(propagateNull(JsonConstruction::removeValues)),
   JSON_EXTRACT(propagateNull(JsonFunctions::extract)),
   JSON_UNQUOTE(propagateNull(JsonFunctions::unquote)),
   JSON_LENGTH(propagateNull(JsonFunctions::getLength)),

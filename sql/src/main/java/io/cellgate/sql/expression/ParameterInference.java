@@ -3,12 +3,15 @@ package io.cellgate.sql.expression;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Parameter;
+import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -23,8 +26,15 @@ import org.jspecify.annotations.Nullable;
 public final class ParameterInference {
   private static final SqlType DECIMAL = SqlType.ofDecimal(SqlType.MAX_SCALE);
 
+  /**
+   * Derived from a NULL literal. It is the only CHAR parameter, and MySQL describes it as bytes.
+   */
+  private static final SqlType STRING_BESIDE_NULL =
+      SqlType.ofString(TypeKind.CHAR, SqlType.MAX_VARCHAR_LENGTH, Collation.DEFAULT);
+
   private final @Nullable SqlType[] types;
   private final ParameterSignature.Mode[] modes;
+  private final Map<Integer, List<Integer>> siblings = new HashMap<>();
 
   public ParameterInference(int parameterCount) {
     types = new SqlType[parameterCount];
@@ -39,7 +49,12 @@ public final class ParameterInference {
   public ParameterSignature createSignature() {
     return new ParameterSignature(
         IntStream.range(0, types.length).<BoundExpression>mapToObj(this::getSlot).toList(),
-        List.of(modes));
+        List.of(modes),
+        Map.copyOf(siblings));
+  }
+
+  static boolean isDerivedFromNull(BoundExpression operand) {
+    return operand instanceof ParameterSlot && operand.type().kind() == STRING_BESIDE_NULL.kind();
   }
 
   void keepActualType(Parameter parameter) {
@@ -69,8 +84,17 @@ public final class ParameterInference {
       }
       boolean isNumeric = !getDefaultType(node).equals(SqlType.STRING);
       SqlType operandType =
-          isNumeric && type.getFamily().isTemporal() ? getDefaultType(node) : type;
-      getTypeOperands(node).forEach(operand -> assignType(operand, operandType));
+          isNumeric && (type.getFamily().isTemporal() || type.equals(SqlType.BYTES))
+              ? getDefaultType(node)
+              : type;
+      List<Expression> operands = getTypeOperands(node);
+      operands.forEach(operand -> assignType(operand, operandType));
+      List<Integer> indexes =
+          operands.stream()
+              .filter(Parameter.class::isInstance)
+              .map(operand -> ((Parameter) operand).index())
+              .toList();
+      indexes.forEach(index -> siblings.put(index, indexes));
     }
   }
 
@@ -79,6 +103,16 @@ public final class ParameterInference {
     assignType(node, getDefaultType(node));
     shareType(getTypeOperands(node), getType, node instanceof Expression.Binary);
     switch (node) {
+      case Expression.Unary(Expression.UnaryOperator operator, Parameter(int index))
+          when operator == Expression.UnaryOperator.NEGATE -> {
+        if (modes[index] == ParameterSignature.Mode.YEAR) {
+          // MySQL makes the negation unsigned.
+          throw SqlError.unsupported("a negated parameter beside YEAR(); add a CAST");
+        }
+        modes[index] = ParameterSignature.Mode.NEGATED;
+      }
+      case Expression.Unary unary when unary.operator() == Expression.UnaryOperator.BIT_NOT ->
+          assignType(unary.operand(), SqlType.BYTES);
       case Expression.Binary binary -> inferBinary(binary, getType);
       case Expression.In in ->
           shareRowTypes(
@@ -110,6 +144,16 @@ public final class ParameterInference {
         }
         shareType(operands, getType, true);
       }
+      case BIT_AND, BIT_OR, BIT_XOR -> {
+        if (operands.stream().allMatch(this::isUntyped)) {
+          operands.forEach(operand -> assignType(operand, SqlType.BYTES));
+        }
+        shareType(operands, getType, true);
+      }
+      case SHIFT_LEFT, SHIFT_RIGHT -> {
+        assignType(binary.left(), SqlType.BYTES);
+        assignType(binary.right(), SqlType.BIGINT);
+      }
       default -> operands.forEach(operand -> assignType(operand, SqlType.BIGINT));
     }
   }
@@ -123,6 +167,12 @@ public final class ParameterInference {
           getType.andThen(type -> type.getFamily() == TypeFamily.STRING ? SqlType.STRING : type),
           false);
     }
+    if (call.name().equals("NULLIF")
+        && arguments.size() == 2
+        && arguments.getFirst() instanceof Parameter(int index)
+        && arguments.getLast() instanceof Expression.Column) {
+      modes[index] = ParameterSignature.Mode.COLUMN_COLLATION;
+    }
     for (int index = 0; index < arguments.size(); index++) {
       Expression argument = arguments.get(index);
       if (call.name().equals("TIME") && isUntyped(argument)) {
@@ -131,7 +181,7 @@ public final class ParameterInference {
       assignType(
           argument instanceof Expression.Interval interval ? interval.amount() : argument,
           ArgumentTypes.getDefault(call, index));
-      if (argument instanceof Parameter parameter && call.name().equals("TIMEDIFF")) {
+      if (argument instanceof Parameter parameter && ArgumentTypes.acceptsAnyTime(call.name())) {
         inheritType(parameter);
       } else if (ArgumentTypes.countsCharacters(call.name())) {
         markOperands(argument, ParameterSignature.Mode.CHARACTERS);
@@ -180,7 +230,7 @@ public final class ParameterInference {
     operands.forEach(operand -> assignType(operand, shared));
   }
 
-  private boolean isUntyped(Expression node) {
+  boolean isUntyped(Expression node) {
     if (node instanceof Parameter(int index)) {
       return types[index] == null;
     }
@@ -203,10 +253,17 @@ public final class ParameterInference {
                   caseNode.branches().stream().map(Expression.When::result),
                   Stream.ofNullable(caseNode.otherwise()))
               .toList();
+      case Expression.Aggregate(Expression.AggregateFunction function, _, Expression argument)
+          when argument != null
+              && getDefaultType(argument).equals(SqlType.STRING)
+              && (function == Expression.AggregateFunction.MIN
+                  || function == Expression.AggregateFunction.MAX) ->
+          List.of(argument);
       case Expression.Call(String name, List<Expression> arguments) ->
           switch (name) {
             case "IF" -> arguments.stream().skip(1).toList();
             case "COALESCE",
+                "ANY_VALUE",
                 "IFNULL",
                 "NULLIF",
                 "GREATEST",
@@ -238,7 +295,7 @@ public final class ParameterInference {
       case INTEGER -> SqlType.ofInteger(TypeKind.BIGINT, type.unsigned());
       case DECIMAL -> DECIMAL;
       case FLOATING_POINT -> SqlType.DOUBLE;
-      case NULL -> SqlType.STRING;
+      case NULL -> STRING_BESIDE_NULL;
       case STRING ->
           type.kind() == TypeKind.JSON ? type : SqlType.ofString(type.collation().getSuperset());
       case BYTES -> SqlType.BYTES;

@@ -17,8 +17,10 @@ import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,9 @@ public final class ParameterSignature {
   private final List<BoundExpression> slots;
   private final List<Mode> modes;
 
+  /** By index, the parameters of the same operator, if it has no other source of a type. */
+  private final Map<Integer, List<Integer>> siblings;
+
   /** How a parameter gets its type. */
   enum Mode {
     DERIVED,
@@ -44,6 +49,10 @@ public final class ParameterSignature {
     CHARACTERS,
     /** DERIVED inside TIME(), where a DATE fits too. */
     TIME_PART,
+    /** DERIVED from a column, whose collation it then has with the column's coercibility. */
+    COLUMN_COLLATION,
+    /** DERIVED, as the operand of a negation, whose result is signed. */
+    NEGATED,
     /** An assigned value or a row count, which is used as it was sent. */
     ACTUAL
   }
@@ -56,9 +65,11 @@ public final class ParameterSignature {
   public record Binding(
       @Nullable Object[] values, List<BoundExpression> expressions, boolean usesDerivedTypes) {}
 
-  ParameterSignature(List<BoundExpression> slots, List<Mode> modes) {
+  ParameterSignature(
+      List<BoundExpression> slots, List<Mode> modes, Map<Integer, List<Integer>> siblings) {
     this.slots = slots;
     this.modes = modes;
+    this.siblings = siblings;
   }
 
   /** Returns a value that a client sent as a value of an expression. */
@@ -80,6 +91,13 @@ public final class ParameterSignature {
         usesDerivedTypes &= acceptsYear(value);
       } else if (value != null && (mode != Mode.ACTUAL || isParsedBeforeAssignment(type, value))) {
         value = isText(value) ? parseText(type, value) : value;
+        if (value instanceof Number && type.getFamily().isTemporal() && mode != Mode.INHERITED) {
+          Object number = requireNonNull(toValue(value));
+          boolean isDate =
+              type.getFamily() == TypeFamily.DATETIME
+                  && Temporals.isDateWithoutTime(TextFormat.toText(number));
+          value = convertToTemporal(isDate ? SqlType.DATE : type, number);
+        }
         values[index] = value;
         usesDerivedTypes &=
             mode == Mode.INHERITED
@@ -92,10 +110,15 @@ public final class ParameterSignature {
     List<BoundExpression> changedSlots = null;
     for (int index = 0; index < values.length; index++) {
       Object value = values[index];
+      if (usesDerivedTypes && isAssignedToString(index)) {
+        value = truncateToSeconds(value);
+      }
       BoundExpression expression =
           value == null ? slots.get(index) : bindValue(index, value, usesDerivedTypes);
       if (value == null && modes.get(index) == Mode.ACTUAL) {
         expression = new ParameterSlot(index, SqlType.NULL);
+      } else if (value == null && !usesDerivedTypes) {
+        expression = bindNullBySiblings(index, parameters);
       }
       if (!expression.equals(slots.get(index))) {
         changedSlots = changedSlots == null ? new ArrayList<>(slots) : changedSlots;
@@ -121,7 +144,7 @@ public final class ParameterSignature {
         newModes.set(index, mode == Mode.YEAR ? Mode.DERIVED : mode);
       }
     }
-    return new ParameterSignature(newSlots, newModes);
+    return new ParameterSignature(newSlots, newModes, siblings);
   }
 
   /**
@@ -148,11 +171,52 @@ public final class ParameterSignature {
             : type.kind() == TypeKind.TIME && Temporals.hasDatePart(text));
   }
 
+  /** When the other parameters take the types of their values, NULL derives its type from them. */
+  private BoundExpression bindNullBySiblings(int index, @Nullable Object[] parameters) {
+    for (int sibling : siblings.getOrDefault(index, List.of())) {
+      Object value = parameters[sibling];
+      if (value != null) {
+        return isText(value) ? slots.get(index) : new ParameterSlot(index, getActualType(value));
+      }
+    }
+    return slots.get(index);
+  }
+
+  private boolean isAssignedToString(int index) {
+    return modes.get(index) == Mode.ACTUAL && slots.get(index).type().getFamily().isStringOrBytes();
+  }
+
+  /** MySQL formats an assigned time with the fractional digits of the derived type. */
+  private static @Nullable Object truncateToSeconds(@Nullable Object value) {
+    return switch (value) {
+      case LocalDateTime dateTime -> dateTime.truncatedTo(ChronoUnit.SECONDS);
+      case Duration time -> time.truncatedTo(ChronoUnit.SECONDS);
+      case null, default -> value;
+    };
+  }
+
   private BoundExpression bindValue(int index, Object value, boolean usesDerivedTypes) {
     SqlType derived = slots.get(index).type();
     Mode mode = modes.get(index);
-    if (mode == Mode.ACTUAL) {
+    boolean hasTime = value instanceof LocalDateTime || value instanceof Duration;
+    if (mode == Mode.ACTUAL && !(hasTime && !usesDerivedTypes && isAssignedToString(index))) {
       return new ParameterSlot(index, SqlType.ofValue(toValue(value)));
+    }
+    if (mode == Mode.NEGATED && value instanceof BigInteger unsigned) {
+      if (usesDerivedTypes ? derived.unsigned() : unsigned.bitLength() == Long.SIZE) {
+        // MySQL reports an overflow.
+        throw SqlError.unsupported("negating the unsigned parameter " + value + "; add a CAST");
+      }
+      return usesDerivedTypes ? slots.get(index) : new ParameterSlot(index, SqlType.BIGINT);
+    }
+    if (mode == Mode.COLUMN_COLLATION
+        && !usesDerivedTypes
+        && derived.getFamily() == TypeFamily.STRING
+        && isText(value)) {
+      // MySQL then keeps the column's collation, but with the coercibility of a literal.
+      throw SqlError.unsupported(
+          "NULLIF of a parameter and a string column while another parameter has an unexpected"
+              + " type; add a CAST");
     }
     if (mode == Mode.INHERITED || !usesDerivedTypes) {
       return new ParameterSlot(index, getActualType(value));
@@ -175,6 +239,9 @@ public final class ParameterSignature {
       throw SqlError.unsupported(
           "a binary parameter with non-ASCII text in this function; send a string");
     }
+    if (mode == Mode.COLUMN_COLLATION && !isBytes && derived.kind() == TypeKind.VARCHAR) {
+      return Call.of(Operator.CAST, derived, new ParameterSlot(index, getActualType(value)));
+    }
     return isBytes ? new ParameterSlot(index, SqlType.BYTES) : slots.get(index);
   }
 
@@ -189,15 +256,17 @@ public final class ParameterSignature {
       case FLOATING_POINT -> Numbers.toDouble(value);
       case STRING -> TextFormat.toText(value);
       case BYTES -> TextFormat.toBytes(value);
-      case DATETIME, TIME -> {
-        Object temporal = Temporals.convert(type, value);
-        if (temporal == null) {
-          throw SqlError.unsupported(
-              "the parameter " + Assignment.quote(value) + " as a " + type.kind());
-        }
-        yield temporal;
-      }
+      case DATETIME, TIME -> convertToTemporal(type, value);
     };
+  }
+
+  private static Object convertToTemporal(SqlType type, Object value) {
+    Object temporal = Temporals.convert(type, value);
+    if (temporal == null) {
+      throw SqlError.unsupported(
+          "the parameter " + Assignment.quote(value) + " as a " + type.kind());
+    }
+    return temporal;
   }
 
   private static boolean isText(Object value) {
@@ -211,6 +280,9 @@ public final class ParameterSignature {
       return value;
     }
     String text = TextFormat.toText(value);
+    if (family == TypeFamily.TIME && Conversions.hasIsoSeparator(text)) {
+      return value;
+    }
     if (family.isTemporal()) {
       SqlType parsedType =
           family == TypeFamily.TIME && !Temporals.hasDatePart(text)

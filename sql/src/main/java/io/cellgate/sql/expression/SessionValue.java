@@ -13,6 +13,8 @@ public enum SessionValue {
   USER,
   VERSION,
   CONNECTION_ID,
+  GROUP_CONCAT_MAX_LEN,
+  CTE_MAX_RECURSION_DEPTH,
 
   /** {@code @@position_token}, which follows most writes and so needs a cacheable plan. */
   POSITION_TOKEN;
@@ -21,7 +23,7 @@ public enum SessionValue {
     return switch (this) {
       case NOW -> Coercions.PRECISE_DATETIME;
       case LAST_INSERT_ID, CONNECTION_ID -> SqlType.UNSIGNED_BIGINT;
-      case ROW_COUNT, FOUND_ROWS -> SqlType.BIGINT;
+      case ROW_COUNT, FOUND_ROWS, GROUP_CONCAT_MAX_LEN, CTE_MAX_RECURSION_DEPTH -> SqlType.BIGINT;
       case DATABASE, USER, VERSION, POSITION_TOKEN -> SqlType.STRING;
     };
   }

@@ -24,12 +24,14 @@ final class StringFunctions {
   private StringFunctions() {}
 
   /** Runs {@code body} on binary strings too, by presenting each byte as one character. */
-  static Evaluator acceptBytes(Evaluator.Body body) {
-    return Evaluator.propagateNull((call, values) -> {
-      Arrays.setAll(values, index -> decodeBytes(values[index]));
-      Object result = body.apply(call, values);
-      return result instanceof String text ? encodeResult(call, text) : result;
-    });
+  static Evaluator acceptBytes(Evaluator.Body body, int... operandOrder) {
+    return Evaluator.propagateNull(
+        (call, values) -> {
+          Arrays.setAll(values, index -> decodeBytes(values[index]));
+          Object result = body.apply(call, values);
+          return result instanceof String text ? encodeResult(call, text) : result;
+        },
+        operandOrder);
   }
 
   static Object concatenate(Call call, Object[] values) {

@@ -2,9 +2,11 @@ package io.cellgate.sql.metadata;
 
 import io.cellgate.sql.catalog.Database;
 import io.cellgate.sql.catalog.RowIdColumn;
+import io.cellgate.sql.parser.Keywords;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.IndexOptions;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
@@ -13,11 +15,15 @@ import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import java.util.HexFormat;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Prints the statements that recreate a database or table, here or in MySQL. */
 final class CreateStatements {
+  /** cellgate runs this comment, and MySQL skips it, so a dump loads into both. */
+  private static final String GLOBAL_COMMENT = "/*!" + Keywords.EXTENSION_VERSION + " GLOBAL */";
+
   private CreateStatements() {}
 
   static String formatDatabase(Database database, boolean ifNotExists) {
@@ -67,6 +73,9 @@ final class CreateStatements {
     if (column.defaultKind() == DefaultKind.CURRENT_TIMESTAMP) {
       return formatCurrentTimestamp(column.type());
     }
+    if (column.defaultKind() == DefaultKind.EXPRESSION) {
+      return (String) column.defaultValue();
+    }
     return switch (column.defaultValue()) {
       case null -> null;
       case byte[] bytes ->
@@ -113,9 +122,18 @@ final class CreateStatements {
     if (defaultText != null) {
       boolean literal =
           column.defaultKind() == DefaultKind.CURRENT_TIMESTAMP
+              || column.defaultKind() == DefaultKind.EXPRESSION
               || type.kind() == TypeKind.BIT
               || (type.getFamily() == TypeFamily.BYTES && !defaultText.isEmpty());
-      text.append(" DEFAULT ").append(literal ? defaultText : quoteString(defaultText));
+      // Earlier releases stored literal defaults for these types, which MySQL takes only as
+      // expressions.
+      boolean isExpression =
+          column.defaultKind() == DefaultKind.EXPRESSION
+              || type.kind() == TypeKind.TEXT
+              || type.kind() == TypeKind.BLOB
+              || type.kind() == TypeKind.JSON;
+      String value = literal ? defaultText : quoteString(defaultText);
+      text.append(" DEFAULT ").append(isExpression ? "(" + value + ")" : value);
     } else if (column.nullable()
         && column.hasDefault()
         && type.kind() != TypeKind.TEXT
@@ -139,9 +157,15 @@ final class CreateStatements {
         index.isPrimary()
             ? "PRIMARY KEY"
             : (index.unique() ? "UNIQUE KEY " : "KEY ") + quoteIdentifier(index.name());
-    return index.columns().stream()
-        .map(column -> quoteColumn(table, column))
-        .collect(Collectors.joining(",", prefix + " (", ")"));
+    IndexOptions options = index.options();
+    return IntStream.range(0, index.columns().size())
+            .mapToObj(part ->
+                quoteColumn(table, index.columns().get(part))
+                    + (options.isDescending(part) ? " DESC" : ""))
+            .collect(Collectors.joining(",", prefix + " (", ")"))
+        + (options.namesAlgorithm() ? " USING BTREE" : "")
+        + (options.comment().isEmpty() ? "" : " COMMENT " + quoteString(options.comment()))
+        + (options.global() ? " " + GLOBAL_COMMENT : "");
   }
 
   private static String quoteString(String text) {

@@ -58,9 +58,7 @@ final class InformationSchema {
           TRIGGER_CATALOG TRIGGER_SCHEMA TRIGGER_NAME EVENT_MANIPULATION EVENT_OBJECT_CATALOG
           EVENT_OBJECT_SCHEMA EVENT_OBJECT_TABLE #ACTION_ORDER ACTION_STATEMENT ACTION_TIMING CREATED
           SQL_MODE DEFINER
-          """,
-          "VIEWS",
-          "TABLE_CATALOG TABLE_SCHEMA TABLE_NAME VIEW_DEFINITION CHECK_OPTION IS_UPDATABLE DEFINER SECURITY_TYPE");
+          """);
 
   private static final NavigableMap<String, Function<Catalog, MetadataTable>> TABLES =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -68,8 +66,10 @@ final class InformationSchema {
   static {
     EMPTY_TABLES.forEach((name, columns) -> TABLES.put(name, _ -> new MetadataTable(columns)));
     TABLES.put("SCHEMATA", InformationSchema::describeDatabases);
-    TABLES.put("TABLES", catalog -> SchemaTables.describeTables(catalog, getAllTables(catalog)));
-    TABLES.put("COLUMNS", catalog -> SchemaTables.describeColumns(getAllTables(catalog)));
+    TABLES.put(
+        "TABLES", catalog -> SchemaTables.describeTables(catalog, getAllTablesAndViews(catalog)));
+    TABLES.put("VIEWS", ViewTables::describeViews);
+    TABLES.put("COLUMNS", catalog -> SchemaTables.describeColumns(getAllTablesAndViews(catalog)));
     TABLES.put("STATISTICS", catalog -> SchemaTables.describeIndexes(getAllTables(catalog)));
     TABLES.put(
         "TABLE_CONSTRAINTS", catalog -> SchemaTables.describeConstraints(getAllTables(catalog)));
@@ -169,6 +169,12 @@ final class InformationSchema {
   static List<TableDefinition> getAllTables(Catalog catalog) {
     return catalog.getDatabases().stream()
         .flatMap(database -> catalog.getTables(database.name()).stream())
+        .toList();
+  }
+
+  private static List<TableDefinition> getAllTablesAndViews(Catalog catalog) {
+    return catalog.getDatabases().stream()
+        .flatMap(database -> catalog.getTablesAndViews(database.name()).stream())
         .toList();
   }
 }

@@ -1,11 +1,10 @@
 package io.cellgate.sql.metadata;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
+import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.schema.TableDefinition;
@@ -20,7 +19,9 @@ public final class MetadataQueries {
   public static boolean isMetadataQuery(Statement statement, @Nullable String currentDatabase) {
     return statement instanceof ShowStatement
         || (statement instanceof Select select
-            && readsInformationSchema(select.from(), currentDatabase));
+            && (readsInformationSchema(select.from(), currentDatabase)
+                || select.extensions().nested().tables().stream()
+                    .anyMatch(name -> isInInformationSchema(name, currentDatabase))));
   }
 
   /** Returns whether the result has the next AUTO_INCREMENT values of {@link #findShownTables}. */
@@ -55,22 +56,22 @@ public final class MetadataQueries {
               .toInline("result"));
     }
     Select select = (Select) statement;
-    TableSource from = replaceTables(requireNonNull(select.from()), catalog, currentDatabase);
-    // Dump tools and drivers filter the tables of features that we lack with subqueries, which the
-    // planner refuses. A filter on no rows has no effect.
-    Expression where = isEmpty(from) ? null : select.where();
-    return new Select(
-        select.distinct(),
-        select.items(),
-        from,
-        where,
-        select.groupBy(),
-        select.having(),
-        select.orderBy(),
-        select.limit(),
-        select.offset(),
-        select.lock(),
-        select.maxExecutionMillis());
+    if (select.from() == null) {
+      return select;
+    }
+    TableSource from = replaceTables(select.from(), catalog, currentDatabase);
+    // Dump tools and drivers filter the tables of features that we lack by columns and functions
+    // that we lack too. A filter on no rows has no effect.
+    return select.withFrom(from, isEmpty(from) ? null : select.where());
+  }
+
+  /** Returns the rows of a table of information_schema. */
+  public static TableSource.Inline readTable(String name, String alias, Catalog catalog) {
+    return InformationSchema.createTable(name, catalog).toInline(alias);
+  }
+
+  private static boolean isInInformationSchema(TableName name, @Nullable String currentDatabase) {
+    return Catalog.isInformationSchema(name.database() == null ? currentDatabase : name.database());
   }
 
   private static Select rewriteShow(ShowStatement show, TableSource.Inline rows) {
@@ -94,9 +95,7 @@ public final class MetadataQueries {
   private static boolean readsInformationSchema(
       @Nullable TableSource source, @Nullable String currentDatabase) {
     return switch (source) {
-      case TableSource.Table table ->
-          Catalog.isInformationSchema(
-              table.name().database() == null ? currentDatabase : table.name().database());
+      case TableSource.Table table -> isInInformationSchema(table.name(), currentDatabase);
       case TableSource.Join join ->
           readsInformationSchema(join.left(), currentDatabase)
               || readsInformationSchema(join.right(), currentDatabase);
@@ -121,15 +120,18 @@ public final class MetadataQueries {
       TableSource source, Catalog catalog, @Nullable String currentDatabase) {
     return switch (source) {
       case TableSource.Table table when readsInformationSchema(table, currentDatabase) ->
-          InformationSchema.createTable(table.name().name(), catalog)
-              .toInline(Objects.requireNonNullElse(table.alias(), table.name().name()));
+          readTable(
+              table.name().name(),
+              Objects.requireNonNullElse(table.alias(), table.name().name()),
+              catalog);
       case TableSource.Join join ->
           new TableSource.Join(
               join.type(),
               replaceTables(join.left(), catalog, currentDatabase),
               replaceTables(join.right(), catalog, currentDatabase),
               join.condition(),
-              join.usingColumns());
+              join.usingColumns(),
+              join.natural());
       default -> source;
     };
   }
@@ -138,8 +140,8 @@ public final class MetadataQueries {
     return switch (source) {
       case TableSource.Inline inline -> inline.rows().isEmpty();
       case TableSource.Join join ->
-          isEmpty(join.left())
-              || (join.type() == TableSource.JoinType.INNER && isEmpty(join.right()));
+          (join.type() != TableSource.JoinType.RIGHT && isEmpty(join.left()))
+              || (join.type() != TableSource.JoinType.LEFT && isEmpty(join.right()));
       default -> false;
     };
   }

@@ -30,6 +30,10 @@ final class SchemaTables {
             CREATE_TIME UPDATE_TIME CHECK_TIME TABLE_COLLATION #CHECKSUM CREATE_OPTIONS TABLE_COMMENT
             """);
     for (TableDefinition table : tables) {
+      if (catalog.findView(table.database(), table.name()) != null) {
+        result.addRow(ViewTables.createTableRow(table));
+        continue;
+      }
       result.addRow(
           CATALOG_NAME,
           table.database(),
@@ -116,7 +120,7 @@ final class SchemaTables {
     for (TableDefinition table : tables) {
       for (IndexDefinition index : RowIdColumn.getVisibleIndexes(table)) {
         for (int part = 0; part < index.columns().size(); part++) {
-          ColumnDefinition column = table.columns().get(index.columns().get(part));
+          ColumnDefinition column = index.getColumn(table, index.columns().get(part));
           result.addRow(
               CATALOG_NAME,
               table.database(),
@@ -126,14 +130,14 @@ final class SchemaTables {
               index.name(),
               part + 1,
               column.name(),
-              "A",
+              index.options().isDescending(part) ? "D" : "A",
               0,
               null,
               null,
               column.nullable() ? "YES" : "",
               "BTREE",
-              index.readable() ? "" : "unfinished",
-              "",
+              index.readable() ? (index.isGlobal(table) ? "global" : "") : "unfinished",
+              index.options().comment(),
               index.readable() ? "YES" : "NO",
               null);
         }
@@ -234,10 +238,15 @@ final class SchemaTables {
   }
 
   private static String getColumnKey(TableDefinition table, int column) {
-    if (table.getPrimaryKey().columns().contains(column)) {
+    // Without a primary key, MySQL shows the first unique key that has no nullable column as one.
+    if (getUniqueKeys(table).stream()
+        .limit(1)
+        .anyMatch(index -> index.getRank(table) == 0 && index.columns().contains(column))) {
       return "PRI";
     }
-    // A unique key includes the shard key, which is in the primary key, so none is marked UNI.
+    if (getUniqueKeys(table).stream().anyMatch(index -> index.columns().equals(List.of(column)))) {
+      return "UNI";
+    }
     return table.indexes().stream()
             .anyMatch(index -> index.readable() && index.columns().getFirst() == column)
         ? "MUL"
@@ -249,7 +258,8 @@ final class SchemaTables {
     if (column.autoIncrement()) {
       attributes.add("auto_increment");
     }
-    if (column.defaultKind() == DefaultKind.CURRENT_TIMESTAMP) {
+    if (column.defaultKind() == DefaultKind.CURRENT_TIMESTAMP
+        || column.defaultKind() == DefaultKind.EXPRESSION) {
       attributes.add("DEFAULT_GENERATED");
     }
     if (column.onUpdateCurrentTimestamp()) {

@@ -11,6 +11,7 @@ import io.cellgate.sql.ast.TableSource.InlineColumn;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.Database;
+import io.cellgate.sql.catalog.View;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import java.util.List;
@@ -26,7 +27,7 @@ record ShowResults(
           InformationSchema.describeDatabases(catalog).project("Database=SCHEMA_NAME");
       case TABLES -> listTables();
       case TABLE_STATUS ->
-          SchemaTables.describeTables(catalog, catalog.getTables(getDatabaseName()))
+          SchemaTables.describeTables(catalog, catalog.getTablesAndViews(getDatabaseName()))
               .project(
                   """
                   Name=TABLE_NAME Engine Version Row_format Rows=TABLE_ROWS Avg_row_length Data_length
@@ -59,8 +60,15 @@ record ShowResults(
             database.name(),
             CreateStatements.formatDatabase(database, show.subject() != Subject.CREATE_DATABASE));
       }
-      case CREATE_TABLE -> {
+      case CREATE_TABLE, CREATE_VIEW -> {
+        View view = findView();
+        if (view != null) {
+          yield ViewTables.describeDefinition(view);
+        }
         TableDefinition table = getTable();
+        if (show.subject() == Subject.CREATE_VIEW) {
+          throw Catalog.createWrongTypeError(table.database(), table.name(), "VIEW");
+        }
         yield MetadataTable.ofRow(
             List.of("Table", "Create Table"),
             table.name(),
@@ -99,10 +107,15 @@ record ShowResults(
     for (String name :
         system
             ? InformationSchema.getTableNames()
-            : catalog.getTables(database).stream().map(TableDefinition::name).toList()) {
+            : catalog.getTablesAndViews(database).stream().map(TableDefinition::name).toList()) {
       result.addRow(
           show.full()
-              ? new Object[] {name, system ? "SYSTEM VIEW" : "BASE TABLE"}
+              ? new Object[] {
+                name,
+                system
+                    ? "SYSTEM VIEW"
+                    : catalog.findView(database, name) == null ? "BASE TABLE" : "VIEW"
+              }
               : new Object[] {name});
     }
     return result;
@@ -142,8 +155,16 @@ record ShowResults(
     return catalog.isVirtual(name) ? name : catalog.getDatabase(name).name();
   }
 
+  private @Nullable View findView() {
+    return catalog.findView(
+        Catalog.resolveDatabaseName(show.database(), currentDatabase), requireNonNull(show.name()));
+  }
+
   private TableDefinition getTable() {
-    return catalog.getTable(
-        new TableName(show.database(), requireNonNull(show.name())), currentDatabase);
+    View view = findView();
+    return view != null
+        ? view.shape()
+        : catalog.getTable(
+            new TableName(show.database(), requireNonNull(show.name())), currentDatabase);
   }
 }

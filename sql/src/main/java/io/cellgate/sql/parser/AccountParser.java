@@ -28,7 +28,10 @@ final class AccountParser {
       return new DdlStatement.CreateUser(parseUser(), ifNotExists, parsePassword());
     } else if (tokens.accept("ALTER", "USER")) {
       boolean ifExists = tokens.accept("IF", "EXISTS");
-      return new DdlStatement.AlterUser(parseUserOrSelf(), ifExists, parsePassword());
+      String user = parseUserOrSelf();
+      return tokens.accept("SET")
+          ? parseDefault(user, ifExists)
+          : new DdlStatement.AlterUser(user, ifExists, parsePassword());
     } else if (tokens.accept("SET", "PASSWORD")) {
       String user = tokens.accept("FOR") ? parseUserOrSelf() : null;
       tokens.expect("=");
@@ -63,6 +66,20 @@ final class AccountParser {
           "an account that is restricted to a host; use 'user'@'%' or 'user'");
     }
     return user;
+  }
+
+  private DdlStatement parseDefault(@Nullable String user, boolean ifExists) {
+    String variable = tokens.readLowerCaseName();
+    tokens.expect("=");
+    return new DdlStatement.SetUserDefault(
+        user, ifExists, variable, tokens.accept("DEFAULT") ? null : parseValueText());
+  }
+
+  private String parseValueText() {
+    return switch (tokens.getType()) {
+      case INTEGER, DECIMAL -> String.valueOf(tokens.readConstant(tokens.getType()).value());
+      default -> tokens.readName();
+    };
   }
 
   private byte[] parsePassword() {

@@ -68,7 +68,7 @@ public final class ConvertedText {
                   .map(item -> ((Select.Output) item).expression()),
               findCompared(select.where()));
       case Select select -> findCompared(select.where());
-      case Statement.Explain(Statement explained) -> findValues(explained);
+      case Statement.Explain explain -> findValues(explain.statement());
       default -> Stream.empty();
     };
   }

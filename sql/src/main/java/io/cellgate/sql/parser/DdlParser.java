@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class DdlParser {
   private final Tokens tokens;
   private final TableElementParser elements;
+  private boolean requiresInstant;
 
   DdlParser(Tokens tokens, ExpressionParser expressions) {
     this.tokens = tokens;
@@ -45,7 +46,9 @@ final class DdlParser {
   }
 
   private DdlStatement parseCreate() {
-    tokens.refuse("OR", "CREATE OR REPLACE");
+    if (ViewParser.isAtView(tokens)) {
+      return ViewParser.parseView(tokens, false);
+    }
     if (tokens.acceptAny("DATABASE", "SCHEMA")) {
       boolean ifNotExists = acceptIfNotExists();
       return new DdlStatement.CreateDatabase(
@@ -60,13 +63,13 @@ final class DdlParser {
     }
     boolean ifNotExists = acceptIfNotExists();
     String name = tokens.readIdentifier();
-    elements.skipIndexOptions();
+    KeyParser keyParser = new KeyParser(tokens);
+    keyParser.parseOptions();
     tokens.expect("ON");
     TableName table = tokens.readTableName();
-    KeySpec key = new KeySpec(kind, name, elements.parseKeyColumns());
+    KeySpec key = keyParser.parseColumnsAndOptions(kind, name);
     skipExecutionOptions();
-    return new DdlStatement.AlterTable(
-        table, false, List.of(new DdlStatement.AddKey(key, ifNotExists)));
+    return createAlterTable(table, false, List.of(new DdlStatement.AddKey(key, ifNotExists)));
   }
 
   private DdlStatement parseCreateTable() {
@@ -112,7 +115,10 @@ final class DdlParser {
       throw SqlError.unsupported("a shard key other than one column");
     }
     if (tokens.accept("PARTITIONS")) {
-      tokens.readConstant(TokenType.INTEGER);
+      if (tokens.readInteger(Long.MAX_VALUE) == 0) {
+        throw SqlError.NO_PARTITIONS.toException(
+            "Number of partitions = 0 is not an allowed value");
+      }
     }
     tokens.refuse("(", "partition definitions");
     return column;
@@ -130,11 +136,13 @@ final class DdlParser {
       skipExecutionOptions();
       return new DdlStatement.AlterTable(table, false, List.of(dropKey));
     }
-    tokens.expectAny("TABLE", "TABLES");
+    boolean isView = tokens.expectAny("TABLE", "TABLES", "VIEW").equals("VIEW");
     boolean ifExists = acceptIfExists();
     List<TableName> tables = tokens.readList(tokens::readTableName);
     tokens.acceptAny("RESTRICT", "CASCADE");
-    return new DdlStatement.DropTables(tables, ifExists);
+    return isView
+        ? new DdlStatement.DropViews(tables, ifExists)
+        : new DdlStatement.DropTables(tables, ifExists);
   }
 
   private Alteration parseDropKey(boolean isConstraint) {
@@ -143,6 +151,9 @@ final class DdlParser {
   }
 
   private DdlStatement parseAlter() {
+    if (ViewParser.isAtView(tokens)) {
+      return ViewParser.parseView(tokens, true);
+    }
     if (tokens.acceptAny("DATABASE", "SCHEMA")) {
       String name =
           tokens.isAtIdentifier() && !tokens.isAt("CHARSET") ? tokens.readIdentifier() : null;
@@ -155,7 +166,17 @@ final class DdlParser {
     do {
       parseAlteration(alterations);
     } while (tokens.accept(","));
-    return new DdlStatement.AlterTable(table, ifExists, List.copyOf(alterations));
+    return createAlterTable(table, ifExists, List.copyOf(alterations));
+  }
+
+  /** ALGORITHM = INSTANT asks for an error instead of a change that reads every row. */
+  private DdlStatement createAlterTable(
+      TableName table, boolean ifExists, List<Alteration> alterations) {
+    if (requiresInstant && alterations.stream().anyMatch(DdlStatement.AddKey.class::isInstance)) {
+      throw SqlError.ALGORITHM_NOT_SUPPORTED.toException(
+          "ALGORITHM=INSTANT is not supported for this operation. Try ALGORITHM=COPY/INPLACE.");
+    }
+    return new DdlStatement.AlterTable(table, ifExists, alterations);
   }
 
   private void parseAlteration(List<Alteration> alterations) {
@@ -191,6 +212,7 @@ final class DdlParser {
       skipExecutionOptions();
     } else if (tokens.acceptAny("DISABLE", "ENABLE")) {
       tokens.expect("KEYS");
+      alterations.add(new DdlStatement.ToggleKeys());
     } else {
       int firstIndex = tokens.getIndex();
       alterations.add(new DdlStatement.SetOptions(elements.parseOptions()));
@@ -240,6 +262,7 @@ final class DdlParser {
   private void skipExecutionOptions() {
     while (tokens.acceptAny("ALGORITHM", "LOCK")) {
       tokens.accept("=");
+      requiresInstant |= tokens.isAt("INSTANT");
       tokens.expectAny("DEFAULT", "INSTANT", "INPLACE", "COPY", "NONE", "SHARED", "EXCLUSIVE");
     }
   }

@@ -2,15 +2,12 @@ package io.cellgate.sql.parser;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.BinaryOperator;
 import io.cellgate.sql.ast.Expression.UnaryOperator;
-import io.cellgate.sql.ast.Select;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /** Parses operators by precedence climbing. {@link OperandParser} parses what they apply to. */
 final class ExpressionParser {
@@ -60,12 +57,14 @@ final class ExpressionParser {
 
   private final Tokens tokens;
   private final DepthLimit depthLimit;
+  private final QueryParser queries;
   private final OperandParser operands;
 
-  ExpressionParser(Tokens tokens, DepthLimit depthLimit, Supplier<Select> parseSelect) {
+  ExpressionParser(Tokens tokens, DepthLimit depthLimit, QueryParser queries) {
+    this.queries = queries;
     this.tokens = tokens;
     this.depthLimit = depthLimit;
-    this.operands = new OperandParser(tokens, this, parseSelect);
+    this.operands = new OperandParser(tokens, this, queries);
   }
 
   OperandParser getOperandParser() {
@@ -147,7 +146,7 @@ final class ExpressionParser {
     }
     BinaryOperator operator = requireNonNull(BINARY_OPERATORS.get(tokens.advance())).operator();
     if (tokens.isAt("ALL", "(") || tokens.isAt("ANY", "(") || tokens.isAt("SOME", "(")) {
-      throw SqlError.unsupported("subqueries");
+      return parseQuantified(operator, left);
     }
     Expression right = parseAbove(precedence);
     if (right instanceof Expression.Interval && precedence == Precedence.ADDITION) {
@@ -158,6 +157,22 @@ final class ExpressionParser {
       return new Expression.Call("DATE_ADD", List.of(right, left));
     }
     return new Expression.Binary(operator, left, right);
+  }
+
+  private Expression parseQuantified(BinaryOperator operator, Expression operand) {
+    BinaryOperator opposite =
+        switch (operator) {
+          case EQUAL -> BinaryOperator.NOT_EQUAL;
+          case NOT_EQUAL -> BinaryOperator.EQUAL;
+          case LESS -> BinaryOperator.GREATER_OR_EQUAL;
+          case LESS_OR_EQUAL -> BinaryOperator.GREATER;
+          case GREATER -> BinaryOperator.LESS_OR_EQUAL;
+          case GREATER_OR_EQUAL -> BinaryOperator.LESS;
+          default -> throw tokens.createSyntaxError("ALL, ANY and SOME must follow a comparison");
+        };
+    return tokens.advance().equals("ALL")
+        ? negateCondition(new Expression.Quantified(opposite, operand, queries.parseSubquery()))
+        : new Expression.Quantified(operator, operand, queries.parseSubquery());
   }
 
   private Expression parseTruthTest(Expression operand) {
@@ -173,11 +188,9 @@ final class ExpressionParser {
   private Expression parsePredicate(Expression operand) {
     return switch (tokens.advance()) {
       case "IN" ->
-          new Expression.In(
-              operand,
-              tokens.isAt("(", "SELECT")
-                  ? List.of(operands.parseSubquery())
-                  : tokens.readParenthesizedList(this::parseExpression));
+          queries.isAtSubquery()
+              ? new Expression.Quantified(BinaryOperator.EQUAL, operand, queries.parseSubquery())
+              : new Expression.In(operand, tokens.readParenthesizedList(this::parseExpression));
       case "BETWEEN" -> {
         Expression low = parseArithmetic();
         tokens.expect("AND");

@@ -274,6 +274,11 @@ final class Lexer {
     int body = offset + 3;
     if (peekByte(offset + 2) == '!') {
       int digitCount = skipDigits(body) - body;
+      if (digitCount == 6
+          && Literals.parseDigits(text, body, body + 6) == Keywords.EXTENSION_VERSION) {
+        inVersionedComment = true;
+        return body + 6;
+      }
       if (digitCount < 5
           || (digitCount == 5
               && Literals.parseDigits(text, body, body + 5) <= MAX_COMMENT_VERSION)) {

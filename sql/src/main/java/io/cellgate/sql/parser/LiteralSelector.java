@@ -3,13 +3,14 @@ package io.cellgate.sql.parser;
 /**
  * Decides, token by token, which literals of a statement become parameters. A literal stays in the
  * shape where its value names a result column, selects one, or fixes a type: in the select list,
- * GROUP BY, HAVING and ORDER BY, and after the words listed here.
+ * GROUP BY, HAVING and ORDER BY, after the words listed here, and in the subqueries of all those
+ * places.
  */
 final class LiteralSelector {
   private static final String[] DATA_STATEMENTS = {"INSERT", "UPDATE", "DELETE", "REPLACE"};
   private static final String[] TRANSACTION_STATEMENTS = {"BEGIN", "START", "COMMIT", "ROLLBACK"};
   private static final String[] CONSTANT_STRING_PREFIXES = {
-    "DATE", "TIME", "TIMESTAMP", "ESCAPE", "COLLATE", "USING"
+    "DATE", "TIME", "TIMESTAMP", "ESCAPE", "COLLATE", "USING", "SEPARATOR"
   };
   private static final String[] CONSTANT_ARGUMENT_PREFIXES = {
     "BINARY",
@@ -44,6 +45,9 @@ final class LiteralSelector {
 
   /** The depth of the outermost open parenthesis whose literals stay. */
   private int constantDepth = NO_DEPTH;
+
+  /** For each open parenthesis, a bit with the value of {@link #extracting} outside it. */
+  private long outerStates;
 
   private int wordStart;
 
@@ -81,10 +85,10 @@ final class LiteralSelector {
   private void acceptWord() {
     if (!started) {
       started = true;
-      extracting = isAnyWord(DATA_STATEMENTS);
+      extracting = isAnyWord(DATA_STATEMENTS) || isWord("WITH");
       cacheable = extracting || isWord("SELECT") || isAnyWord(TRANSACTION_STATEMENTS);
     } else if (isWord("FROM") || isWord("LIMIT")) {
-      extracting |= depth == 0;
+      extracting = depth == 0 || (outerStates & 1) != 0;
     } else if (isWord("GROUP") || isWord("ORDER") || isWord("HAVING") || isWord("SELECT")) {
       extracting = false;
     }
@@ -93,11 +97,14 @@ final class LiteralSelector {
   private void acceptSymbol(byte symbol) {
     if (symbol == '(') {
       depth++;
+      outerStates = outerStates << 1 | (extracting ? 1 : 0);
       if (extracting && depth < constantDepth && isAnyWord(CONSTANT_ARGUMENT_PREFIXES)) {
         constantDepth = depth;
       }
-    } else if (symbol == ')' && depth-- == constantDepth) {
-      constantDepth = NO_DEPTH;
+    } else if (symbol == ')') {
+      extracting = (outerStates & 1) != 0;
+      outerStates >>>= 1;
+      constantDepth = depth-- == constantDepth ? NO_DEPTH : constantDepth;
     } else if (symbol == '?') {
       // Its index would collide with those of extracted literals.
       cacheable = false;

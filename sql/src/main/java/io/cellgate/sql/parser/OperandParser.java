@@ -4,13 +4,11 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.AggregateFunction;
 import io.cellgate.sql.ast.Literal;
-import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Parses literals, names, variables, function calls and parenthesized expressions. */
@@ -21,13 +19,13 @@ final class OperandParser {
 
   private final Tokens tokens;
   private final ExpressionParser expressions;
-  private final Supplier<Select> parseSelect;
+  private final QueryParser queries;
   private @Nullable String insertedRowAlias;
 
-  OperandParser(Tokens tokens, ExpressionParser expressions, Supplier<Select> parseSelect) {
+  OperandParser(Tokens tokens, ExpressionParser expressions, QueryParser queries) {
     this.tokens = tokens;
     this.expressions = expressions;
-    this.parseSelect = parseSelect;
+    this.queries = queries;
   }
 
   /** Makes later columns that are qualified by {@code alias} refer to the inserted row. */
@@ -57,24 +55,20 @@ final class OperandParser {
         tokens.advance();
         yield keyword.equals("NULL")
             ? Literal.NULL
-            : Literal.ofLong(keyword.equals("TRUE") ? 1 : 0);
+            : keyword.equals("TRUE") ? Literal.TRUE : Literal.FALSE;
       }
       case "CASE" -> parseCase();
       case "INTERVAL" -> {
         tokens.advance();
         yield new Expression.Interval(expressions.parseExpression(), parseUnit());
       }
-      case "EXISTS" -> new Expression.Call(tokens.advance(), List.of(parseSubquery()));
+      case "EXISTS" -> {
+        tokens.advance();
+        yield new Expression.Exists(queries.parseSubquery());
+      }
       case "{" -> throw SqlError.unsupported("ODBC escape sequences");
       default -> parseNamed(keyword);
     };
-  }
-
-  Expression parseSubquery() {
-    tokens.expect("(");
-    Select select = parseSelect.get();
-    tokens.expect(")");
-    return new Expression.Subquery(select);
   }
 
   Expression.Column parseColumn() {
@@ -109,8 +103,8 @@ final class OperandParser {
   }
 
   private Expression parseParenthesized() {
-    if (tokens.isAt("(", "SELECT")) {
-      return parseSubquery();
+    if (queries.isAtSubquery()) {
+      return new Expression.Subquery(queries.parseSubquery());
     }
     List<Expression> elements = tokens.readParenthesizedList(expressions::parseExpression);
     return elements.size() == 1 ? elements.getFirst() : new Expression.Row(elements);
@@ -131,7 +125,7 @@ final class OperandParser {
   private Expression parseNamed(String keyword) {
     boolean word = tokens.getType() == TokenType.WORD;
     if (word && tokens.getKeyword(1).equals("(")) {
-      return parseCall(keyword);
+      return queries.getWindowParser().parseOver(parseCall(keyword));
     }
     if (Keywords.NILADIC_FUNCTIONS.contains(keyword)) {
       return new Expression.Call(tokens.advance(), List.of());
@@ -180,7 +174,8 @@ final class OperandParser {
             List.of(),
             false,
             null,
-            null));
+            null),
+        true);
   }
 
   private Expression parseCall(String name) {
@@ -190,6 +185,9 @@ final class OperandParser {
           "AVG",
           "MIN",
           "MAX",
+          "GROUP_CONCAT",
+          "JSON_ARRAYAGG",
+          "JSON_OBJECTAGG",
           "CAST",
           "CONVERT",
           "VALUES",
@@ -206,7 +204,7 @@ final class OperandParser {
         tokens.expect(")");
         yield call;
       }
-      case "GROUP_CONCAT", "DEFAULT", "CHAR", "WEIGHT_STRING", "JSON_TABLE" ->
+      case "DEFAULT", "CHAR", "WEIGHT_STRING", "JSON_TABLE" ->
           throw tokens.createUnsupportedError("the function ");
       case "ROW" -> {
         tokens.advance();
@@ -237,6 +235,15 @@ final class OperandParser {
       case "TIMESTAMPADD", "TIMESTAMPDIFF" ->
           new Expression.Call(
               name, List.of(Literal.ofString(parseUnit()), parseAfter(","), parseAfter(",")));
+      case "GROUP_CONCAT" -> parseGroupConcat();
+      case "JSON_ARRAYAGG", "JSON_OBJECTAGG" -> {
+        List<Expression> arguments = new ArrayList<>(List.of(expressions.parseExpression()));
+        if (name.equals("JSON_OBJECTAGG")) {
+          arguments.add(parseAfter(","));
+        }
+        yield new Expression.ListAggregate(
+            AggregateFunction.valueOf(name), false, arguments, List.of(), "");
+      }
       default -> parseAggregate(AggregateFunction.valueOf(name));
     };
   }
@@ -247,10 +254,21 @@ final class OperandParser {
       return new Expression.Aggregate(function, false, null);
     }
     Expression argument = expressions.parseExpression();
-    if (function == AggregateFunction.COUNT && distinct) {
-      tokens.refuse(",", "COUNT(DISTINCT) of several expressions");
+    if (function == AggregateFunction.COUNT && distinct && tokens.accept(",")) {
+      List<Expression> arguments = new ArrayList<>(List.of(argument));
+      arguments.addAll(tokens.readList(expressions::parseExpression));
+      return new Expression.ListAggregate(function, true, arguments, List.of(), "");
     }
     return new Expression.Aggregate(function, distinct, argument);
+  }
+
+  private Expression parseGroupConcat() {
+    return new Expression.ListAggregate(
+        AggregateFunction.GROUP_CONCAT,
+        tokens.accept("DISTINCT"),
+        tokens.readList(expressions::parseExpression),
+        queries.parseOrderBy(),
+        tokens.accept("SEPARATOR") ? tokens.readString() : ",");
   }
 
   private Expression parseCast(String separator) {

@@ -3,6 +3,20 @@ package io.cellgate.sql.parser;
 import io.cellgate.sql.ast.Statement;
 import org.jspecify.annotations.Nullable;
 
-/** A statement with {@code parameterCount} placeholders, and its POSITION_TOKEN hint if any. */
+/**
+ * A statement with {@code parameterCount} placeholders, and its POSITION_TOKEN hint if any.
+ *
+ * @param tokenParameterIndex where the client passes the hint's own placeholder, which {@code
+ *     parameterCount} does not include, or {@link #NO_PARAMETER}
+ */
 public record ParsedStatement(
-    Statement statement, int parameterCount, @Nullable String positionToken) {}
+    Statement statement,
+    int parameterCount,
+    @Nullable String positionToken,
+    int tokenParameterIndex) {
+  public static final int NO_PARAMETER = -1;
+
+  public ParsedStatement(Statement statement, int parameterCount, @Nullable String positionToken) {
+    this(statement, parameterCount, positionToken, NO_PARAMETER);
+  }
+}

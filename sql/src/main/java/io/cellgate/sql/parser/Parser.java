@@ -3,9 +3,12 @@ package io.cellgate.sql.parser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.SessionStatement;
+import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
+import io.cellgate.sql.ast.TableName;
 import java.util.List;
 
 /**
@@ -23,7 +26,10 @@ public final class Parser {
   public static ParsedStatement parse(byte[] text) {
     Tokens tokens = new Tokens(text, 0, text.length, Tokens.ParameterSource.PLACEHOLDERS);
     return new ParsedStatement(
-        parseStatement(tokens), tokens.getParameterCount(), tokens.getHints().positionToken());
+        parseStatement(tokens),
+        tokens.getParameterCount(),
+        tokens.getHints().positionToken(),
+        tokens.getTokenParameterIndex());
   }
 
   public static Expression parseExpression(String text) {
@@ -46,8 +52,10 @@ public final class Parser {
     ExpressionParser expressions = queries.getExpressionParser();
     Statement statement =
         switch (tokens.getKeyword()) {
-          case "SELECT", "(", "INSERT", "REPLACE", "UPDATE", "DELETE" -> queries.parseStatement();
+          case "SELECT", "WITH", "(", "INSERT", "REPLACE", "UPDATE", "DELETE" ->
+              queries.parseStatement();
           case "EXPLAIN", "DESCRIBE", "DESC" -> parseExplain(tokens, queries);
+          case "ANALYZE" -> parseAnalyze(tokens);
           case "SHOW" -> new ShowParser(tokens, expressions).parseShow();
           case "CREATE", "ALTER", "DROP", "TRUNCATE", "RENAME" ->
               tokens.getKeyword(1).equals("USER") && !tokens.isAt("TRUNCATE")
@@ -61,7 +69,22 @@ public final class Parser {
                   : new SessionParser(tokens, expressions).parseStatement();
         };
     tokens.expectEnd();
+    if (queries.hasParsedQuery()
+        && (statement instanceof SessionStatement || statement instanceof ShowStatement)) {
+      // These need no right to read tables.
+      throw SqlError.unsupported("subqueries in SET and SHOW");
+    }
     return statement;
+  }
+
+  private static Statement parseAnalyze(Tokens tokens) {
+    tokens.advance();
+    tokens.acceptAny("LOCAL", "NO_WRITE_TO_BINLOG");
+    tokens.expectAny("TABLE", "TABLES");
+    List<TableName> tables = tokens.readList(tokens::readTableName);
+    tokens.refuse("UPDATE", "histograms");
+    tokens.refuse("DROP", "histograms");
+    return new DdlStatement.AnalyzeTables(tables, List.of());
   }
 
   private static Statement parseExplain(Tokens tokens, QueryParser queries) {
@@ -69,8 +92,14 @@ public final class Parser {
     if (tokens.isAt("FORMAT", "=") || tokens.isAt("FOR")) {
       throw tokens.createUnsupportedError("EXPLAIN ");
     }
+    if (tokens.accept("ANALYZE")) {
+      if (!queries.isAtQuery()) {
+        throw SqlError.unsupported("EXPLAIN ANALYZE of anything but a SELECT");
+      }
+      return new Statement.Explain(queries.parseStatement(), true);
+    }
     return tokens.isAtIdentifier()
         ? new ShowParser(tokens, queries.getExpressionParser()).parseDescribe()
-        : new Statement.Explain(queries.parseStatement());
+        : new Statement.Explain(queries.parseStatement(), false);
   }
 }

@@ -8,54 +8,205 @@ import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.Statement;
-import io.cellgate.sql.ast.Statement.Assignment;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.ast.TableSource;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Parses SELECT, INSERT, REPLACE, UPDATE and DELETE. */
+/** Parses queries: SELECT, WITH and set operations. */
 final class QueryParser {
   private static final int MAX_COLUMN_NAME_LENGTH = 255;
 
   private final Tokens tokens;
   private final DepthLimit depthLimit = new DepthLimit();
   private final ExpressionParser expressions;
+  private final FromParser tables;
+  private final WindowParser windows;
+  private final List<Select.LockClause> lockClauses = new ArrayList<>();
+  private int blockCount;
 
   QueryParser(Tokens tokens) {
     this.tokens = tokens;
-    this.expressions = new ExpressionParser(tokens, depthLimit, this::parseSelect);
+    expressions = new ExpressionParser(tokens, depthLimit, this);
+    tables = new FromParser(tokens, this, depthLimit);
+    windows = new WindowParser(tokens, this);
   }
 
   ExpressionParser getExpressionParser() {
     return expressions;
   }
 
+  WindowParser getWindowParser() {
+    return windows;
+  }
+
   Statement parseStatement() {
     return switch (tokens.getKeyword()) {
-      case "INSERT", "REPLACE" -> parseInsert();
-      case "UPDATE" -> parseUpdate();
-      case "DELETE" -> parseDelete();
-      case "(" -> throw SqlError.unsupported("a parenthesized query");
-      default -> parseSelect();
+      case "INSERT", "REPLACE", "UPDATE", "DELETE" ->
+          new WriteParser(tokens, this).parseStatement();
+      default -> {
+        Select select = parseQuery();
+        yield blockCount == 1 && !(select.from() instanceof TableSource.Derived)
+            ? select
+            : select.withNested(
+                new Select.Nested(tables.getTableNames(), List.copyOf(lockClauses)));
+      }
     };
   }
 
-  private Select parseSelect() {
-    return depthLimit.descend(this::parseSelectClauses);
+  /** Returns whether the statement so far has a SELECT. */
+  boolean hasParsedQuery() {
+    return blockCount > 0;
   }
 
-  private Select parseSelectClauses() {
+  boolean isAtQuery() {
+    return tokens.isAt("SELECT") || tokens.isAt("WITH") || isAtSubquery();
+  }
+
+  /** Returns whether a parenthesis starts here that has a query in it, and nothing else. */
+  boolean isAtSubquery() {
+    int openCount = 0;
+    while (openCount < DepthLimit.MAX_DEPTH && tokens.getKeyword(openCount).equals("(")) {
+      openCount++;
+    }
+    if (openCount == 0 || !Set.of("SELECT", "WITH").contains(tokens.getKeyword(openCount))) {
+      return false;
+    }
+    // What follows each inner query tells "((SELECT 1) UNION ...)" from "((SELECT 1) + 1)".
+    int depth = openCount;
+    for (int distance = openCount;
+        openCount > 1 && !tokens.getType(distance).isTerminator();
+        distance++) {
+      String keyword = tokens.getKeyword(distance);
+      depth += keyword.equals("(") ? 1 : keyword.equals(")") ? -1 : 0;
+      if (depth < openCount) {
+        openCount = depth;
+        if (!Set.of(")", "UNION", "INTERSECT", "EXCEPT", "ORDER", "LIMIT")
+            .contains(tokens.getKeyword(distance + 1))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  Select parseSubquery() {
+    tokens.expect("(");
+    Select select = parseQuery();
+    tokens.expect(")");
+    return select;
+  }
+
+  Select parseQuery() {
+    return depthLimit.descend(() -> {
+      List<Select.CommonTable> commonTables = parseWith();
+      boolean isParenthesized = tokens.isAt("(");
+      Select select = addFinalClauses(parseSetOperations(false), isParenthesized);
+      if (commonTables.isEmpty()) {
+        return select;
+      }
+      return (select.extensions().commonTables().isEmpty() ? select : wrapQuery(select))
+          .withCommonTables(commonTables);
+    });
+  }
+
+  TableSource parseTables() {
+    return tables.parseTables();
+  }
+
+  List<String> parseColumnNames() {
+    return tokens.isAt("(") ? tokens.readParenthesizedList(tokens::readIdentifier) : List.of();
+  }
+
+  private List<Select.CommonTable> parseWith() {
+    if (!tokens.accept("WITH")) {
+      return List.of();
+    }
+    boolean recursive = tokens.accept("RECURSIVE");
+    Set<String> names = new HashSet<>();
+    List<Select.CommonTable> commonTables =
+        tokens.readList(() -> {
+          String name = tokens.readIdentifier();
+          if (!names.add(name)) {
+            throw SqlError.DUPLICATE_ALIAS.toException("Not unique table/alias: '" + name + "'");
+          }
+          List<String> columnNames = parseColumnNames();
+          tokens.expect("AS");
+          return new Select.CommonTable(name, columnNames, parseSubquery(), recursive);
+        });
+    tokens.refuse("UPDATE", "WITH before UPDATE");
+    tokens.refuse("DELETE", "WITH before DELETE");
+    return commonTables;
+  }
+
+  /** INTERSECT binds tighter than UNION and EXCEPT. */
+  private Select parseSetOperations(boolean isIntersection) {
+    Select left = isIntersection ? parseQueryTerm() : parseSetOperations(true);
+    List<Select> operands = new ArrayList<>(List.of(left));
+    TableSource.SetOperator operator = null;
+    boolean all = false;
+    while (isIntersection
+        ? tokens.isAt("INTERSECT")
+        : tokens.isAt("UNION") || tokens.isAt("EXCEPT")) {
+      TableSource.SetOperator next = TableSource.SetOperator.valueOf(tokens.advance());
+      boolean isNextAll = !tokens.accept("DISTINCT") && tokens.accept("ALL");
+      // UNION DISTINCT also removes the duplicates of an earlier UNION ALL.
+      if (operator != null
+          && (next != operator || next != TableSource.SetOperator.UNION || (isNextAll && !all))) {
+        depthLimit.addParent();
+        operands = new ArrayList<>(List.of(combineQueries(operator, all, operands)));
+      }
+      operator = next;
+      all = isNextAll;
+      operands.add(isIntersection ? parseQueryTerm() : parseSetOperations(true));
+    }
+    return operator == null ? left : combineQueries(operator, all, operands);
+  }
+
+  private Select combineQueries(
+      TableSource.SetOperator operator, boolean all, List<Select> operands) {
+    return Select.ofAllRows(
+        new TableSource.SetOperation(operator, all, List.copyOf(operands)), getTimeoutMillis());
+  }
+
+  private Select parseQueryTerm() {
+    tokens.refuse("TABLE", "the statement TABLE");
+    tokens.refuse("VALUES", "the statement VALUES");
+    return tokens.isAt("(") ? parseSubquery() : parseBlock();
+  }
+
+  private Select parseBlock() {
     tokens.expect("SELECT");
+    blockCount++;
     boolean distinct = parseSelectOptions();
     List<Select.Item> items = tokens.readList(this::parseItem);
     TableSource from = tokens.accept("FROM") && !tokens.accept("DUAL") ? parseTables() : null;
     Expression where = parseCondition("WHERE");
     List<Expression> groupBy =
         tokens.accept("GROUP", "BY") ? tokens.readList(expressions::parseExpression) : List.of();
+    boolean rollup = !groupBy.isEmpty() && tokens.accept("WITH", "ROLLUP");
     Expression having = parseCondition("HAVING");
+    var extensions =
+        new Select.Extensions(List.of(), rollup, windows.parseWindowClause(), Select.Nested.NONE);
+    return new Select(
+        distinct,
+        items,
+        from,
+        where,
+        groupBy,
+        having,
+        List.of(),
+        null,
+        null,
+        Select.Lock.NONE,
+        getTimeoutMillis(),
+        extensions);
+  }
+
+  private Select addFinalClauses(Select body, boolean isParenthesized) {
     List<Select.OrderItem> orderBy = parseOrderBy();
     Expression limit = parseLimit();
     Expression offset = null;
@@ -65,18 +216,31 @@ final class QueryParser {
     } else if (limit != null && tokens.accept("OFFSET")) {
       offset = parseRowCount();
     }
-    return new Select(
-        distinct,
-        items,
-        from,
-        where,
-        groupBy,
-        having,
-        orderBy,
+    Select.Lock lock = parseLock();
+    lockClauses.addAll(lock.clauses());
+    if (!lock.clauses().isEmpty()
+        && (isParenthesized || body.from() instanceof TableSource.SetOperation)) {
+      throw SqlError.unsupported(
+          "a locking clause after a set operation or parenthesis; put it inside the parentheses");
+    }
+    if (orderBy.isEmpty() && limit == null && lock.clauses().isEmpty()) {
+      return body;
+    }
+    Select select = body.limit() == null ? body : wrapQuery(body);
+    return select.withFinalClauses(
+        orderBy.isEmpty() ? select.orderBy() : orderBy,
         limit,
         offset,
-        parseLock(),
-        tokens.getHints().maxExecutionMillis());
+        isParenthesized ? select.lock() : lock);
+  }
+
+  private Select wrapQuery(Select select) {
+    return Select.ofAllRows(
+        new TableSource.Derived(select, "", List.of(), false), getTimeoutMillis());
+  }
+
+  private long getTimeoutMillis() {
+    return tokens.getHints().maxExecutionMillis();
   }
 
   /** Returns whether DISTINCT is among the options. The others do not change a result. */
@@ -138,91 +302,11 @@ final class QueryParser {
     return tokens.getKeyword(distance).equals(".") && tokens.getKeyword(distance + 1).equals("*");
   }
 
-  private TableSource parseTables() {
-    TableSource source = parseJoins();
-    while (tokens.accept(",")) {
-      depthLimit.addParent();
-      source =
-          new TableSource.Join(
-              TableSource.JoinType.INNER,
-              source,
-              depthLimit.descend(this::parseJoins),
-              null,
-              List.of());
-    }
-    return source;
-  }
-
-  private TableSource parseJoins() {
-    TableSource source = parseTableFactor();
-    for (TableSource.JoinType type = parseJoinType(); type != null; type = parseJoinType()) {
-      depthLimit.addParent();
-      TableSource right = parseTableFactor();
-      Expression condition = parseCondition("ON");
-      List<String> usingColumns =
-          condition == null && tokens.accept("USING")
-              ? tokens.readParenthesizedList(tokens::readIdentifier)
-              : List.of();
-      if (type == TableSource.JoinType.LEFT && condition == null && usingColumns.isEmpty()) {
-        throw tokens.createError("ON or USING");
-      }
-      source = new TableSource.Join(type, source, right, condition, usingColumns);
-    }
-    return source;
-  }
-
-  private TableSource.@Nullable JoinType parseJoinType() {
-    if (tokens.accept("LEFT", "JOIN") || tokens.accept("LEFT", "OUTER", "JOIN")) {
-      return TableSource.JoinType.LEFT;
-    }
-    return tokens.acceptAny("JOIN", "STRAIGHT_JOIN")
-            || tokens.accept("INNER", "JOIN")
-            || tokens.accept("CROSS", "JOIN")
-        ? TableSource.JoinType.INNER
-        : null;
-  }
-
-  private TableSource parseTableFactor() {
-    tokens.refuse("LATERAL", "LATERAL");
-    if (!tokens.accept("(")) {
-      return parseTable();
-    }
-    if (tokens.isAt("SELECT")) {
-      Select select = parseSelect();
-      tokens.expect(")");
-      tokens.accept("AS");
-      return new TableSource.Derived(select, tokens.readIdentifier());
-    }
-    TableSource source = depthLimit.descend(this::parseTables);
-    tokens.expect(")");
-    return source;
-  }
-
-  private TableSource.Table parseTable() {
-    TableName name = tokens.readTableName();
-    tokens.refuse("(", "table functions");
-    // MySQL would read FULL as an alias, and run an inner join.
-    if (tokens.isAt("FULL", "JOIN") || tokens.isAt("FULL", "OUTER")) {
-      throw SqlError.unsupported("FULL JOIN");
-    }
-    String alias = tokens.accept("AS") || tokens.isAtIdentifier() ? tokens.readIdentifier() : null;
-    List<TableSource.IndexHint> hints = new ArrayList<>();
-    while (tokens.isAt("USE") || tokens.isAt("FORCE") || tokens.isAt("IGNORE")) {
-      boolean ignored = tokens.advance().equals("IGNORE");
-      tokens.expectAny("INDEX", "KEY");
-      if (tokens.accept("FOR") && !tokens.expectAny("JOIN", "ORDER", "GROUP").equals("JOIN")) {
-        tokens.expect("BY");
-      }
-      hints.add(new TableSource.IndexHint(ignored, tokens.readArguments(tokens::readName)));
-    }
-    return new TableSource.Table(name, alias, List.copyOf(hints));
-  }
-
-  private @Nullable Expression parseCondition(String keyword) {
+  @Nullable Expression parseCondition(String keyword) {
     return tokens.accept(keyword) ? expressions.parseExpression() : null;
   }
 
-  private List<Select.OrderItem> parseOrderBy() {
+  List<Select.OrderItem> parseOrderBy() {
     return tokens.accept("ORDER", "BY")
         ? tokens.readList(() ->
             new Select.OrderItem(
@@ -230,7 +314,7 @@ final class QueryParser {
         : List.of();
   }
 
-  private @Nullable Expression parseLimit() {
+  @Nullable Expression parseLimit() {
     return tokens.accept("LIMIT") ? parseRowCount() : null;
   }
 
@@ -264,97 +348,5 @@ final class QueryParser {
         return new Select.Lock(List.copyOf(clauses));
       }
     }
-  }
-
-  private Statement parseInsert() {
-    boolean replace = tokens.advance().equals("REPLACE");
-    tokens.acceptAny("LOW_PRIORITY", "HIGH_PRIORITY", "DELAYED");
-    Statement.Insert.Mode mode =
-        replace
-            ? Statement.Insert.Mode.REPLACE
-            : tokens.accept("IGNORE") ? Statement.Insert.Mode.IGNORE : Statement.Insert.Mode.INSERT;
-    tokens.accept("INTO");
-    TableName table = tokens.readTableName();
-    List<String> columns;
-    List<List<Expression>> rows;
-    if (tokens.accept("SET")) {
-      List<Assignment> assignments = parseAssignments();
-      columns =
-          assignments.stream()
-              .map(assignment -> getColumnName(table, assignment.column()))
-              .toList();
-      rows = List.of(assignments.stream().map(Assignment::value).toList());
-    } else {
-      columns =
-          tokens.isAt("(") && !tokens.isAt("(", "SELECT")
-              ? tokens.readArguments(
-                  () -> getColumnName(table, expressions.getOperandParser().parseColumn()))
-              : List.of();
-      if (tokens.isAt("SELECT") || tokens.isAt("(", "SELECT") || tokens.isAt("TABLE")) {
-        throw SqlError.unsupported("INSERT ... SELECT");
-      }
-      tokens.expectAny("VALUES", "VALUE");
-      tokens.refuse("ROW", "VALUES ROW");
-      rows = tokens.readList(() -> tokens.readArguments(expressions::parseAssignedValue));
-    }
-    if (!replace && tokens.accept("AS")) {
-      expressions.getOperandParser().setInsertedRowAlias(tokens.readIdentifier());
-      tokens.refuse("(", "column aliases for the inserted row");
-    }
-    List<Assignment> onDuplicateKey =
-        !replace && tokens.accept("ON", "DUPLICATE", "KEY", "UPDATE")
-            ? parseAssignments()
-            : List.of();
-    return new Statement.Insert(table, mode, columns, rows, onDuplicateKey);
-  }
-
-  private static String getColumnName(TableName table, Expression.Column column) {
-    TableName qualifier = column.table();
-    if (qualifier != null && !qualifier.name().equals(table.name())) {
-      throw SqlError.UNKNOWN_COLUMN.toException(
-          "Unknown column '" + qualifier.name() + "." + column.name() + "' in 'field list'");
-    }
-    return column.name();
-  }
-
-  private List<Assignment> parseAssignments() {
-    return tokens.readList(() -> {
-      Expression.Column column = expressions.getOperandParser().parseColumn();
-      tokens.expectAny("=", ":=");
-      return new Assignment(column, expressions.parseAssignedValue());
-    });
-  }
-
-  private Statement parseUpdate() {
-    tokens.expect("UPDATE");
-    tokens.accept("LOW_PRIORITY");
-    tokens.refuse("IGNORE", "UPDATE IGNORE");
-    if (!(parseTables() instanceof TableSource.Table table)) {
-      throw SqlError.unsupported("multi-table UPDATE");
-    }
-    tokens.expect("SET");
-    return new Statement.Update(
-        table, parseAssignments(), parseCondition("WHERE"), parseOrderBy(), parseLimit());
-  }
-
-  private Statement parseDelete() {
-    tokens.expect("DELETE");
-    tokens.accept("LOW_PRIORITY");
-    tokens.accept("QUICK");
-    tokens.refuse("IGNORE", "DELETE IGNORE");
-    // Hibernate writes a single-table DELETE with an alias in the multi-table form.
-    String target = tokens.isAtIdentifier() ? tokens.readIdentifier() : null;
-    tokens.refuse(",", "multi-table DELETE");
-    tokens.refuse(".", "multi-table DELETE");
-    tokens.expect("FROM");
-    if (!(parseTables() instanceof TableSource.Table table) || tokens.isAt("USING")) {
-      throw SqlError.unsupported("multi-table DELETE");
-    }
-    if (target != null
-        && !target.equals(Objects.requireNonNullElse(table.alias(), table.name().name()))) {
-      throw SqlError.UNKNOWN_TABLE_IN_CONTEXT.toException(
-          "Unknown table '" + target + "' in MULTI DELETE");
-    }
-    return new Statement.Delete(table, parseCondition("WHERE"), parseOrderBy(), parseLimit());
   }
 }

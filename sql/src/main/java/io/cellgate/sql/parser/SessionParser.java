@@ -42,6 +42,8 @@ final class SessionParser {
       return new SessionStatement.ReleaseSavepoint(tokens.readIdentifier());
     } else if (tokens.accept("USE")) {
       return new SessionStatement.Use(tokens.readIdentifier());
+    } else if (tokens.accept("DO")) {
+      return new SessionStatement.Do(tokens.readList(expressions::parseExpression));
     } else if (tokens.accept("KILL")) {
       boolean queryOnly = !tokens.accept("CONNECTION") && tokens.accept("QUERY");
       return new SessionStatement.Kill(expressions.parseExpression(), queryOnly);

@@ -118,12 +118,12 @@ final class ShowParser {
               : Subject.CREATE_DATABASE;
       return new ShowStatement(subject, false, tokens.readIdentifier(), null, null, null);
     }
-    if (!tokens.accept("TABLE")) {
+    Subject subject = tokens.isAt("VIEW") ? Subject.CREATE_VIEW : Subject.CREATE_TABLE;
+    if (!tokens.acceptAny("TABLE", "VIEW")) {
       throw tokens.createUnsupportedError("SHOW CREATE ");
     }
     TableName table = tokens.readTableName();
-    return new ShowStatement(
-        Subject.CREATE_TABLE, false, table.database(), table.name(), null, null);
+    return new ShowStatement(subject, false, table.database(), table.name(), null, null);
   }
 
   private @Nullable String parseDatabase(@Nullable String defaultDatabase) {

@@ -6,6 +6,7 @@ import io.cellgate.sql.ast.DdlStatement.ColumnSpec;
 import io.cellgate.sql.ast.DdlStatement.KeyKind;
 import io.cellgate.sql.ast.DdlStatement.KeySpec;
 import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.TypeName;
 import java.util.List;
 import java.util.Set;
@@ -39,7 +40,7 @@ final class TableElementParser {
     TypeName type = new TypeParser(tokens).parseColumnType();
     String collation = type.collation();
     Boolean nullable = null;
-    Expression defaultValue = null;
+    DdlStatement.ColumnDefault defaultValue = null;
     List<Expression> onUpdateArguments = null;
     boolean autoIncrement = false;
     String comment = "";
@@ -59,9 +60,9 @@ final class TableElementParser {
       } else if (tokens.accept("AUTO_INCREMENT")) {
         autoIncrement = true;
       } else if (tokens.accept("PRIMARY", "KEY") || tokens.accept("KEY")) {
-        addKey.accept(new KeySpec(KeyKind.PRIMARY, null, List.of(name)));
+        addKey.accept(KeySpec.ofColumn(KeyKind.PRIMARY, name));
       } else if (tokens.accept("UNIQUE", "KEY") || tokens.accept("UNIQUE")) {
-        addKey.accept(new KeySpec(KeyKind.UNIQUE, null, List.of(name)));
+        addKey.accept(KeySpec.ofColumn(KeyKind.UNIQUE, name));
       } else if (tokens.accept("COMMENT")) {
         comment = tokens.readString();
       } else if (tokens.accept("COLLATE")) {
@@ -85,15 +86,24 @@ final class TableElementParser {
   }
 
   /** Every synonym of CURRENT_TIMESTAMP is returned under that name. */
-  Expression parseDefaultValue() {
+  DdlStatement.ColumnDefault parseDefaultValue() {
+    if (tokens.accept("(")) {
+      int firstIndex = tokens.getIndex();
+      Expression expression = expressions.parseExpression();
+      String text = tokens.getTextSince(firstIndex);
+      tokens.expect(")");
+      return new DdlStatement.ColumnDefault(expression, text);
+    }
     // A COLLATE after a literal is an attribute of the column, not an operator.
     Expression value =
         tokens.isAt("-") || tokens.isAt("+")
             ? expressions.parseUnary()
             : expressions.getOperandParser().parseOperand();
-    return value instanceof Expression.Call call && isCurrentTimestamp(call)
-        ? new Expression.Call("CURRENT_TIMESTAMP", call.arguments())
-        : value;
+    return new DdlStatement.ColumnDefault(
+        value instanceof Expression.Call call && isCurrentTimestamp(call)
+            ? new Expression.Call("CURRENT_TIMESTAMP", call.arguments())
+            : value,
+        null);
   }
 
   boolean isAtKey() {
@@ -114,26 +124,9 @@ final class TableElementParser {
     if (tokens.isAtIdentifier()) {
       name = tokens.readIdentifier();
     }
-    skipIndexOptions();
-    return new KeySpec(kind, name, parseKeyColumns());
-  }
-
-  List<String> parseKeyColumns() {
-    List<String> columns = tokens.readParenthesizedList(this::parseKeyColumn);
-    skipIndexOptions();
-    return columns;
-  }
-
-  void skipIndexOptions() {
-    while (true) {
-      if (tokens.accept("USING")) {
-        tokens.expectAny("BTREE", "HASH");
-      } else if (tokens.accept("COMMENT")) {
-        tokens.readString();
-      } else if (!tokens.accept("VISIBLE")) {
-        return;
-      }
-    }
+    KeyParser key = new KeyParser(tokens);
+    key.parseOptions();
+    return key.parseColumnsAndOptions(kind, name);
   }
 
   /** Parses zero or more database or table options. */
@@ -161,7 +154,11 @@ final class TableElementParser {
           throw SqlError.unsupported("ENGINE = " + engine + "; every table behaves as InnoDB's do");
         }
       } else if (acceptOption("AUTO_INCREMENT")) {
-        autoIncrement = tokens.readInteger(Long.MAX_VALUE);
+        Literal start = tokens.readConstant(TokenType.INTEGER);
+        if (start.kind() != Literal.Kind.INTEGER) {
+          throw SqlError.unsupported("AUTO_INCREMENT values above 2^63 - 1");
+        }
+        autoIncrement = start.getLong();
       } else if (acceptOption("COMMENT")) {
         comment = tokens.readString();
       } else if (IGNORED_OPTIONS.contains(tokens.getKeyword())
@@ -191,15 +188,6 @@ final class TableElementParser {
       tokens.accept("=");
     }
     return found;
-  }
-
-  /** A direction is accepted and ignored, as in MySQL 5.7: an index is scanned either way. */
-  private String parseKeyColumn() {
-    tokens.refuse("(", "an index on an expression");
-    String column = tokens.readIdentifier();
-    tokens.refuse("(", "an index on a column prefix");
-    tokens.acceptAny("ASC", "DESC");
-    return column;
   }
 
   private void refuseConstraints() {

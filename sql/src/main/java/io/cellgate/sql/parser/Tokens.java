@@ -47,6 +47,7 @@ final class Tokens {
   private final List<Token> tokens = new ArrayList<>();
   private final Hints hints;
   private int parameterCount;
+  private int tokenParameterIndex = ParsedStatement.NO_PARAMETER;
   private int index;
 
   Tokens(byte[] text, int start, int end, ParameterSource parameterSource) {
@@ -56,6 +57,9 @@ final class Tokens {
     TokenType type;
     do {
       type = lexer.advance();
+      if (tokenParameterIndex < 0 && lexer.getHints().hasTokenPlaceholder()) {
+        tokenParameterIndex = parameterCount;
+      }
       String keyword = readKeyword(type);
       boolean parameter =
           switch (parameterSource) {
@@ -83,7 +87,7 @@ final class Tokens {
     if (type != TokenType.END) {
       throw lexer.createSyntaxError(lexer.getStart(), "expected a single statement");
     }
-    if (parameterCount > MAX_PLACEHOLDERS) {
+    if (parameterCount + (hints.hasTokenPlaceholder() ? 1 : 0) > MAX_PLACEHOLDERS) {
       throw SqlError.TOO_MANY_PLACEHOLDERS.toException(
           "The statement has more than " + MAX_PLACEHOLDERS + " placeholders");
     }
@@ -91,6 +95,10 @@ final class Tokens {
 
   Hints getHints() {
     return hints;
+  }
+
+  int getTokenParameterIndex() {
+    return tokenParameterIndex;
   }
 
   int getParameterCount() {

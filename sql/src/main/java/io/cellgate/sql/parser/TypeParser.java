@@ -60,7 +60,7 @@ final class TypeParser {
   /** Parses a type up to its collation, which can come later among the column's attributes. */
   TypeName parseColumnType() {
     if (tokens.acceptAny("BOOL", "BOOLEAN")) {
-      return new TypeName("TINYINT", List.of(1), List.of(), false, null, null);
+      return createType("BOOLEAN");
     }
     boolean isNational =
         tokens.accept("NATIONAL") || tokens.isAt("NCHAR") || tokens.isAt("NVARCHAR");
@@ -74,7 +74,7 @@ final class TypeParser {
             : List.of();
     List<Integer> arguments = parseArguments();
     boolean unsigned = !tokens.accept("SIGNED") && tokens.accept("UNSIGNED");
-    String characterSet = isNational ? "utf8mb3" : parseCharacterSet();
+    String characterSet = isNational ? TypeName.NATIONAL : parseCharacterSet();
     return new TypeName(
         name,
         arguments,

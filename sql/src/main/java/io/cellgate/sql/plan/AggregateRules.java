@@ -20,8 +20,14 @@ final class AggregateRules {
               isReadFromIndex(aggregate, from) ? aggregate.withIndexOrder() : aggregate)
           .toList();
     }
-    // MySQL keeps unordered groups in a temporary table, whose columns round each quotient.
-    return isSorted || aggregates.stream().anyMatch(Aggregate::distinct)
+    return adjustGroups(aggregates, isSorted);
+  }
+
+  /** MySQL keeps unordered groups in a temporary table, whose columns round each quotient. */
+  static List<Aggregate> adjustGroups(List<Aggregate> aggregates, boolean isSorted) {
+    return isSorted
+            || aggregates.stream()
+                .anyMatch(aggregate -> aggregate.distinct() || aggregate.concatenation() != null)
         ? aggregates
         : aggregates.stream().map(Aggregate::withRoundedArgument).toList();
   }

@@ -1,11 +1,14 @@
 package io.cellgate.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Default;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.program.ColumnAssignment;
 import io.cellgate.sql.program.RowUpdate;
 import io.cellgate.sql.schema.ColumnDefinition;
@@ -68,6 +71,12 @@ final class AssignmentBinder {
     return switch (definition.defaultKind()) {
       case VALUE -> new Constant(definition.defaultValue(), definition.type());
       case CURRENT_TIMESTAMP -> bindCurrentTimestamp(column);
+      case EXPRESSION ->
+          binder
+              .createBinder(_ -> null)
+              .bindAssignment(
+                  Parser.parseExpression((String) requireNonNull(definition.defaultValue())),
+                  definition.type());
       case NONE, DROPPED -> {
         if (!definition.hasDefault()) {
           throw definition.createNoDefaultError();

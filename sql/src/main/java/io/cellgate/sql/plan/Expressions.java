@@ -2,8 +2,11 @@ package io.cellgate.sql.plan;
 
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
+import io.cellgate.sql.expression.CandidateIndex;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.Operator;
+import io.cellgate.sql.operator.JoinKeys;
+import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -39,6 +42,15 @@ final class Expressions {
 
   /** Returns how many nodes a scan evaluates for each row. It searches the constants of IN. */
   static long estimateRowCost(BoundExpression expression) {
+    List<BoundExpression> comparedValues = CandidateIndex.findComparedValues(expression);
+    if (comparedValues != null) {
+      // It evaluates those values, and at most one of its other operands.
+      return comparedValues.stream().mapToLong(Expressions::estimateRowCost).sum()
+          + expression.getOperands().stream()
+              .mapToLong(Expressions::estimateRowCost)
+              .max()
+              .orElse(0);
+    }
     long operandCost = 0;
     for (BoundExpression operand : expression.getOperands()) {
       operandCost += estimateRowCost(operand);
@@ -49,6 +61,27 @@ final class Expressions {
         - (isList
             ? expression.getOperands().stream().filter(BoundExpression::isConstant).count()
             : 0);
+  }
+
+  /** {@code columns} are {@link ColumnSlot}s. */
+  static int[] getSlots(List<BoundExpression> columns) {
+    return columns.stream().mapToInt(column -> ((ColumnSlot) column).slot()).toArray();
+  }
+
+  /**
+   * Returns whether {@code condition} is an equality whose operands {@link JoinKeys} can encode.
+   */
+  static boolean isHashableEquality(BoundExpression condition) {
+    return condition instanceof Call call
+        && call.operator() == Operator.EQUAL
+        && call.operands().stream().noneMatch(operand -> operand.type().kind() == TypeKind.NULL);
+  }
+
+  /** Returns operand {@code side} of each of {@code equalities}. */
+  static JoinKeys getJoinKeys(List<Call> equalities, int side) {
+    return new JoinKeys(
+        equalities.stream().map(equality -> equality.operands().get(side)).toList(),
+        equalities.stream().map(equality -> equality.operands().getFirst().type()).toList());
   }
 
   static boolean isColumn(BoundExpression expression, int slot) {

@@ -11,8 +11,9 @@ public final class Footprints {
       return Footprint.LOCK;
     }
     return switch (plan.operation()) {
+      case Operation.PointRead read when read.route().lookup() != null -> Footprint.READ;
       case Operation.PointRead _, Operation.KeyListRead _ -> Footprint.KEY_READ;
-      case Operation.Query _ -> Footprint.SCAN;
+      case Operation.Query query when query.route().lookup() == null -> Footprint.SCAN;
       default -> Footprint.READ;
     };
   }

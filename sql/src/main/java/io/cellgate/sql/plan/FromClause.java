@@ -1,65 +1,58 @@
 package io.cellgate.sql.plan;
 
-import io.cellgate.core.shard.KeyRange;
-import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
-import io.cellgate.sql.ast.Expression.Binary;
-import io.cellgate.sql.ast.Expression.BinaryOperator;
-import io.cellgate.sql.ast.Expression.Column;
-import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.expression.BoundExpression;
-import io.cellgate.sql.expression.Call;
-import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.Operator;
-import io.cellgate.sql.program.GuardedTable;
-import io.cellgate.sql.schema.IndexDefinition;
-import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** FROM and WHERE as a flat list of tables and the conditions that their rows must satisfy. */
+/** The tables that one program joins, and the conditions that their rows must satisfy. */
 final class FromClause {
-  private static final int MAX_TABLE_COUNT = 16;
-  private static final int MAX_CONJUNCT_COUNT = 1024;
-
-  /** A SELECT without FROM reads one row of no columns. */
-  private static final TableSource NO_TABLE =
-      new TableSource.Inline("", List.of(), List.of(List.of()));
-
-  private final StatementBinder binder;
-  private final List<BoundTable> tables = new ArrayList<>();
-  private final List<BoundExpression> filters = new ArrayList<>();
-  private final List<List<BoundExpression>> joinConditions = new ArrayList<>();
-  private final NavigableMap<byte[], byte[]> inlineRows = new TreeMap<>(KeyRange.KEY_ORDER);
+  private final List<BoundTable> tables;
+  private final List<BoundExpression> filters;
+  private final List<List<BoundExpression>> joinConditions;
+  private final @Nullable NavigableMap<byte[], byte[]> inlineRows;
   private final IdentityHashMap<BoundExpression, List<Integer>> slotsByExpression =
       new IdentityHashMap<>();
-  private int inlineTableCount;
-  private final NameScope scope;
+  private int firstTableIndex = -1;
 
-  FromClause(@Nullable TableSource source, @Nullable Expression where, StatementBinder binder) {
-    this.binder = binder;
-    scope = addSource(source == null ? NO_TABLE : source, false);
-    if (inlineTableCount > 0 && inlineTableCount < tables.size()) {
-      throw SqlError.unsupported("joins of information_schema with stored tables");
-    }
+  /** The slots of {@code tables} start at 0. */
+  FromClause(
+      List<BoundTable> tables,
+      List<BoundExpression> filters,
+      List<List<BoundExpression>> joinConditions,
+      @Nullable NavigableMap<byte[], byte[]> inlineRows) {
+    this.tables = tables;
+    this.filters = new ArrayList<>(filters);
+    this.joinConditions = joinConditions;
+    this.inlineRows = inlineRows;
+  }
+
+  /** Binds the one table of a write, with a condition that has no subquery. */
+  FromClause(TableSource.Table source, @Nullable Expression where, StatementBinder binder) {
+    this(List.of(BoundTable.bindStored(source, binder)), List.of(), List.of(List.of()), null);
     if (where != null) {
-      filters.addAll(bindConjuncts(where, scope, "where clause"));
+      addFilter(binder.bindCondition(where, getScope().createResolver("where clause")));
+      FromBinder.checkConjunctCount(filters.size());
     }
-    if (filters.size() + joinConditions.stream().mapToInt(List::size).sum() > MAX_CONJUNCT_COUNT) {
-      throw SqlError.unsupported("more than " + MAX_CONJUNCT_COUNT + " conditions joined by AND");
-    }
-    simplifyOuterJoins();
   }
 
   NameScope getScope() {
-    return scope;
+    return NameScope.ofTables(tables);
+  }
+
+  /** Makes the join start at table {@code tableIndex}, unless an earlier call has chosen one. */
+  void setFirstTable(int tableIndex) {
+    firstTableIndex = firstTableIndex < 0 ? tableIndex : firstTableIndex;
+  }
+
+  boolean canStartAt(int tableIndex) {
+    return firstTableIndex < 0 ? !tables.get(tableIndex).outer() : tableIndex == firstTableIndex;
   }
 
   List<BoundTable> getTables() {
@@ -86,7 +79,7 @@ final class FromClause {
 
   /** Returns null if the tables are stored on shards. */
   @Nullable NavigableMap<byte[], byte[]> getInlineRows() {
-    return inlineTableCount == 0 ? null : inlineRows;
+    return inlineRows;
   }
 
   int findTableIndex(int slot) {
@@ -110,137 +103,5 @@ final class FromClause {
       mask |= 1 << findTableIndex(slot);
     }
     return mask;
-  }
-
-  /**
-   * A LEFT JOIN whose rows of NULLs the filters reject is an inner join, which can be reordered.
-   */
-  private void simplifyOuterJoins() {
-    // The conditions of a simplified join become filters, which can simplify earlier joins.
-    for (int index = tables.size() - 1; index > 0; index--) {
-      BoundTable table = tables.get(index);
-      if (table.outer() && filters.stream().anyMatch(filter -> rejectsNulls(filter, table))) {
-        tables.set(index, table.toInner());
-        filters.addAll(joinConditions.set(index, List.of()));
-      }
-    }
-  }
-
-  private static boolean rejectsNulls(BoundExpression filter, BoundTable table) {
-    if (!(filter instanceof Call call)) {
-      return false;
-    }
-    List<BoundExpression> operands =
-        switch (call.operator()) {
-          case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> call.operands();
-          case IN, LIKE -> call.operands().subList(0, 1);
-          default -> List.of();
-        };
-    return operands.stream()
-        .anyMatch(
-            operand -> operand instanceof ColumnSlot column && table.containsSlot(column.slot()));
-  }
-
-  private NameScope addSource(TableSource source, boolean outer) {
-    return switch (source) {
-      case TableSource.Table table -> {
-        GuardedTable stored = binder.getTable(table.name());
-        String alias = table.alias() == null ? table.name().name() : table.alias();
-        yield addTable(
-            alias, stored, outer, selectIndexes(stored.definition(), table.indexHints()));
-      }
-      case TableSource.Inline inline -> {
-        GuardedTable table = InlineTables.storeTable(inline, inlineTableCount++, inlineRows);
-        yield addTable(inline.alias(), table, outer, List.of());
-      }
-      case TableSource.Join join -> {
-        if (outer) {
-          throw SqlError.unsupported("a nested join as the right side of LEFT JOIN");
-        }
-        yield addJoin(join);
-      }
-      case TableSource.Derived _ -> throw SqlError.unsupported("subqueries in FROM");
-    };
-  }
-
-  private NameScope addTable(
-      String alias, GuardedTable table, boolean outer, List<IndexDefinition> indexes) {
-    if (tables.size() == MAX_TABLE_COUNT) {
-      throw SqlError.TOO_MANY_TABLES.toException(
-          "Too many tables; a join can have " + MAX_TABLE_COUNT);
-    }
-    TableName qualifiedName = new TableName(table.definition().database(), alias);
-    if (tables.stream().anyMatch(other -> other.hasName(qualifiedName))) {
-      throw SqlError.DUPLICATE_ALIAS.toException("Not unique table/alias: '" + alias + "'");
-    }
-    BoundTable bound = new BoundTable(alias, table, getSlotCount(), outer, indexes);
-    tables.add(bound);
-    joinConditions.add(new ArrayList<>());
-    return NameScope.ofTable(bound);
-  }
-
-  private NameScope addJoin(TableSource.Join join) {
-    boolean isLeftJoin = join.type() == TableSource.JoinType.LEFT;
-    NameScope left = addSource(join.left(), false);
-    NameScope right = addSource(join.right(), isLeftJoin);
-    List<BoundColumn> columns = new ArrayList<>(left.columns());
-    columns.addAll(right.columns());
-    NameScope joined =
-        new NameScope(
-            Stream.concat(left.tables().stream(), right.tables().stream()).toList(), columns);
-    List<BoundExpression> conditions = isLeftJoin ? joinConditions.getLast() : filters;
-    if (join.condition() != null) {
-      conditions.addAll(bindConjuncts(join.condition(), joined, "on clause"));
-    }
-    List<BoundColumn> commonColumns = new ArrayList<>();
-    for (String name : join.usingColumns()) {
-      BoundColumn leftColumn = left.getColumn(new Column(null, name), "from clause");
-      BoundColumn rightColumn = right.getColumn(new Column(null, name), "from clause");
-      var equality =
-          new Binary(BinaryOperator.EQUAL, qualifyName(leftColumn), qualifyName(rightColumn));
-      conditions.addAll(bindConjuncts(equality, joined, "from clause"));
-      commonColumns.add(leftColumn);
-      columns.remove(rightColumn);
-    }
-    // The common columns come first, in the order of the left side.
-    columns.sort(Comparator.comparing(column -> !commonColumns.contains(column)));
-    return joined;
-  }
-
-  private List<BoundExpression> bindConjuncts(
-      Expression condition, NameScope names, String clause) {
-    return Expressions.flattenOperands(
-        binder.bindCondition(condition, names.createResolver(clause)), Operator.AND);
-  }
-
-  private static Column qualifyName(BoundColumn column) {
-    BoundTable table = column.table();
-    return new Column(
-        new TableName(table.getDefinition().database(), table.alias()),
-        column.getDefinition().name());
-  }
-
-  private static List<IndexDefinition> selectIndexes(
-      TableDefinition table, List<TableSource.IndexHint> hints) {
-    List<IndexDefinition> ignored = new ArrayList<>();
-    List<IndexDefinition> named = new ArrayList<>();
-    for (TableSource.IndexHint hint : hints) {
-      hint.indexNames()
-          .forEach(name -> (hint.ignored() ? ignored : named).add(getIndex(table, name)));
-    }
-    boolean usesAll = hints.stream().allMatch(TableSource.IndexHint::ignored);
-    return table.indexes().stream()
-        .filter(index -> index.readable() && !ignored.contains(index))
-        .filter(index -> usesAll || named.contains(index))
-        .toList();
-  }
-
-  private static IndexDefinition getIndex(TableDefinition table, String name) {
-    return table.indexes().stream()
-        .filter(index -> index.readable() && index.name().equalsIgnoreCase(name))
-        .findFirst()
-        .orElseThrow(() ->
-            SqlError.UNKNOWN_INDEX.toException(
-                "Key '%s' doesn't exist in table '%s'".formatted(name, table.name())));
   }
 }

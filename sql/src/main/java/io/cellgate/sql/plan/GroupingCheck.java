@@ -8,6 +8,7 @@ import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -22,26 +23,41 @@ import org.jspecify.annotations.Nullable;
  * value in each group. Those follow from the group keys, unique keys and equalities.
  */
 final class GroupingCheck {
-  private final FromClause from;
+  private final QueryBlock block;
+  private final SlotTable slots;
   private final List<BoundExpression> groupKeys;
+  private final BitSet tableSlots;
   private final BitSet determinedSlots = new BitSet();
 
-  GroupingCheck(FromClause from, List<BoundExpression> groupKeys) {
-    this.from = from;
-    this.groupKeys = groupKeys;
+  GroupingCheck(QueryBlock block, SlotTable slots) {
+    this.block = block;
+    this.slots = slots;
+    groupKeys = block.groupKeys;
+    tableSlots = block.group.getSlots();
+    determinedSlots.or(block.outerSlots());
     groupKeys.forEach(key -> {
       if (key instanceof ColumnSlot column) {
         determinedSlots.set(column.slot());
       }
     });
+    // A super-aggregate row has no key from which other columns could follow.
     int previousCount = -1;
-    while (determinedSlots.cardinality() > previousCount) {
+    while (block.rollup == null && determinedSlots.cardinality() > previousCount) {
       previousCount = determinedSlots.cardinality();
-      from.getFilters().forEach(filter -> applyEquality(filter, _ -> true));
-      for (int index = 0; index < from.getTables().size(); index++) {
-        applyUniqueKeys(from.getTables().get(index));
-        applyOuterJoin(from.getTables().get(index), from.getJoinConditions(index));
-      }
+      applyGroup(block.group, _ -> true);
+    }
+  }
+
+  /** The expressions are as written, before ROLLUP replaces its keys. */
+  void checkClauses(List<BoundExpression> outputs, List<BoundExpression> sortKeys) {
+    // A merged derived table's column is the same object at each use.
+    checkClause("SELECT list", outputs, groupKeys);
+    checkClause("SELECT list", block.getWindowExpressions(), groupKeys);
+    if (!groupKeys.isEmpty()) {
+      checkClause(
+          "ORDER BY clause",
+          sortKeys,
+          Stream.concat(groupKeys.stream(), outputs.stream()).toList());
     }
   }
 
@@ -50,7 +66,7 @@ final class GroupingCheck {
    *
    * @param aliased expressions that were checked, and that aliases can put inside the others
    */
-  void checkClause(
+  private void checkClause(
       String clause, List<BoundExpression> expressions, List<BoundExpression> aliased) {
     Set<BoundExpression> checked = Collections.newSetFromMap(new IdentityHashMap<>());
     checked.addAll(aliased);
@@ -66,10 +82,18 @@ final class GroupingCheck {
 
   private @Nullable ColumnSlot findUndetermined(
       BoundExpression expression, Set<BoundExpression> checked) {
-    if (expression instanceof ColumnSlot column) {
-      return column.slot() < from.getSlotCount() && !determinedSlots.get(column.slot())
-          ? column
-          : null;
+    if (expression instanceof ColumnSlot && !checked.contains(expression)) {
+      BitSet undetermined =
+          SlotSets.subtract(
+              SlotSets.intersect(slots.findSlots(expression), tableSlots), determinedSlots);
+      if (!slots.findSubqueries(expression).isEmpty()) {
+        // The subquery can have read them through a key that is a derived table's column.
+        undetermined.andNot(
+            slots.findSlots(groupKeys.stream().filter(slots::isMergedColumn).toList()));
+      }
+      return undetermined.isEmpty()
+          ? null
+          : new ColumnSlot(undetermined.nextSetBit(0), expression.type());
     }
     if (checked.contains(expression)
         || (expression instanceof Call call && call.operator() == Operator.ANY_VALUE)) {
@@ -95,12 +119,51 @@ final class GroupingCheck {
     }
   }
 
-  /** Whether a row has a match depends on every column of the left side that ON reads. */
-  private void applyOuterJoin(BoundTable table, List<BoundExpression> conditions) {
-    if (Expressions.findColumnSlots(conditions.stream())
-        .allMatch(slot -> table.containsSlot(slot) || determinedSlots.get(slot))) {
-      conditions.forEach(condition -> applyEquality(condition, table::containsSlot));
+  private void applyGroup(JoinGroup group, IntPredicate canDetermine) {
+    group.filters.forEach(filter -> applyEquality(filter, canDetermine));
+    for (JoinGroup.Member member : group.members) {
+      switch (member) {
+        case JoinGroup.Stored stored -> applyUniqueKeys(stored.table());
+        case JoinGroup.Derived derived -> applyDerivedTable(derived);
+        case JoinGroup.Outer(JoinGroup nested) -> {
+          // Whether a row has a match depends on every column of the left side that ON reads.
+          boolean isMatchDetermined =
+              SlotSets.containsAll(determinedSlots, nested.findOuterSlots(slots));
+          BitSet nestedSlots = nested.getSlots();
+          applyGroup(nested, slot -> isMatchDetermined && nestedSlots.get(slot));
+        }
+        case JoinGroup.Inline _ -> {}
+      }
     }
+  }
+
+  /** A derived table's columns depend on each other as the outputs of its query do. */
+  private void applyDerivedTable(JoinGroup.Derived derived) {
+    if (!(derived.query() instanceof QueryBlock inner) || inner.rollup != null) {
+      return;
+    }
+    int firstSlot = derived.table().firstSlot();
+    List<BoundExpression> determinedOutputs = new ArrayList<>();
+    for (int index = 0; index < inner.outputs().size(); index++) {
+      BoundExpression output = inner.outputs().get(index);
+      if (isDetermined(output) || determinedSlots.get(firstSlot + index)) {
+        determinedOutputs.add(output);
+        determinedSlots.set(firstSlot + index);
+        if (output instanceof ColumnSlot column) {
+          determinedSlots.set(column.slot());
+        }
+      }
+    }
+    applyGroup(inner.group, _ -> true);
+    if (inner.isGrouped()
+        && inner.groupKeys.stream()
+            .allMatch(key -> determinedOutputs.contains(key) || isDetermined(key))) {
+      determinedSlots.or(derived.table().getSlots());
+    }
+  }
+
+  private boolean isDetermined(BoundExpression expression) {
+    return SlotSets.containsAll(determinedSlots, slots.findSlots(expression));
   }
 
   private void applyEquality(BoundExpression condition, IntPredicate canDetermine) {
@@ -113,8 +176,8 @@ final class GroupingCheck {
         call.operands().stream().map(GroupingCheck::removeConversion).toList();
     for (List<BoundExpression> pair : List.of(sides, sides.reversed())) {
       boolean isKnown =
-          pair.getLast() instanceof ColumnSlot other
-              ? determinedSlots.get(other.slot())
+          pair.getLast() instanceof ColumnSlot
+              ? isDetermined(pair.getLast())
               : pair.getLast().isConstant();
       if (isKnown
           && pair.getFirst() instanceof ColumnSlot column
@@ -131,7 +194,11 @@ final class GroupingCheck {
   }
 
   private DatabaseException createError(String position, int slot) {
-    BoundTable table = from.getTables().get(from.findTableIndex(slot));
+    BoundTable table =
+        block.group.getTables().stream()
+            .filter(other -> other.containsSlot(slot))
+            .findFirst()
+            .orElseThrow();
     String name =
         String.join(
             ".",

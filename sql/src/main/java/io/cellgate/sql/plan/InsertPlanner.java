@@ -1,15 +1,20 @@
 package io.cellgate.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Column;
 import io.cellgate.sql.ast.Expression.InsertedValue;
+import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.program.ColumnAssignment;
+import io.cellgate.sql.program.EntryProgram;
 import io.cellgate.sql.program.GuardedTable;
 import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.RowUpdate;
@@ -21,16 +26,23 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans INSERT and REPLACE. The router computes the rows, and each shard checks their keys. */
 final class InsertPlanner {
+  private static final String CLAUSE = "field list";
+
   private final Statement.Insert insert;
+  private final NameScope targetScope;
   private final StatementBinder binder;
   private final GuardedTable table;
   private final int columnCount;
   private final AssignmentBinder assignments;
   private final Set<Expression> valuesCalls = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** Null until an assignment needs a value of another table. */
+  private @Nullable SourceValues sourceValues;
 
   InsertPlanner(Statement.Insert insert, StatementBinder binder) {
     this.insert = insert;
@@ -39,24 +51,29 @@ final class InsertPlanner {
         new FromClause(new TableSource.Table(insert.table(), null, List.of()), null, binder);
     table = from.getTables().getFirst().table();
     columnCount = from.getSlotCount();
-    assignments = new AssignmentBinder(from.getScope(), binder);
+    targetScope = from.getScope();
+    assignments = new AssignmentBinder(targetScope, binder);
   }
 
   Plan createPlan() {
     List<Integer> columns = getInsertedColumns();
     List<List<ColumnAssignment>> rows = new ArrayList<>();
+    if (insert.query() != null) {
+      rows.add(bindSelectedRow(columns, insert.query()));
+    }
     for (var values : insert.rows()) {
       boolean usesDefaults = values.isEmpty() && insert.columns().isEmpty();
       if (values.size() != columns.size() && !usesDefaults) {
         throw SqlError.VALUE_COUNT_MISMATCH.toException(
             "Column count doesn't match value count at row " + (rows.size() + 1));
       }
-      rows.add(bindRow(columns, values));
+      rows.add(bindRow(columns, values, this::resolveInValues));
     }
     RowUpdate update =
         insert.onDuplicateKey().isEmpty()
             ? null
-            : assignments.bindUpdate(insert.onDuplicateKey(), this::resolveInsertedValue);
+            : assignments.bindUpdate(insert.onDuplicateKey(), this::resolveInUpdate);
+    WriteSource source = planSource();
     InsertProgram program = new InsertProgram(table, insert.mode(), update);
     EncodedProgram encodedProgram =
         EncodedProgram.of(
@@ -64,7 +81,16 @@ final class InsertPlanner {
     return binder.createPlan(
         List.of(),
         Plan.Access.WRITE,
-        new Operation.Insert(program, encodedProgram, rows, valuesCalls.size()));
+        new Operation.Insert(
+            program,
+            encodedProgram,
+            rows,
+            valuesCalls.size(),
+            table.definition().getGlobalIndexes().isEmpty()
+                ? null
+                : new EntryProgram(table).encode(),
+            source,
+            insert.query() == null ? 0 : columns.size()));
   }
 
   private List<Integer> getInsertedColumns() {
@@ -82,15 +108,133 @@ final class InsertPlanner {
     return List.copyOf(columns);
   }
 
-  private List<ColumnAssignment> bindRow(List<Integer> columns, List<Expression> values) {
+  private List<ColumnAssignment> bindSelectedRow(List<Integer> columns, Select query) {
+    List<BoundExpression> outputs =
+        QueryBinder.bindStatement(query, QueryContext.ofStatement(binder, null)).outputs();
+    if (outputs.size() != columns.size()) {
+      throw SqlError.VALUE_COUNT_MISMATCH.toException(
+          "Column count doesn't match value count at row 1");
+    }
+    Placeholders placeholders = new Placeholders(_ -> null);
+    List<Expression> values =
+        IntStream.range(0, outputs.size())
+            .mapToObj(index ->
+                placeholders.add(
+                    outputs.get(index).isConstant()
+                        ? outputs.get(index)
+                        : new ColumnSlot(index, outputs.get(index).type())))
+            .toList();
+    return bindRow(columns, values, placeholders);
+  }
+
+  /**
+   * Generated ids and duplicates depend on the order of the rows, which in a scan of InnoDB is the
+   * primary key's.
+   */
+  private Select orderByPrimaryKey(Select query) {
+    if (!query.orderBy().isEmpty()
+        || query.distinct()
+        || !(query.from() instanceof TableSource.Table)
+        || (table.definition().findAutoIncrementColumn() < 0
+            && insert.mode() == Statement.Insert.Mode.INSERT
+            && insert.onDuplicateKey().isEmpty())) {
+      return query;
+    }
+    BoundTable scanned =
+        getSourceValues().getScope().tables().stream()
+            .filter(BoundTable::isStored)
+            .findFirst()
+            .orElse(null);
+    if (scanned == null
+        || QueryBinder.bindStatement(query, QueryContext.ofStatement(binder, null)).isGrouped()) {
+      return query;
+    }
+    return query.withFinalClauses(
+        JoinedModifyPlanner.orderByPrimaryKey(scanned),
+        query.limit(),
+        query.offset(),
+        query.lock());
+  }
+
+  private @Nullable WriteSource planSource() {
+    Select query = insert.query() == null ? null : orderByPrimaryKey(insert.query());
+    if (sourceValues == null || sourceValues.getItems().isEmpty()) {
+      return query == null ? null : WriteSource.plan(query, binder, false);
+    }
+    Select select =
+        query == null
+            ? new Select(
+                false,
+                sourceValues.getItems(),
+                null,
+                null,
+                List.of(),
+                null,
+                List.of(),
+                null,
+                null,
+                Select.Lock.NONE,
+                0)
+            : query.withItems(
+                Stream.concat(query.items().stream(), sourceValues.getItems().stream()).toList());
+    if (select.distinct()) {
+      throw SqlError.unsupported(
+          "SELECT DISTINCT whose ON DUPLICATE KEY UPDATE reads other tables; use a derived table");
+    }
+    return WriteSource.plan(select, binder, query == null);
+  }
+
+  /** As in MySQL, an update cannot read the columns of a query with groups or a set operation. */
+  private SourceValues getSourceValues() {
+    if (sourceValues == null) {
+      Select query = insert.query();
+      QueryContext context = QueryContext.ofStatement(binder, null);
+      boolean showsColumns =
+          query != null
+              && query.groupBy().isEmpty()
+              && !(query.from() instanceof TableSource.SetOperation);
+      sourceValues =
+          new SourceValues(
+              showsColumns ? requireNonNull(query).from() : null,
+              query == null ? context : QueryBinder.addCommonTables(query, context));
+      sourceValues.addInsertTarget(table.definition());
+    }
+    return sourceValues;
+  }
+
+  private @Nullable BoundExpression resolveInUpdate(Expression node) {
+    int firstSlot = 2 * columnCount;
+    if (SubqueryBinder.hasSubquery(node)) {
+      try {
+        return getSourceValues().addValue(node, firstSlot);
+      } catch (DatabaseException error) {
+        throw error.hasCode(SqlError.UNKNOWN_COLUMN)
+            ? SqlError.unsupported(
+                "a subquery in ON DUPLICATE KEY UPDATE that reads the existing row: "
+                    + error.getMessage())
+            : error;
+      }
+    }
+    if (insert.query() != null
+        && node instanceof Column name
+        && getSourceValues().getScope().findColumn(name, CLAUSE) != null) {
+      if (targetScope.findColumn(name, CLAUSE) != null) {
+        throw NameScope.createAmbiguityError(name, CLAUSE);
+      }
+      return getSourceValues().addValue(node, firstSlot);
+    }
+    return resolveInsertedValue(node);
+  }
+
+  private List<ColumnAssignment> bindRow(
+      List<Integer> columns, List<Expression> values, NameResolver resolver) {
     List<ColumnAssignment> row = new ArrayList<>(columnCount);
     BitSet assignedColumns = new BitSet(columnCount);
     for (int index = 0; index < values.size(); index++) {
       int column = columns.get(index);
       assignedColumns.set(column);
       row.add(
-          new ColumnAssignment(
-              column, assignments.bindValue(column, values.get(index), this::refuseColumn)));
+          new ColumnAssignment(column, assignments.bindValue(column, values.get(index), resolver)));
     }
     for (int column = 0; column < columnCount; column++) {
       if (!assignedColumns.get(column) && table.definition().columns().get(column).hasDefault()) {
@@ -100,7 +244,10 @@ final class InsertPlanner {
     return row;
   }
 
-  private @Nullable BoundExpression refuseColumn(Expression node) {
+  private @Nullable BoundExpression resolveInValues(Expression node) {
+    if (SubqueryBinder.hasSubquery(node)) {
+      return getSourceValues().addValue(node, 0);
+    }
     if (node instanceof Column name) {
       String columnName = table.definition().columns().get(assignments.getColumnIndex(name)).name();
       throw SqlError.unsupported("reading the column '" + columnName + "' in VALUES");

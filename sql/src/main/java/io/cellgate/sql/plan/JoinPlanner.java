@@ -44,7 +44,7 @@ final class JoinPlanner {
   Join chooseJoin() {
     List<Step> steps =
         IntStream.range(0, tables.size())
-            .filter(index -> !tables.get(index).outer())
+            .filter(from::canStartAt)
             .mapToObj(this::orderTables)
             .min(Comparator.comparingDouble(JoinPlanner::estimateCost))
             .orElseThrow();

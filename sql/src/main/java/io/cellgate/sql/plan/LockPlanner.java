@@ -4,43 +4,40 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.TableName;
-import io.cellgate.sql.program.TableScan;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Applies the locking clauses of a SELECT to its scans. */
+/** Applies the locking clauses of a SELECT to its tables. */
 final class LockPlanner {
   private LockPlanner() {}
 
-  static List<TableScan> addLocking(List<TableScan> scans, Select.Lock lock, FromClause from) {
-    Map<Integer, Locking> lockingByFirstSlot = new HashMap<>();
+  /** Returns null if no clause of {@code lock} applies to the table. */
+  static @Nullable Locking findLocking(Select.Lock lock, String database, String alias) {
+    Locking locking = null;
     for (Select.LockClause clause : lock.clauses()) {
-      List<BoundTable> tables =
+      long matchCount =
           clause.tables().isEmpty()
-              ? from.getTables()
-              : clause.tables().stream().map(name -> getTable(from, name)).toList();
-      for (BoundTable table : tables) {
-        if (lockingByFirstSlot.put(table.firstSlot(), clause.locking()) != null
-            && from.getInlineRows() == null) {
-          throw ClusterError.TABLE_LOCKED_TWICE.toException(
-              "Table `%s` appears in multiple locking clauses.".formatted(table.alias()));
+              ? 1
+              : clause.tables().stream()
+                  .filter(name -> BoundTable.matchesName(name, database, alias))
+                  .count();
+      if (matchCount > (locking == null ? 1 : 0)) {
+        throw ClusterError.TABLE_LOCKED_TWICE.toException(
+            "Table `%s` appears in multiple locking clauses.".formatted(alias));
+      }
+      locking = matchCount == 0 ? locking : clause.locking();
+    }
+    return locking;
+  }
+
+  static void checkTableNames(Select.Lock lock, List<BoundTable> tables) {
+    for (Select.LockClause clause : lock.clauses()) {
+      for (TableName name : clause.tables()) {
+        if (tables.stream().noneMatch(table -> table.hasName(name))) {
+          throw ClusterError.UNKNOWN_LOCKED_TABLE.toException(
+              "Unresolved table name `%s` in locking clause.".formatted(name.name()));
         }
       }
     }
-    return from.getInlineRows() != null
-        ? scans
-        : scans.stream()
-            .map(scan -> scan.withLocking(lockingByFirstSlot.get(scan.firstSlot())))
-            .toList();
-  }
-
-  private static BoundTable getTable(FromClause from, TableName name) {
-    return from.getTables().stream()
-        .filter(table -> table.hasName(name))
-        .findFirst()
-        .orElseThrow(() ->
-            ClusterError.UNKNOWN_LOCKED_TABLE.toException(
-                "Unresolved table name `%s` in locking clause.".formatted(name.name())));
   }
 }

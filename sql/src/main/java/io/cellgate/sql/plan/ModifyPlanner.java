@@ -1,5 +1,6 @@
 package io.cellgate.sql.plan;
 
+import io.cellgate.core.shard.Locking;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Column;
@@ -12,13 +13,18 @@ import io.cellgate.sql.program.ModifyProgram;
 import io.cellgate.sql.program.RowUpdate;
 import io.cellgate.sql.program.SortKey;
 import io.cellgate.sql.program.TableScan;
+import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Plans UPDATE and DELETE. */
+/**
+ * Plans UPDATE and DELETE of one table, and leaves those with joins or subqueries to {@link
+ * JoinedModifyPlanner}.
+ */
 final class ModifyPlanner {
   private final StatementBinder binder;
   private final FromClause from;
@@ -36,15 +42,10 @@ final class ModifyPlanner {
     this.binder = binder;
     from = new FromClause(source, where, binder);
     table = from.getTables().getFirst();
-    List<Select.Item> keyItems =
-        table.getDefinition().getPrimaryKey().columns().stream()
-            .map(column -> table.getDefinition().columns().get(column).name())
-            .<Select.Item>map(name -> new Select.Output(new Column(null, name), name, false))
-            .toList();
     keySelect =
         new Select(
             false,
-            keyItems,
+            selectColumns(table.getDefinition().getPrimaryKey().columns()),
             source,
             where,
             List.of(),
@@ -57,17 +58,26 @@ final class ModifyPlanner {
   }
 
   static Plan planUpdate(Statement.Update update, StatementBinder binder) {
+    if (update.hasSubquery() || !(update.tables() instanceof TableSource.Table source)) {
+      return JoinedModifyPlanner.planUpdate(update, binder);
+    }
     ModifyPlanner planner =
-        new ModifyPlanner(update.table(), update.where(), update.orderBy(), update.limit(), binder);
+        new ModifyPlanner(source, update.where(), update.orderBy(), update.limit(), binder);
     return planner.createPlan(
         new AssignmentBinder(planner.from.getScope(), binder)
             .bindUpdate(update.assignments(), _ -> null));
   }
 
   static Plan planDelete(Statement.Delete delete, StatementBinder binder) {
-    return new ModifyPlanner(
-            delete.table(), delete.where(), delete.orderBy(), delete.limit(), binder)
-        .createPlan(null);
+    if (delete.hasSubquery()
+        || !(delete.tables() instanceof TableSource.Table source)
+        || delete.targets().size() > 1) {
+      return JoinedModifyPlanner.planDelete(delete, binder);
+    }
+    ModifyPlanner planner =
+        new ModifyPlanner(source, delete.where(), delete.orderBy(), delete.limit(), binder);
+    JoinedModifyPlanner.getTarget(planner.from.getScope(), delete.targets().getFirst());
+    return planner.createPlan(null);
   }
 
   private Plan createPlan(@Nullable RowUpdate update) {
@@ -75,7 +85,11 @@ final class ModifyPlanner {
     JoinPlanner.Join join =
         new JoinPlanner(from, ScanOrder.ofRequired(sortKeys), null).chooseJoin();
     TableScan scan = join.scans().getFirst();
-    Route route = ShardRouting.createRoute(from, scan);
+    if (involvesOtherShards(update)) {
+      return binder.createPlan(List.of(), Plan.Access.WRITE, createModifyInRouter(update, scan));
+    }
+    Route route =
+        ShardRouting.createRoute(from, scan).withLookup(scan.withLocking(Locking.EXCLUSIVE));
     boolean modifiesWhileScanning =
         join.sorted()
             && (keySelect.limit() == null || ShardRouting.isSingleShard(route, scan))
@@ -86,6 +100,65 @@ final class ModifyPlanner {
                 route, scan, encodeProgram(scan, update), binder.bindRowCount(keySelect.limit()))
             : createModifyByKeys(update);
     return binder.createPlan(List.of(), Plan.Access.WRITE, operation);
+  }
+
+  /** Returns whether the change of a row can move it, or change its entry in a global index. */
+  private boolean involvesOtherShards(@Nullable RowUpdate update) {
+    TableDefinition definition = table.getDefinition();
+    List<IndexDefinition> globalIndexes = definition.getGlobalIndexes();
+    if (update == null) {
+      return !globalIndexes.isEmpty();
+    }
+    return update.canChangeAny(List.of(definition.shardKeyColumn()))
+        || globalIndexes.stream()
+            .anyMatch(index ->
+                update.canChangeAny(index.columns())
+                    || update.canChangeAny(definition.getPrimaryKey().columns()));
+  }
+
+  /**
+   * Whether an update meets a duplicate depends on the order of its rows, by default that of {@code
+   * scan}.
+   */
+  private Operation createModifyInRouter(@Nullable RowUpdate update, TableScan scan) {
+    TableDefinition definition = table.getDefinition();
+    List<Select.OrderItem> orderBy =
+        update == null || !keySelect.orderBy().isEmpty()
+            ? keySelect.orderBy()
+            : Stream.concat(
+                    scan.path().index().columns().stream(),
+                    definition.getPrimaryKey().columns().stream())
+                .distinct()
+                .map(column -> new Select.OrderItem(nameColumn(column), false))
+                .toList();
+    Select rowSelect =
+        new Select(
+            false,
+            selectColumns(IntStream.range(0, definition.columns().size()).boxed().toList()),
+            keySelect.from(),
+            keySelect.where(),
+            List.of(),
+            null,
+            orderBy,
+            keySelect.limit(),
+            null,
+            Select.Lock.FOR_UPDATE,
+            0);
+    return new Operation.ModifyInRouter(
+        WriteSource.of(new SelectPlanner(rowSelect, binder).createQuery()),
+        List.of(Operation.ModifiedTable.of(table.table(), update, 0)),
+        !keySelect.orderBy().isEmpty() || scan.filters().isEmpty());
+  }
+
+  private List<Select.Item> selectColumns(List<Integer> columns) {
+    return columns.stream()
+        .map(this::nameColumn)
+        .<Select.Item>map(name -> new Select.Output(name, name.name(), false))
+        .toList();
+  }
+
+  private Column nameColumn(int column) {
+    return new Column(null, table.getDefinition().columns().get(column).name());
   }
 
   /** A row whose value changes in a column that {@code path} fixes leaves the path for good. */

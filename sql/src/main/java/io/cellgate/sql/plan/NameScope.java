@@ -5,6 +5,7 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression.Column;
 import io.cellgate.sql.ast.TableName;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,25 @@ record NameScope(List<BoundTable> tables, List<BoundColumn> columns) {
     return new NameScope(List.of(table), table.getColumns());
   }
 
+  static NameScope ofTables(List<BoundTable> tables) {
+    return new NameScope(
+        List.copyOf(tables),
+        tables.stream().flatMap(table -> table.getColumns().stream()).toList());
+  }
+
+  NameScope concatenate(NameScope other) {
+    return new NameScope(
+        Stream.concat(tables.stream(), other.tables.stream()).toList(),
+        Stream.concat(columns.stream(), other.columns.stream()).toList());
+  }
+
+  QueryContext.ColumnResolver createColumnResolver(String clause) {
+    return name -> {
+      BoundColumn column = findColumn(name, clause);
+      return column == null ? null : column.toExpression();
+    };
+  }
+
   /** {@code clause} names the part of the statement in errors, such as "where clause". */
   NameResolver createResolver(String clause) {
     return node -> node instanceof Column name ? getColumn(name, clause).toExpression() : null;
@@ -25,8 +45,7 @@ record NameScope(List<BoundTable> tables, List<BoundColumn> columns) {
   BoundColumn getColumn(Column name, String clause) {
     BoundColumn column = findColumn(name, clause);
     if (column == null) {
-      throw SqlError.UNKNOWN_COLUMN.toException(
-          "Unknown column '%s' in '%s'".formatted(formatName(name), clause));
+      throw createUnknownError(name, clause);
     }
     return column;
   }
@@ -47,6 +66,11 @@ record NameScope(List<BoundTable> tables, List<BoundColumn> columns) {
         .filter(table -> table.hasName(name))
         .flatMap(table -> table.getColumns().stream())
         .toList();
+  }
+
+  static DatabaseException createUnknownError(Column name, String clause) {
+    return SqlError.UNKNOWN_COLUMN.toException(
+        "Unknown column '%s' in '%s'".formatted(formatName(name), clause));
   }
 
   static DatabaseException createAmbiguityError(Column name, String clause) {

@@ -1,9 +1,15 @@
 package io.cellgate.sql.plan;
 
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.operator.PlanNode;
+import io.cellgate.sql.operator.Subquery;
 import io.cellgate.sql.program.ColumnAssignment;
+import io.cellgate.sql.program.EntryProgram;
+import io.cellgate.sql.program.GuardedTable;
 import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.Projection;
+import io.cellgate.sql.program.RowChange;
+import io.cellgate.sql.program.RowUpdate;
 import io.cellgate.sql.program.SelectProgram;
 import io.cellgate.sql.program.TableScan;
 import java.util.List;
@@ -41,14 +47,28 @@ public sealed interface Operation {
 
   /**
    * INSERT or REPLACE. Each of {@code rows} assigns, in order, every column that is given or has a
-   * default.
+   * default. With an {@code entryProgram}, the router runs {@code program} for all shards.
+   *
+   * @param source gives the values that {@code rows} read: {@code selectedCount} of a SELECT, and
+   *     then those of subqueries and other columns, which {@code program} can read too
    */
   record Insert(
       InsertProgram program,
       EncodedProgram encodedProgram,
       List<List<ColumnAssignment>> rows,
-      int valuesCallCount)
-      implements Operation {}
+      int valuesCallCount,
+      byte @Nullable [] entryProgram,
+      @Nullable WriteSource source,
+      int selectedCount)
+      implements Operation {
+    /**
+     * Returns whether it is INSERT ... SELECT, whose one element of {@code rows} applies to each
+     * source row.
+     */
+    public boolean hasQuery() {
+      return selectedCount > 0;
+    }
+  }
 
   /** An UPDATE or DELETE that changes rows as it finds them. With a limit, it has one shard. */
   record Modify(
@@ -61,5 +81,51 @@ public sealed interface Operation {
    */
   record ModifyByKeys(Query keyQuery, EncodedProgram encodedProgram) implements Operation {}
 
+  /**
+   * An UPDATE or DELETE in which one row involves several shards, or other tables. {@code source}
+   * locks and returns the whole rows of {@code tables}, and then the other values that their
+   * changes read.
+   *
+   * @param numbersRows whether the rank of a row in {@code source} is what MySQL's messages call it
+   */
+  record ModifyInRouter(WriteSource source, List<ModifiedTable> tables, boolean numbersRows)
+      implements Operation {}
+
+  /**
+   * A table of {@link ModifyInRouter}, whose columns start at value {@code firstValue} of a source
+   * row.
+   */
+  record ModifiedTable(RowChange change, byte[] entryProgram, int firstValue) {
+    static ModifiedTable of(GuardedTable table, @Nullable RowUpdate update, int firstValue) {
+      return new ModifiedTable(
+          new RowChange(table.definition(), update), new EntryProgram(table).encode(), firstValue);
+    }
+
+    public int getEndValue() {
+      return firstValue + change.table().columns().size();
+    }
+  }
+
+  /**
+   * A SELECT as operators, which run on a worker thread of the router.
+   *
+   * @param outputs evaluated on each row of {@code root}
+   * @param guardProgram a {@link GuardProgram} of all tables, or null if there are none
+   * @param hasLimit whether the statement has a LIMIT of its own
+   * @param readsSnapshot whether it reads any table without locks
+   */
+  record Tree(
+      PlanNode root,
+      List<BoundExpression> outputs,
+      List<Subquery> subqueries,
+      int slotCount,
+      byte @Nullable [] guardProgram,
+      boolean hasLimit,
+      boolean readsSnapshot,
+      boolean locks)
+      implements Operation {}
+
   record Explain(Plan plan) implements Operation {}
+
+  record ExplainAnalyze(Tree tree) implements Operation {}
 }

@@ -8,16 +8,14 @@ import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.expression.ParameterInference;
 import io.cellgate.sql.expression.ParameterSignature;
+import io.cellgate.sql.operator.TreeProfile;
 import io.cellgate.sql.type.SqlType;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Turns SELECT, INSERT, REPLACE, UPDATE, DELETE and EXPLAIN into plans. */
 public final class Planner {
-  private static final List<ResultColumn> EXPLAIN_COLUMNS =
-      Stream.of("table", "index", "access", "shards", "copies", "details")
-          .map(name -> new ResultColumn(name, SqlType.STRING, true, null))
-          .toList();
+  private static final List<String> EXPLAIN_COLUMNS =
+      List.of("table", "index", "access", "shards", "copies", "details");
 
   private Planner() {}
 
@@ -33,21 +31,35 @@ public final class Planner {
     return inference.createSignature();
   }
 
+  /** Returns what the names in {@code query} refer to, for comparison between two catalogs. */
+  public static List<String> describeResolutions(Select query, PlanContext context) {
+    StatementBinder binder = new StatementBinder(context, null);
+    List<String> resolutions = binder.collectResolutions();
+    QueryBinder.bindQuery(query, QueryContext.ofStatement(binder, null));
+    return resolutions;
+  }
+
+  private static List<ResultColumn> describeTextColumns(List<String> names) {
+    return names.stream().map(name -> new ResultColumn(name, SqlType.STRING, true, null)).toList();
+  }
+
   private static Plan createPlan(Statement statement, StatementBinder binder) {
     return switch (statement) {
       case Select select -> new SelectPlanner(select, binder).createPlan();
       case Statement.Insert insert -> new InsertPlanner(insert, binder).createPlan();
       case Statement.Update update -> ModifyPlanner.planUpdate(update, binder);
       case Statement.Delete delete -> ModifyPlanner.planDelete(delete, binder);
+      case Statement.Explain(Select select, boolean analyzes) when analyzes -> {
+        Plan plan = new SelectPlanner(select, binder).createTreePlan();
+        yield binder.createPlan(
+            describeTextColumns(TreeProfile.COLUMN_NAMES),
+            plan.access(),
+            new Operation.ExplainAnalyze((Operation.Tree) plan.operation()));
+      }
       case Statement.Explain explain -> {
         Plan plan = createPlan(explain.statement(), binder);
-        yield new Plan(
-            EXPLAIN_COLUMNS,
-            Plan.Access.ROUTER,
-            plan.cacheable(),
-            plan.tables(),
-            plan.sessionValues(),
-            new Operation.Explain(plan));
+        yield binder.createPlan(
+            describeTextColumns(EXPLAIN_COLUMNS), Plan.Access.ROUTER, new Operation.Explain(plan));
       }
       case DdlStatement _, ShowStatement _, SessionStatement _ ->
           throw SqlError.unsupported("a query plan for this statement");

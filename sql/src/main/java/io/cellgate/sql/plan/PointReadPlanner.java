@@ -7,7 +7,10 @@ import io.cellgate.sql.program.PointReadProgram;
 import io.cellgate.sql.program.Projection;
 import io.cellgate.sql.program.TableScan;
 
-/** Finds the queries that only copy columns of rows with known primary keys. */
+/**
+ * Finds the queries that only copy columns of rows with known primary keys, or with one global
+ * unique key.
+ */
 final class PointReadPlanner {
   /** A key that misses the cache costs more in a request of its own than in a scan. */
   private static final int MAX_LISTED_KEYS = 32;
@@ -26,7 +29,7 @@ final class PointReadPlanner {
     if (scan.path().selectsAtMostOneRow()) {
       return new Operation.PointRead(query.route(), encodeProgram(query), query.limit());
     }
-    return isShortKeyList(query, scan)
+    return scan.path().index().isPrimary() && isShortKeyList(query, scan)
         ? new Operation.KeyListRead(query, encodeProgram(query))
         : query;
   }
@@ -34,7 +37,7 @@ final class PointReadPlanner {
   private static boolean copiesRowsByPrimaryKey(Operation.Query query) {
     TableScan scan = query.program().scans().getFirst();
     return query.program().scans().size() == 1
-        && scan.path().index().isPrimary()
+        && (scan.path().index().isPrimary() || query.route().lookup() != null)
         && scan.path().selectsSingleKeys()
         && scan.filters().isEmpty()
         && !query.program().locking()

@@ -3,6 +3,7 @@ package io.cellgate.sql.plan;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.program.AccessPath;
 import io.cellgate.sql.program.KeySpan;
+import io.cellgate.sql.program.TableScan;
 import io.cellgate.sql.schema.KeyBounds;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.schema.TableDefinition;
@@ -10,6 +11,7 @@ import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -20,11 +22,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shardKeyValues null if the conditions do not restrict the shard key, or if every span of
  *     {@code path} already determines it
+ * @param lookup null unless a global index can narrow the shards of {@link #computeSpans}
  */
 public record Route(
-    TableDefinition table, AccessPath path, @Nullable ShardKeyValues shardKeyValues) {
+    TableDefinition table,
+    AccessPath path,
+    @Nullable ShardKeyValues shardKeyValues,
+    @Nullable GlobalRoute lookup) {
+  public Route(TableDefinition table, AccessPath path, @Nullable ShardKeyValues shardKeyValues) {
+    this(table, path, shardKeyValues, null);
+  }
+
   /** Every row of the result has one of {@code values} in a shard key of type {@code type}. */
   public record ShardKeyValues(SqlType type, List<BoundExpression> values) {}
+
+  /** {@code firstScan} has this route's path, and the locking with which it will run. */
+  Route withLookup(TableScan firstScan) {
+    boolean needsLookup =
+        shardKeyValues == null && ShardRouting.findShardKeyValueCount(firstScan) < 0;
+    return new Route(table, path, shardKeyValues, needsLookup ? GlobalRoute.find(firstScan) : null);
+  }
 
   public int getShard(@Nullable Object shardKey, int shardCount) {
     return ShardHash.getShard(table.getColumnType(table.shardKeyColumn()), shardKey, shardCount);
@@ -33,30 +50,40 @@ public record Route(
   /** Returns, for each shard that can have a matching row, its spans in scan order. */
   public NavigableMap<Integer, List<KeySpan>> computeSpans(
       @Nullable Object[] parameters, int shardCount) {
-    BitSet shards = findShards(parameters, shardCount);
+    return computeSpans(Collections.<@Nullable Object[]>singletonList(parameters), shardCount);
+  }
+
+  /** Returns the union of the spans for each of {@code parameterSets}. */
+  public NavigableMap<Integer, List<KeySpan>> computeSpans(
+      List<@Nullable Object[]> parameterSets, int shardCount) {
     NavigableMap<Integer, List<KeySpan>> spansByShard = new TreeMap<>();
     List<KeySpan> commonSpans = new ArrayList<>();
-    path.computeSpans(
-        table,
-        Row.EMPTY,
-        parameters,
-        (span, shardKey) -> {
-          if (shardKey == null) {
-            commonSpans.add(span);
-            return;
-          }
-          int shard = getShard(shardKey, shardCount);
-          if (shards.get(shard)) {
-            spansByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(span);
-          }
-        });
+    BitSet commonShards = new BitSet();
+    for (@Nullable Object[] parameters : parameterSets) {
+      BitSet shards = findShards(parameters, shardCount);
+      commonShards.or(shards);
+      path.computeSpans(
+          table,
+          Row.EMPTY,
+          parameters,
+          (span, shardKey) -> {
+            if (shardKey == null) {
+              commonSpans.add(span);
+              return;
+            }
+            int shard = getShard(shardKey, shardCount);
+            if (shards.get(shard)) {
+              spansByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(span);
+            }
+          });
+    }
     spansByShard.replaceAll((_, spans) -> {
       spans.addAll(commonSpans);
       return KeySpan.sortAndMerge(spans, path.descending());
     });
     if (!commonSpans.isEmpty()) {
       List<KeySpan> merged = KeySpan.sortAndMerge(commonSpans, path.descending());
-      shards.stream().forEach(shard -> spansByShard.putIfAbsent(shard, merged));
+      commonShards.stream().forEach(shard -> spansByShard.putIfAbsent(shard, merged));
     }
     return spansByShard;
   }

@@ -1,5 +1,7 @@
 package io.cellgate.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Column;
@@ -8,47 +10,60 @@ import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.expression.Aggregate;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.expression.Nullability;
+import io.cellgate.sql.expression.Operator;
+import io.cellgate.sql.expression.ResultTypes;
 import io.cellgate.sql.program.SortKey;
+import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Binds the select list and the clauses that can refer to it. An aggregate becomes a slot after
- * those of the tables.
- */
+/** Binds the select list and the clauses that can refer to it. */
 final class SelectList {
   private static final int MAX_ITEM_COUNT = 4096;
 
   /** Each use of an alias repeats its expression, so a short statement can be a huge tree. */
   private static final int MAX_REPEATED_NODES = 100_000;
 
-  private final FromClause from;
+  private final QueryContext context;
   private final NameScope scope;
   private final StatementBinder binder;
+  private final AggregateBinder aggregates;
+  private final WindowBinder windows;
   private final List<String> names = new ArrayList<>();
   private final List<BoundExpression> outputs = new ArrayList<>();
-  private final List<Aggregate> aggregates = new ArrayList<>();
+
+  /** By index, the outputs that name a column, and the syntax of the others. */
+  private final Map<Integer, BoundColumn> outputColumns = new HashMap<>();
+
+  private final Map<Integer, Expression> outputSyntax = new HashMap<>();
   private long repeatedNodeCount;
 
-  SelectList(List<Select.Item> items, FromClause from, StatementBinder binder) {
-    this.from = from;
-    this.scope = from.getScope();
-    this.binder = binder;
-    for (Select.Item item : items) {
+  SelectList(Select select, FromBinder from, QueryContext context) {
+    this.context = context;
+    scope = from.getScope();
+    binder = context.binder();
+    aggregates = new AggregateBinder(from, context);
+    windows = new WindowBinder(select.extensions().windows(), context);
+    for (Select.Item item : select.items()) {
       switch (item) {
         case Select.AllColumns all ->
             expandAllColumns(all)
-                .forEach(column -> addOutput(column.getDefinition().name(), column.toExpression()));
-        case Select.Output output ->
-            addOutput(
-                output.name(),
-                binder.bind(
-                    output.expression(), allowAggregates(scope.createResolver("field list"))));
+                .forEach(column -> {
+                  outputColumns.put(outputs.size(), column);
+                  addOutput(column.getDefinition().name(), column.toExpression());
+                });
+        case Select.Output output -> bindOutput(output);
       }
+    }
+    if (select.distinct()) {
+      context.binder().recordResolution(() -> "distinct columns: " + outputs.size());
     }
   }
 
@@ -64,14 +79,18 @@ final class SelectList {
     return outputs;
   }
 
-  List<Aggregate> getAggregates() {
+  AggregateBinder getAggregateBinder() {
     return aggregates;
+  }
+
+  List<WindowBinder.BoundWindow> getWindows() {
+    return windows.getWindows();
   }
 
   /** {@code hasEmptyGroup} is whether the result has a row even if the tables have none. */
   List<ResultColumn> describeColumns(boolean hasEmptyGroup) {
     return IntStream.range(0, outputs.size())
-        .mapToObj(index -> describeColumn(names.get(index), outputs.get(index), hasEmptyGroup))
+        .mapToObj(index -> describeColumn(index, hasEmptyGroup))
         .toList();
   }
 
@@ -84,7 +103,8 @@ final class SelectList {
             : findOutputAt(item.expression(), clause);
     return new SortKey(
         output == null
-            ? binder.bind(item.expression(), allowAggregates(createResolver(clause)))
+            ? binder.bind(
+                item.expression(), createResolver(findColumnOrOutput(clause), clause, true))
             : output,
         item.descending());
   }
@@ -92,8 +112,13 @@ final class SelectList {
   BoundExpression bindGroupKey(Expression node) {
     String clause = "group statement";
     BoundExpression output = findOutputAt(node, clause);
-    BoundExpression key = output == null ? binder.bind(node, createResolver(clause)) : output;
-    if (Expressions.findColumnSlots(Stream.of(key)).anyMatch(slot -> slot >= from.getSlotCount())) {
+    QueryContext.ColumnResolver columns = findColumnOrOutput(clause);
+    BoundExpression key =
+        output == null
+            ? binder.bind(node, context.createResolver(columns, columns, clause, _ -> null))
+            : output;
+    if (context.slots().findSlots(key).intersects(SlotSets.of(aggregates.getSlots()))
+        || windows.readsWindow(key)) {
       throw SqlError.INVALID_GROUP_KEY.toException("Can't group on an aggregate");
     }
     return key;
@@ -102,28 +127,44 @@ final class SelectList {
   /** A name in HAVING means a column of GROUP BY, else a result column. */
   BoundExpression bindHaving(Expression condition, List<BoundExpression> groupKeys) {
     String clause = "having clause";
-    NameResolver resolver =
-        node -> {
-          if (!(node instanceof Column name)) {
-            return null;
-          }
+    QueryContext.ColumnResolver columns =
+        name -> {
           BoundExpression output = findOutput(name, clause);
           if (output == null) {
-            BoundExpression column = scope.getColumn(name, clause).toExpression();
-            if (!groupKeys.contains(column) && !outputs.contains(column)) {
-              throw SqlError.UNKNOWN_COLUMN.toException(
-                  "Unknown column '%s' in '%s'".formatted(name.name(), clause));
-            }
-            return column;
+            BoundExpression column = scope.createColumnResolver(clause).findColumn(name);
+            return column != null && (groupKeys.contains(column) || outputs.contains(column))
+                ? column
+                : null;
           }
           return scope.columns().stream()
               .filter(column -> column.hasName(name.name()))
-              .<BoundExpression>map(BoundColumn::toExpression)
+              .map(BoundColumn::toExpression)
               .filter(groupKeys::contains)
               .findFirst()
               .orElse(output);
         };
-    return binder.bindCondition(condition, allowAggregates(resolver));
+    BoundExpression having =
+        binder.bindCondition(condition, createResolver(columns, clause, false));
+    if (windows.readsWindow(having)) {
+      throw SqlError.INVALID_WINDOW_ALIAS_USE.toException(
+          "You cannot use the alias of an expression containing a window function in this context.");
+    }
+    return having;
+  }
+
+  private void bindOutput(Select.Output output) {
+    String clause = "field list";
+    BoundColumn column =
+        output.expression() instanceof Column name ? scope.findColumn(name, clause) : null;
+    if (column == null) {
+      outputSyntax.put(outputs.size(), output.expression());
+    } else {
+      outputColumns.put(outputs.size(), column);
+    }
+    addOutput(
+        output.name(),
+        binder.bind(
+            output.expression(), createResolver(scope.createColumnResolver(clause), clause, true)));
   }
 
   private void addOutput(String name, BoundExpression expression) {
@@ -143,48 +184,71 @@ final class SelectList {
     return columns.stream().filter(BoundColumn::isVisible).toList();
   }
 
-  private ResultColumn describeColumn(String name, BoundExpression output, boolean hasEmptyGroup) {
-    if (!(output instanceof ColumnSlot slot) || slot.slot() >= from.getSlotCount()) {
-      return new ResultColumn(name, output.type(), true, null);
+  private ResultColumn describeColumn(int index, boolean hasEmptyGroup) {
+    String name = names.get(index);
+    BoundExpression output = outputs.get(index);
+    BoundColumn column = outputColumns.get(index);
+    BoundColumn source = context.slots().findColumn(output);
+    ResultColumn.Origin origin =
+        source != null && source.table().isStored()
+            ? new ResultColumn.Origin(
+                source.table().getDefinition(),
+                (column == null ? source : column).table().alias(),
+                source.column())
+            : null;
+    if (column != null) {
+      return new ResultColumn(
+          name,
+          column.getDefinition().type(),
+          hasEmptyGroup || context.slots().isNullable(column),
+          origin);
     }
-    BoundTable table = from.getTables().get(from.findTableIndex(slot.slot()));
-    BoundColumn column = new BoundColumn(table, slot.slot() - table.firstSlot());
+    Nullability nullability =
+        new Nullability(reference -> {
+          BoundColumn referenced = scope.findColumn(reference, "field list");
+          return hasEmptyGroup || referenced == null || context.slots().isNullable(referenced);
+        });
     return new ResultColumn(
         name,
-        output.type(),
-        hasEmptyGroup
-            || scope.tables().get(from.findTableIndex(slot.slot())).outer()
-            || column.getDefinition().nullable(),
-        from.getInlineRows() == null
-            ? new ResultColumn.Origin(table.getDefinition(), table.alias(), column.column())
-            : null);
+        source == null
+            ? ResultTypes.describeType(output.mapColumns(this::expandExtreme))
+            : output.type(),
+        nullability.isNullable(requireNonNull(outputSyntax.get(index))),
+        origin);
+  }
+
+  /** Returns the argument of MIN or MAX of strings, which has its length, or else {@code slot}. */
+  private BoundExpression expandExtreme(ColumnSlot slot) {
+    Aggregate aggregate = aggregates.findAggregate(slot.slot());
+    return aggregate == null
+            || aggregate.concatenation() != null
+            || !slot.type().getFamily().isStringOrBytes()
+        ? slot
+        : Call.of(
+            Operator.CONVERT, SqlType.ofString(slot.type().collation()), aggregate.argument());
   }
 
   /** Resolves a name to a table's column, and otherwise to a result column. */
-  private NameResolver createResolver(String clause) {
-    return node -> {
-      if (!(node instanceof Column name)) {
-        return null;
-      }
-      BoundExpression output =
-          scope.findColumn(name, clause) == null ? findOutput(name, clause) : null;
-      return output == null ? scope.getColumn(name, clause).toExpression() : output;
+  private QueryContext.ColumnResolver findColumnOrOutput(String clause) {
+    return name -> {
+      BoundColumn column = scope.findColumn(name, clause);
+      return column == null ? findOutput(name, clause) : column.toExpression();
     };
   }
 
-  private NameResolver allowAggregates(NameResolver resolver) {
-    return node ->
-        node instanceof Expression.Aggregate call ? bindAggregate(call) : resolver.resolve(node);
-  }
-
-  private BoundExpression bindAggregate(Expression.Aggregate call) {
-    Aggregate aggregate =
-        Aggregate.bind(call, binder.createBinder(scope.createResolver("field list")));
-    if (!aggregates.contains(aggregate)) {
-      aggregates.add(aggregate);
-      checkItemCount(aggregates.size());
-    }
-    return new ColumnSlot(from.getSlotCount() + aggregates.indexOf(aggregate), aggregate.getType());
+  /** Returns the resolver of a clause that allows aggregates. */
+  private NameResolver createResolver(
+      QueryContext.ColumnResolver columns, String clause, boolean allowsWindows) {
+    NameResolver keys = context.createResolver(columns, columns, clause, _ -> null);
+    NameResolver functions =
+        node ->
+            allowsWindows && node instanceof Expression.Window window
+                ? windows.bindWindow(
+                    window, createResolver(scope.createColumnResolver(clause), clause, false))
+                : aggregates.bindNode(node, keys);
+    // A subquery of the select list can use the aliases before it.
+    return context.createResolver(
+        columns, allowsWindows ? findColumnOrOutput(clause) : columns, clause, functions);
   }
 
   private @Nullable BoundExpression findOutput(Column name, String clause) {
@@ -219,6 +283,8 @@ final class SelectList {
       throw SqlError.UNKNOWN_COLUMN.toException(
           "Unknown column '%d' in '%s'".formatted(position, clause));
     }
-    return countRepetition(outputs.get((int) position - 1));
+    BoundExpression output = outputs.get((int) position - 1);
+    binder.recordResolution(() -> context.describeColumn(output));
+    return countRepetition(output);
   }
 }

@@ -4,7 +4,12 @@ import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Parameter;
 import io.cellgate.sql.ast.Expression.SystemVariable;
 import io.cellgate.sql.ast.Expression.UserVariable;
+import io.cellgate.sql.ast.LockFunction;
 import io.cellgate.sql.ast.TableName;
+import io.cellgate.sql.ast.TableSource;
+import io.cellgate.sql.catalog.TableGuard;
+import io.cellgate.sql.catalog.TableStatistics;
+import io.cellgate.sql.catalog.View;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Constant;
@@ -12,12 +17,16 @@ import io.cellgate.sql.expression.ParameterInference;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.expression.Scope;
 import io.cellgate.sql.expression.SessionValue;
+import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.program.GuardedTable;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of one statement, and records the values that they need at run time. */
@@ -27,11 +36,39 @@ final class StatementBinder {
   private final List<SessionValue> sessionValues = new ArrayList<>();
   private final List<GuardedTable> tables = new ArrayList<>();
   private boolean cacheable = true;
+  private boolean readsViews;
+  private Collation literalCollation;
+  private @Nullable List<String> resolvedNames;
 
   /** {@code inference} is null unless the binding only derives the types of parameters. */
   StatementBinder(PlanContext context, @Nullable ParameterInference inference) {
     this.context = context;
     this.inference = inference;
+    literalCollation = context.connectionCollation();
+  }
+
+  /** Runs {@code binding} with the connection collation that {@code view} was created with. */
+  BoundQuery bindInView(View view, Supplier<BoundQuery> binding) {
+    Collation outerCollation = literalCollation;
+    literalCollation = view.shape().collation();
+    try {
+      return binding.get();
+    } finally {
+      literalCollation = outerCollation;
+    }
+  }
+
+  /** Returns the list to which {@link #recordResolution} adds from now on. */
+  List<String> collectResolutions() {
+    resolvedNames = new ArrayList<>();
+    return resolvedNames;
+  }
+
+  /** Records a result of name resolution that a new column could change. */
+  void recordResolution(Supplier<String> description) {
+    if (resolvedNames != null) {
+      resolvedNames.add(description.get());
+    }
   }
 
   boolean requiresFullGroupBy() {
@@ -43,6 +80,49 @@ final class StatementBinder {
     GuardedTable guarded = new GuardedTable(table, context.catalog().getGuard(table));
     tables.add(guarded);
     return guarded;
+  }
+
+  @Nullable String getDatabase() {
+    return context.database();
+  }
+
+  TableSource.Inline readMetadataTable(String name, String alias) {
+    cacheable = false;
+    return MetadataQueries.readTable(name, alias, context.catalog());
+  }
+
+  @Nullable TableStatistics findStatistics(TableDefinition table) {
+    return table.shardKeyColumn() < 0 ? null : context.catalog().findStatistics(table.id());
+  }
+
+  @Nullable View findView(String database, String name) {
+    View view = context.catalog().findView(database, name);
+    if (view != null) {
+      tables.add(new GuardedTable(view.shape(), view.getGuard()));
+      readsViews = true;
+    }
+    return view;
+  }
+
+  /** Only the plan tree checks the version of a view. */
+  boolean readsViews() {
+    return readsViews;
+  }
+
+  /** Returns the versions of all tables that the statement has named so far. */
+  List<TableGuard> getGuards() {
+    Map<Long, TableGuard> guards = new TreeMap<>();
+    tables.forEach(table -> guards.put(table.definition().id(), table.guard()));
+    return List.copyOf(guards.values());
+  }
+
+  /** Returns a number above the slots of all parameters and session values. */
+  int getParameterLimit() {
+    return context.parameters().size() + SessionValue.values().length;
+  }
+
+  BoundExpression bindSessionValue(SessionValue value) {
+    return allocateSlot(value);
   }
 
   BoundExpression bind(Expression node, NameResolver resolver) {
@@ -79,7 +159,7 @@ final class StatementBinder {
 
           @Override
           public Collation getConnectionCollation() {
-            return context.connectionCollation();
+            return literalCollation;
           }
 
           @Override
@@ -103,6 +183,13 @@ final class StatementBinder {
           inference == null ? context.parameters().get(index) : inference.getSlot(index);
       case SystemVariable(String name, boolean _) when name.equals("position_token") ->
           allocateSlot(SessionValue.POSITION_TOKEN);
+      case Expression.Call call when LockFunction.find(call) != null -> {
+        cacheable = false;
+        call.arguments()
+            .forEach(
+                argument -> createBinder(_ -> null).bindWithActualType(argument, SqlType.STRING));
+        yield new Constant(context.variables().readVariable(call), SqlType.BIGINT);
+      }
       case SystemVariable _, UserVariable _ -> {
         cacheable = false;
         Object value = context.variables().readVariable(node);

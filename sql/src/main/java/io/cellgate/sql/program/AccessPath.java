@@ -31,6 +31,13 @@ public record AccessPath(IndexDefinition index, List<KeyCondition> conditions, b
             .toList();
   }
 
+  public String describeAccess() {
+    if (selectsSingleKeys()) {
+      return selectsAtMostOneRow() ? "key" : "keys";
+    }
+    return conditions.contains(KeyCondition.ALL_KEYS) ? "all" : "range";
+  }
+
   public boolean selectsSingleKeys() {
     return conditions.stream().allMatch(condition -> condition.selectsSingleKeys(index));
   }

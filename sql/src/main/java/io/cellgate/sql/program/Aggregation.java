@@ -22,6 +22,10 @@ public record Aggregation(
     boolean sorted,
     boolean firstRowOnly)
     implements RowOutput {
+  public Aggregation withoutOrder() {
+    return new Aggregation(groupKeys, columns, aggregates, firstAggregateSlot, false, false);
+  }
+
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeList(groupKeys, SortKey::writeTo);

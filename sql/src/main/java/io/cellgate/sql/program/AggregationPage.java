@@ -29,6 +29,6 @@ final class AggregationPage implements PageWriter {
 
   @Override
   public void finishPage() {
-    groups.writePartialGroups(output);
+    groups.drainPartialGroups(() -> output);
   }
 }

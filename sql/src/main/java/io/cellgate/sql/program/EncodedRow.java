@@ -12,7 +12,7 @@ import java.util.Arrays;
  */
 public record EncodedRow(
     byte[] sortKey, byte[] distinctKey, byte[] buffer, int offset, int length) {
-  static final byte[] NO_KEY = {};
+  public static final byte[] NO_KEY = {};
 
   /** The heap that a retained row needs beyond its bytes: objects, array headers, a tree entry. */
   private static final int OVERHEAD_BYTES = 144;
@@ -31,7 +31,7 @@ public record EncodedRow(
     return new ByteReader(buffer, offset, length);
   }
 
-  void writeTo(ByteWriter writer) {
+  public void writeTo(ByteWriter writer) {
     writer.writeBytes(sortKey).writeBytes(distinctKey);
     writer.writeVarInt(length).writeRaw(buffer, offset, length);
   }

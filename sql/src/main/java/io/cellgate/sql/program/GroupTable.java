@@ -9,9 +9,10 @@ import io.cellgate.sql.expression.Accumulator;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.Values;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Groups in key order. A node adds input rows to one, and the router merges partial groups. */
@@ -24,8 +25,36 @@ public final class GroupTable {
   private long retainedBytes;
 
   /** {@code columnValues} holds {@link Aggregation#columns} in the form of {@link Values#write}. */
-  private record Group(byte[] columnValues, Accumulator[] accumulators) {
-    long getStateBytes() {
+  public record Group(byte[] key, byte[] columnValues, Accumulator[] accumulators) {
+    /** Returns a partial group, which is valid until the next use of {@code scratch}. */
+    public EncodedRow encode(ByteWriter scratch) {
+      scratch.truncate(0);
+      scratch.writeBytes(columnValues);
+      for (Accumulator accumulator : accumulators) {
+        accumulator.writeState(scratch);
+      }
+      return new EncodedRow(key, EncodedRow.NO_KEY, scratch.getBuffer(), 0, scratch.getSize());
+    }
+
+    public void copyColumns(Aggregation aggregation, @Nullable Object[] row) {
+      ByteReader reader = new ByteReader(columnValues);
+      for (int column : aggregation.columns()) {
+        row[column] = Values.read(reader);
+      }
+    }
+
+    /**
+     * Stores the columns in {@code row}, and the result of aggregate i in slot {@code getSlot(i)}.
+     */
+    public void copyValues(
+        Aggregation aggregation, IntUnaryOperator getSlot, @Nullable Object[] row) {
+      copyColumns(aggregation, row);
+      for (int index = 0; index < accumulators.length; index++) {
+        row[getSlot.applyAsInt(index)] = accumulators[index].getResult();
+      }
+    }
+
+    private long getStateBytes() {
       long byteCount = 0;
       for (Accumulator accumulator : accumulators) {
         byteCount += accumulator.getRetainedBytes();
@@ -33,7 +62,7 @@ public final class GroupTable {
       return byteCount;
     }
 
-    long getRetainedBytes(byte[] key) {
+    private long getRetainedBytes() {
       return getStateBytes() + GROUP_OVERHEAD_BYTES + key.length + columnValues.length;
     }
   }
@@ -42,7 +71,7 @@ public final class GroupTable {
     this.aggregation = aggregation;
   }
 
-  void addRow(Row row, @Nullable Object[] parameters) {
+  public void addRow(Row row, @Nullable Object[] parameters) {
     byte[] key = SortKey.encodeValues(aggregation.groupKeys(), row, parameters, scratch);
     Group group = groups.get(key);
     if (group == null) {
@@ -55,16 +84,11 @@ public final class GroupTable {
     retainedBytes += group.getStateBytes();
   }
 
-  void writePartialGroups(ByteWriter output) {
-    groups.forEach((key, group) -> {
-      scratch.truncate(0);
-      scratch.writeBytes(group.columnValues);
-      for (Accumulator accumulator : group.accumulators) {
-        accumulator.writeState(scratch);
-      }
-      new EncodedRow(key, EncodedRow.NO_KEY, scratch.getBuffer(), 0, scratch.getSize())
-          .writeTo(output);
-    });
+  /** Removes all groups, and appends each in order to the writer that {@code startRow} returns. */
+  public void drainPartialGroups(Supplier<ByteWriter> startRow) {
+    groups.values().forEach(group -> group.encode(scratch).writeTo(startRow.get()));
+    groups.clear();
+    retainedBytes = 0;
   }
 
   public void mergePartialGroup(EncodedRow partialGroup) {
@@ -86,21 +110,11 @@ public final class GroupTable {
     addGroup(EncodedRow.NO_KEY, encodeColumns(_ -> null));
   }
 
-  /** Removes the group with the lowest key and returns its row. */
-  public Row removeFirstGroup() {
-    Map.Entry<byte[], Group> entry = requireNonNull(groups.pollFirstEntry());
-    Group group = entry.getValue();
-    retainedBytes -= group.getRetainedBytes(entry.getKey());
-    int firstAggregateSlot = aggregation.firstAggregateSlot();
-    @Nullable Object[] values = new Object[firstAggregateSlot + group.accumulators.length];
-    ByteReader reader = new ByteReader(group.columnValues);
-    for (int column : aggregation.columns()) {
-      values[column] = Values.read(reader);
-    }
-    for (int index = 0; index < group.accumulators.length; index++) {
-      values[firstAggregateSlot + index] = group.accumulators[index].getResult();
-    }
-    return Row.of(values);
+  /** Removes and returns the group with the lowest key. */
+  public Group removeFirstGroup() {
+    Group group = requireNonNull(groups.pollFirstEntry()).getValue();
+    retainedBytes -= group.getRetainedBytes();
+    return group;
   }
 
   public int getGroupCount() {
@@ -122,9 +136,9 @@ public final class GroupTable {
   private Group addGroup(byte[] key, byte[] columnValues) {
     Accumulator[] accumulators = new Accumulator[aggregation.aggregates().size()];
     Arrays.setAll(accumulators, index -> aggregation.aggregates().get(index).createAccumulator());
-    Group group = new Group(columnValues, accumulators);
+    Group group = new Group(key, columnValues, accumulators);
     groups.put(key, group);
-    retainedBytes += group.getRetainedBytes(key);
+    retainedBytes += group.getRetainedBytes();
     return group;
   }
 }

@@ -3,11 +3,10 @@ package io.cellgate.sql.program;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.Statement.Insert.Mode;
-import io.cellgate.sql.catalog.IdCounter;
+import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.program.InsertProgram.IdSource;
 import io.cellgate.sql.program.InsertProgram.NewRow;
 import io.cellgate.sql.program.InsertResult.Action;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class InsertPage {
   private final InsertProgram program;
   private final TableDefinition table;
-  private final ShardView view;
+
   private final TableWriter writer;
   private final @Nullable Object[] parameters;
   private final boolean reportsFailure;
@@ -35,18 +34,14 @@ final class InsertPage {
   private InsertResult.@Nullable Failure failure;
   private boolean hasUnusedId;
 
-  /** The shard's fence, or -1 until a row needs it. */
-  private long fence = -1;
-
   InsertPage(
       InsertProgram program,
-      ShardView view,
+      ShardSet shards,
       @Nullable Object[] parameters,
       boolean reportsFailure) {
     this.program = program;
     this.table = program.table().definition();
-    this.view = view;
-    this.writer = new TableWriter(table, view);
+    this.writer = new TableWriter(table, shards);
     this.parameters = parameters;
     this.reportsFailure = reportsFailure;
     this.idColumn = table.findAutoIncrementColumn();
@@ -78,8 +73,8 @@ final class InsertPage {
   private void writeRow(NewRow newRow) {
     StoredRow row = readRow(newRow.rowBytes());
     boolean isGenerated = newRow.idSource().compareTo(IdSource.GENERATED) >= 0;
-    if (isGenerated && readId(row) <= getFence()) {
-      throw createRefusedIdError(row);
+    if (isGenerated) {
+      writer.getStore(row).requireUnfencedId(readId(row));
     }
     boolean isIdNew = true;
     int deletedCount = 0;
@@ -90,7 +85,7 @@ final class InsertPage {
       StoredRow existingRow = readRow(duplicate.rowBytes());
       isIdNew &= readId(existingRow) != readId(row);
       if (isGenerated && !isIdNew) {
-        throw createRefusedIdError(row);
+        throw StatementIds.createRefusal(readId(row));
       }
       if (program.update() != null) {
         updateRow(newRow, row, existingRow, program.update());
@@ -119,7 +114,22 @@ final class InsertPage {
 
   private void updateRow(NewRow newRow, Row proposedRow, StoredRow existingRow, RowUpdate update) {
     @Nullable Object[] oldValues = existingRow.getValues();
-    @Nullable Object[] newValues = update.computeValues(table, oldValues, proposedRow, parameters);
+    @Nullable Object[] newValues =
+        update.computeValues(
+            table,
+            oldValues,
+            slot ->
+                slot < oldValues.length
+                    ? proposedRow.getValue(slot)
+                    : newRow.otherValues()[slot - oldValues.length],
+            parameters);
+    long finalId = readId(newValues == null ? existingRow : Row.of(newValues));
+    if (program.assignsId()
+        && newRow.interval().contains(finalId)
+        && finalId != readId(proposedRow)) {
+      throw SqlError.AUTO_INCREMENT_CONFLICT.toException(
+          "Auto-increment value in UPDATE conflicts with internally generated values");
+    }
     if (newValues == null) {
       addSkippedRow(newRow, Action.UNCHANGED, existingRow);
       return;
@@ -155,19 +165,6 @@ final class InsertPage {
   private boolean isReplacedInPlace() {
     return table.indexes().stream().filter(index -> index.unique() && index.readable()).count()
         == 1;
-  }
-
-  private long getFence() {
-    if (fence < 0) {
-      fence = IdCounter.readFence(view, table.id());
-    }
-    return fence;
-  }
-
-  private DatabaseException createRefusedIdError(Row row) {
-    return SqlError.GENERATED_ID_TAKEN.toException(
-        "The generated AUTO_INCREMENT value %d was already inserted explicitly; retry the statement"
-            .formatted(readId(row)));
   }
 
   private StoredRow readRow(byte[] rowBytes) {

@@ -18,8 +18,27 @@ import org.jspecify.annotations.Nullable;
  */
 public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate update)
     implements ShardProgram {
-  /** A {@link RowFormat} row, and its position in the statement, from 1. */
-  public record NewRow(int number, byte[] rowBytes, IdSource idSource) {}
+  /**
+   * A {@link RowFormat} row, and its position in the statement, from 1, and what else its update
+   * reads.
+   */
+  public record NewRow(
+      int number,
+      byte[] rowBytes,
+      IdSource idSource,
+      IdInterval interval,
+      @Nullable Object[] otherValues) {}
+
+  /**
+   * The values that were reserved together with a row's generated one. No update may assign them.
+   */
+  public record IdInterval(long first, long last) {
+    public static final IdInterval EMPTY = new IdInterval(1, 0);
+
+    boolean contains(long id) {
+      return first <= id && id <= last;
+    }
+  }
 
   /** Where a row's AUTO_INCREMENT value comes from. */
   public enum IdSource {
@@ -46,6 +65,12 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
     return mode == Mode.IGNORE || update != null;
   }
 
+  /** Returns whether ON DUPLICATE KEY UPDATE assigns the AUTO_INCREMENT column. */
+  public boolean assignsId() {
+    return update != null
+        && update.assignsAny(List.of(table.definition().findAutoIncrementColumn()));
+  }
+
   /** Returns whether every row is inserted as it is, unless the statement fails. */
   public boolean isPlain() {
     return mode == Mode.INSERT && update == null;
@@ -54,29 +79,74 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
   /** If {@code reportsFailure}, a row's error is part of the output and is not thrown. */
   public static byte[] encodeArguments(
       List<NewRow> rows, @Nullable Object[] parameters, boolean reportsFailure) {
-    ByteWriter writer = new ByteWriter().writeBoolean(reportsFailure);
+    ByteWriter writer = new ByteWriter().writeInt(Integer.MAX_VALUE).writeBoolean(reportsFailure);
     Values.writeAll(writer, parameters);
-    rows.forEach(
-        row -> writer.writeVarInt(row.number).writeBytes(row.rowBytes).writeEnum(row.idSource));
+    for (NewRow row : rows) {
+      writer.writeVarInt(row.number).writeBytes(row.rowBytes).writeEnum(row.idSource);
+      Values.writeAll(
+          writer.writeVarLong(row.interval.first).writeVarLong(row.interval.last), row.otherValues);
+    }
     return writer.toByteArray();
+  }
+
+  /** Returns {@code arguments} with which a call ends after {@code maxRowCount} rows. */
+  static byte[] limitRowCount(byte[] arguments, int maxRowCount) {
+    return new ByteWriter(arguments.length)
+        .writeInt(maxRowCount)
+        .writeRaw(arguments, Integer.BYTES, arguments.length - Integer.BYTES)
+        .getBuffer();
   }
 
   @Override
   public byte @Nullable [] execute(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     table.guard().require(view);
+    return writeRows(new LocalShard(table.definition(), view), arguments, continuation, output);
+  }
+
+  /**
+   * Does the work of {@link #execute} on {@code shards}, and returns whether the commit must wait.
+   */
+  public boolean writeRows(ShardSet shards, byte[] arguments, ByteWriter output) {
+    return writeRows(shards, arguments, null, output) != null;
+  }
+
+  /**
+   * A continuation has the offset of the next row, and whether an earlier one defers the commit.
+   */
+  private byte @Nullable [] writeRows(
+      ShardSet shards, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     ByteReader reader = new ByteReader(arguments);
+    int maxRowCount = reader.readInt();
     boolean reportsFailure = reader.readBoolean();
-    InsertPage page = new InsertPage(this, view, Values.readAll(reader), reportsFailure);
+    InsertPage page = new InsertPage(this, shards, Values.readAll(reader), reportsFailure);
     IdSource[] idSources = IdSource.values();
+    boolean defersCommit = false;
+    if (continuation != null) {
+      ByteReader state = new ByteReader(continuation);
+      reader.skip(state.readVarInt() - reader.getOffset());
+      defersCommit = state.readBoolean();
+    }
     boolean proceeds = true;
-    while (proceeds && reader.getRemaining() > 0) {
+    for (int count = 0; proceeds && count < maxRowCount && reader.getRemaining() > 0; count++) {
       proceeds =
           page.addRow(
-              new NewRow(reader.readVarInt(), reader.readBytes(), reader.readEnum(idSources)));
+              new NewRow(
+                  reader.readVarInt(),
+                  reader.readBytes(),
+                  reader.readEnum(idSources),
+                  new IdInterval(reader.readVarLong(), reader.readVarLong()),
+                  Values.readAll(reader)));
     }
     page.getResult().writeTo(output);
-    return page.defersCommit() ? WriteResult.COMMIT_DEFERRED : null;
+    defersCommit |= page.defersCommit();
+    if (proceeds && reader.getRemaining() > 0) {
+      return new ByteWriter()
+          .writeVarInt(reader.getOffset())
+          .writeBoolean(defersCommit)
+          .toByteArray();
+    }
+    return defersCommit ? WriteResult.COMMIT_DEFERRED : null;
   }
 
   public byte[] encode() {

@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.catalog.StatementIds;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,7 @@ public record InsertResult(
 
   /** Returns whether a row's values caused {@code error}, so that a retry would fail too. */
   public static boolean isRowError(DatabaseException error) {
-    return !error.hasCode(SqlError.GENERATED_ID_TAKEN)
+    return !StatementIds.isRefusal(error)
         && Arrays.stream(SqlError.values()).anyMatch(error::hasCode);
   }
 

@@ -199,6 +199,7 @@ final class JoinScanner {
     }
     // A row that matches an outer join prevents a row of NULLs, even if the filters reject it.
     if (!satisfiesAll(scan.outer() ? scan.joinConditions() : scan.filters())) {
+      page.skipRow();
       return true;
     }
     Locking locking = scan.locking();

@@ -46,6 +46,10 @@ public record KeySpan(byte[] start, byte @Nullable [] end) {
     return descending ? new KeySpan(start, KeyRange.getSuccessor(key)) : new KeySpan(key, end);
   }
 
+  public KeyRange toRange() {
+    return new KeyRange(start, getEnd());
+  }
+
   private byte[] getEnd() {
     return end == null ? KeyRange.getSuccessor(start) : end;
   }

@@ -4,7 +4,6 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.schema.StoredRow;
-import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +22,9 @@ final class ModifyPage implements PageWriter {
 
   /** The rows that this and earlier pages matched. */
   private long rowCount;
+
+  /** The rows that did not match. MySQL counts them too when a message names a row. */
+  private long skippedCount;
 
   /** {@code update} is null for DELETE. */
   ModifyPage(
@@ -52,6 +54,11 @@ final class ModifyPage implements PageWriter {
     return ++rowCount < arguments.rowLimit();
   }
 
+  @Override
+  public void skipRow() {
+    skippedCount++;
+  }
+
   /** Returns whether the page gave a row an AUTO_INCREMENT value, which the router must claim. */
   boolean defersCommit() {
     return !unclaimedIds.isEmpty();
@@ -64,23 +71,23 @@ final class ModifyPage implements PageWriter {
 
   @Override
   public void saveState(ByteWriter continuation) {
-    continuation.writeVarLong(rowCount);
+    continuation.writeVarLong(rowCount).writeVarLong(skippedCount);
   }
 
   @Override
   public void restoreState(ByteReader continuation) {
     rowCount = continuation.readVarLong();
+    skippedCount = continuation.readVarLong();
   }
 
   private void updateRow(StoredRow row, RowUpdate rowUpdate) {
-    Warnings.setRowNumber(rowCount + 1);
-    TableDefinition table = writer.getTable();
-    @Nullable Object[] oldValues = row.getValues();
-    @Nullable Object[] newValues =
-        rowUpdate.computeValues(table, oldValues, Row.EMPTY, arguments.parameters());
-    if (newValues != null) {
-      writer.updateRow(oldValues, newValues);
-      RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
+    long firstNumber = arguments.firstRowNumber();
+    Warnings.setRowNumber(
+        firstNumber == Warnings.UNKNOWN_ROW_NUMBER
+            ? firstNumber
+            : firstNumber + rowCount + skippedCount);
+    if (writer.applyUpdate(
+        rowUpdate, row.getValues(), Row.EMPTY, arguments.parameters(), unclaimedIds)) {
       changedRows++;
     }
   }

@@ -6,7 +6,9 @@ import io.cellgate.core.shard.LockMode;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.expression.BoundExpression;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,11 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implemen
     PageBudget budget = new PageBudget(scanArguments.pageLimits());
     ModifyPage page =
         new ModifyPage(
-            new TableWriter(scan.getDefinition(), view), update, scanArguments, budget, output);
+            new TableWriter(scan.getDefinition(), new LocalShard(scan.getDefinition(), view)),
+            update,
+            scanArguments,
+            budget,
+            output);
     byte[] next =
         new JoinScanner(
                 List.of(scan.withLocking(getLocking())), false, view, scanArguments, budget, page)
@@ -35,6 +41,11 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implemen
     return update != null && scan.path().index().isPrimary()
         ? new Locking(LockMode.EXCLUSIVE, Locking.WaitPolicy.WAIT_IF_MATCHING)
         : Locking.EXCLUSIVE;
+  }
+
+  ModifyProgram mapExpressions(UnaryOperator<BoundExpression> mapping) {
+    return new ModifyProgram(
+        scan.mapConditions(mapping), update == null ? null : update.mapExpressions(mapping));
   }
 
   public byte[] encode() {

@@ -4,7 +4,7 @@ import io.cellgate.sql.type.ValueBudget;
 import java.util.function.BooleanSupplier;
 
 /** The work that one program call has left. */
-final class PageBudget {
+public final class PageBudget {
   /** A large value costs one more key for each time that it has this many bytes. */
   private static final int BYTES_PER_KEY = 2048;
 
@@ -12,16 +12,16 @@ final class PageBudget {
   private long remainingKeys;
   private long remainingBytes;
 
-  PageBudget(PageLimits limits) {
+  public PageBudget(PageLimits limits) {
     remainingKeys = limits.keyCount();
     remainingBytes = limits.byteCount();
   }
 
-  void chargeKeys(int keyCount) {
+  public void chargeKeys(int keyCount) {
     remainingKeys -= keyCount;
   }
 
-  void chargeValue(byte[] value) {
+  public void chargeValue(byte[] value) {
     remainingKeys -= value.length / BYTES_PER_KEY;
   }
 
@@ -29,7 +29,7 @@ final class PageBudget {
     remainingBytes -= byteCount;
   }
 
-  boolean isExhausted() {
+  public boolean isExhausted() {
     return remainingKeys <= 0 || remainingBytes <= 0 || hasProducedTooMuch.getAsBoolean();
   }
 }

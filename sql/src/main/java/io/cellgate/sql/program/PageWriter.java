@@ -8,6 +8,9 @@ interface PageWriter {
   /** Returns false if no further row is needed, on this or a later page. */
   boolean addRow(JoinedRow row);
 
+  /** Notes a row that the conditions of its scan have rejected. */
+  default void skipRow() {}
+
   /** Replaces the sort key of the rows that follow. */
   default void setSortKey(byte[] sortKey) {}
 

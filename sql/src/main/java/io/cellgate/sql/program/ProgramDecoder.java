@@ -17,7 +17,10 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
     INSERT,
     MODIFY,
     EXPORT,
-    UNLOCK;
+    GUARD,
+    UNLOCK,
+    WRITE_ENTRIES,
+    GLOBAL_LOOKUP;
 
     ByteWriter startProgram() {
       return new ByteWriter().writeEnum(this);
@@ -30,14 +33,16 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
     return switch (reader.readEnum(Kind.values())) {
       case CATALOG -> CatalogPrograms.decode(program);
       case POINT_READ -> ValueBudget.limitProgram(PointReadProgram.readFrom(reader));
-      case SELECT -> addScopes(SelectProgram.readFrom(reader), false);
-      case INSERT -> {
-        InsertProgram insert = InsertProgram.readFrom(reader);
-        yield addScopes(insert, insert.isStrict());
-      }
+      case SELECT ->
+          addScopes(
+              FoldingProgram.wrapIfNeeded(SelectProgram.readFrom(reader)::mapExpressions), false);
+      case INSERT -> new SplittableInsert(InsertProgram.readFrom(reader));
       case EXPORT ->
           ValueBudget.limitProgram(ValueBudget.limitProgram(ExportProgram.readFrom(reader)));
+      case GUARD -> GuardProgram.readFrom(reader);
       case UNLOCK -> new UnlockProgram();
+      case WRITE_ENTRIES -> EntryProgram.readFrom(reader);
+      case GLOBAL_LOOKUP -> GlobalLookupProgram.readFrom(reader);
       case MODIFY -> new SplittableModify(ModifyProgram.readFrom(reader));
     };
   }

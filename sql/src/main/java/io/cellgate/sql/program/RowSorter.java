@@ -2,6 +2,7 @@ package io.cellgate.sql.program;
 
 import io.cellgate.core.codec.ByteWriter;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ public final class RowSorter {
   }
 
   /** Returns the key that a new row must be below to be kept, or null if every row is kept. */
-  byte @Nullable [] getCutoffKey() {
+  public byte @Nullable [] getCutoffKey() {
     return entries.isEmpty() || entries.size() < rowLimit ? null : entries.last().row().sortKey();
   }
 
@@ -31,9 +32,9 @@ public final class RowSorter {
     }
   }
 
-  /** Removes all rows, and appends them to {@code output} in order. */
-  public void drainTo(ByteWriter output) {
-    entries.forEach(entry -> entry.row().writeTo(output));
+  /** Removes all rows, and appends each in order to the writer that {@code startRow} returns. */
+  public void drainTo(Supplier<ByteWriter> startRow) {
+    entries.forEach(entry -> entry.row().writeTo(startRow.get()));
     entries.clear();
     retainedBytes = 0;
   }

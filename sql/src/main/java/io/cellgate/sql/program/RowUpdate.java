@@ -3,6 +3,7 @@ package io.cellgate.sql.program;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Numbers;
@@ -10,12 +11,14 @@ import io.cellgate.sql.type.Row;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The SET list of UPDATE or ON DUPLICATE KEY UPDATE. As in MySQL, an assignment sees the results of
- * those before it. The slots after the table's columns are those of the row proposed by INSERT.
+ * those before it. The slots after the table's columns are those of the row proposed by INSERT, if
+ * any, and then other values.
  *
  * @param timestampAssignments ON UPDATE CURRENT_TIMESTAMP, which applies only if the row changes
  */
@@ -23,6 +26,24 @@ public record RowUpdate(
     List<ColumnAssignment> assignments, List<ColumnAssignment> timestampAssignments) {
   public boolean assignsAny(List<Integer> columns) {
     return getAllAssignments().anyMatch(assignment -> columns.contains(assignment.column()));
+  }
+
+  /** Like {@link #assignsAny}, but ignores the assignment of a column to itself. */
+  public boolean canChangeAny(List<Integer> columns) {
+    return getAllAssignments()
+        .anyMatch(assignment ->
+            columns.contains(assignment.column())
+                && !(assignment.value() instanceof ColumnSlot source
+                    && source.slot() == assignment.column()));
+  }
+
+  RowUpdate mapExpressions(UnaryOperator<BoundExpression> mapping) {
+    return new RowUpdate(
+        assignments.stream()
+            .map(assignment ->
+                new ColumnAssignment(assignment.column(), mapping.apply(assignment.value())))
+            .toList(),
+        timestampAssignments);
   }
 
   public Stream<BoundExpression> getExpressions() {

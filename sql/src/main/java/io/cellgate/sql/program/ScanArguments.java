@@ -2,6 +2,7 @@ package io.cellgate.sql.program;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Values;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,15 +12,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowLimit the most rows of this shard that the router can use
  * @param spans what to visit of the first table, in order
+ * @param firstRowNumber what the messages of an UPDATE call the first row that it examines
  */
 public record ScanArguments(
-    PageLimits pageLimits, long rowLimit, List<KeySpan> spans, @Nullable Object[] parameters) {
+    PageLimits pageLimits,
+    long rowLimit,
+    List<KeySpan> spans,
+    @Nullable Object[] parameters,
+    long firstRowNumber) {
+  public ScanArguments(
+      PageLimits pageLimits, long rowLimit, List<KeySpan> spans, @Nullable Object[] parameters) {
+    this(pageLimits, rowLimit, spans, parameters, Warnings.UNKNOWN_ROW_NUMBER);
+  }
+
   public byte[] encode() {
     ByteWriter writer = new ByteWriter();
     writer.writeVarInt(pageLimits.keyCount()).writeVarInt(pageLimits.byteCount());
     writer.writeVarLong(rowLimit).writeList(spans, KeySpan::writeTo);
     Values.writeAll(writer, parameters);
-    return writer.toByteArray();
+    return writer.writeVarLong(firstRowNumber).toByteArray();
   }
 
   /** Returns the encoded {@code arguments} with their limit on keys divided by {@code divisor}. */
@@ -37,6 +48,7 @@ public record ScanArguments(
         new PageLimits(reader.readVarInt(), reader.readVarInt()),
         reader.readVarLong(),
         reader.readList(KeySpan::readFrom),
-        Values.readAll(reader));
+        Values.readAll(reader),
+        reader.readVarLong());
   }
 }

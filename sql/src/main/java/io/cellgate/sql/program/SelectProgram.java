@@ -4,8 +4,10 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.expression.BoundExpression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,32 @@ public record SelectProgram(List<TableScan> scans, boolean mergesByKey, RowOutpu
         };
     return new JoinScanner(scans, mergesByKey, view, scanArguments, budget, page)
         .scanPage(continuation);
+  }
+
+  SelectProgram mapExpressions(UnaryOperator<BoundExpression> mapping) {
+    UnaryOperator<List<SortKey>> mapKeys =
+        keys -> keys.stream().map(key -> key.mapExpression(mapping)).toList();
+    RowOutput output =
+        switch (rowOutput) {
+          case Projection projection ->
+              new Projection(
+                  projection.outputs().stream().map(mapping).toList(),
+                  mapKeys.apply(projection.sortKeys()),
+                  projection.sorted(),
+                  projection.distinct());
+          case Aggregation aggregation ->
+              new Aggregation(
+                  mapKeys.apply(aggregation.groupKeys()),
+                  aggregation.columns(),
+                  aggregation.aggregates().stream()
+                      .map(aggregate -> aggregate.mapExpressions(mapping))
+                      .toList(),
+                  aggregation.firstAggregateSlot(),
+                  aggregation.sorted(),
+                  aggregation.firstRowOnly());
+        };
+    return new SelectProgram(
+        scans.stream().map(scan -> scan.mapConditions(mapping)).toList(), mergesByKey, output);
   }
 
   /** The router computes the spans of the first table, so the node gets no conditions for it. */

@@ -6,26 +6,27 @@ import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.type.Row;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One expression of ORDER BY or GROUP BY. */
 public record SortKey(BoundExpression expression, boolean descending) {
   /** Returns bytes whose unsigned order is the order of {@code keys}. */
-  static byte[] encodeValues(
+  public static byte[] encodeValues(
       List<SortKey> keys, Row row, @Nullable Object[] parameters, ByteWriter scratch) {
     if (keys.isEmpty()) {
       return EncodedRow.NO_KEY;
     }
     scratch.truncate(0);
     for (SortKey key : keys) {
-      int start = scratch.getSize();
-      Keys.appendValue(scratch, key.expression.type(), key.expression.evaluate(row, parameters));
-      // No encoded value is a prefix of another, so inverting its bytes reverses the order.
-      for (int index = start; key.descending && index < scratch.getSize(); index++) {
-        scratch.getBuffer()[index] ^= (byte) 0xFF;
-      }
+      Keys.appendSortValue(
+          scratch, key.expression.type(), key.expression.evaluate(row, parameters), key.descending);
     }
     return scratch.toByteArray();
+  }
+
+  public SortKey mapExpression(UnaryOperator<BoundExpression> mapping) {
+    return new SortKey(mapping.apply(expression), descending);
   }
 
   void writeTo(ByteWriter writer) {

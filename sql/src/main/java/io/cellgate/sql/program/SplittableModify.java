@@ -16,7 +16,8 @@ final class SplittableModify implements SplittableProgram {
   private final ShardProgram program;
 
   SplittableModify(ModifyProgram modify) {
-    this.program = ProgramDecoder.addScopes(modify, true);
+    this.program =
+        ProgramDecoder.addScopes(FoldingProgram.wrapIfNeeded(modify::mapExpressions), true);
   }
 
   @Override

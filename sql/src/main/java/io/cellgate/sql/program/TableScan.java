@@ -5,7 +5,11 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.schema.TableDefinition;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +47,29 @@ public record TableScan(
     boolean readsOnlyIndex = indexOnly && newLocking == null;
     return new TableScan(
         table, firstSlot, path, readsOnlyIndex, outer, joinConditions, filters, newLocking);
+  }
+
+  /** Returns a new list of this scan's properties, for EXPLAIN. */
+  public List<String> describe() {
+    return Stream.of(
+            outer ? "left join" : "",
+            path.descending() ? "descending" : "",
+            indexOnly ? "index only" : "",
+            filters.isEmpty() && joinConditions.isEmpty() ? "" : "filter")
+        .filter(detail -> !detail.isEmpty())
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  TableScan mapConditions(UnaryOperator<BoundExpression> mapping) {
+    return new TableScan(
+        table,
+        firstSlot,
+        path,
+        indexOnly,
+        outer,
+        joinConditions.stream().map(mapping).toList(),
+        filters.stream().map(mapping).toList(),
+        locking);
   }
 
   public TableDefinition getDefinition() {

@@ -1,14 +1,10 @@
 package io.cellgate.sql.program;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.core.shard.Locking;
-import io.cellgate.core.shard.LockingReader;
-import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.catalog.DuplicateKeyError;
 import io.cellgate.sql.catalog.UniqueViolations;
+import io.cellgate.sql.schema.GlobalEntry;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.RowFormat;
@@ -25,18 +21,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableWriter {
   private final TableDefinition table;
-  private final ShardView view;
+  private final ShardSet shards;
 
   /** An existing row that has the same values as a new one in a unique index. */
   record Duplicate(IndexDefinition index, byte[] rowBytes) {}
 
-  TableWriter(TableDefinition table, ShardView view) {
+  TableWriter(TableDefinition table, ShardSet shards) {
     this.table = table;
-    this.view = view;
-  }
-
-  TableDefinition getTable() {
-    return table;
+    this.shards = shards;
   }
 
   int getIndexCount() {
@@ -50,68 +42,77 @@ final class TableWriter {
   @Nullable Duplicate findDuplicate(Row row, boolean changesDuplicate) {
     for (IndexDefinition index : table.indexes()) {
       byte[] value =
-          index.unique() && index.readable()
-              ? lockKey(Keys.encodeKey(table, index, row), changesDuplicate)
-              : null;
+          index.unique() && index.readable() ? lockUniqueKey(index, row, changesDuplicate) : null;
       if (value != null) {
-        return new Duplicate(
-            index, index.isPrimary() ? value : requireNonNull(lockKey(value, changesDuplicate)));
+        byte[] rowBytes =
+            index.isPrimary() ? value : lockIndexedRow(index, row, value, changesDuplicate);
+        return rowBytes == null ? null : new Duplicate(index, rowBytes);
       }
     }
     return null;
   }
 
-  /** An absent key is always locked exclusively, for its insert. */
-  private byte @Nullable [] lockKey(byte[] key, boolean isExclusive) {
-    if (!isExclusive && view.getLatest(key) != null) {
-      LockingReader reader = view.getLockingReader();
-      byte[] value = reader.get(key, Locking.SHARED);
-      if (value != null && reader.lockRow(key, Locking.SHARED)) {
-        return value;
-      }
-    }
-    return view.getForUpdate(key);
-  }
-
   /** Writes a row for which {@link #findDuplicate} returned null. */
   void insertRow(Row row, byte[] rowBytes) {
+    EntryStore store = getStore(row);
     byte[] primaryKey = encodePrimaryKey(row);
-    view.put(primaryKey, rowBytes);
+    store.put(primaryKey, rowBytes);
     for (IndexDefinition index : getSecondaryIndexes()) {
-      putEntry(index, Keys.encodeKey(table, index, row), primaryKey, row);
+      putEntries(store, index, Keys.encodeKey(table, index, row), primaryKey, row);
     }
   }
 
   void deleteRow(Row row) {
+    EntryStore store = getStore(row);
     byte[] primaryKey = encodePrimaryKey(row);
-    view.delete(primaryKey);
+    store.delete(primaryKey);
     for (IndexDefinition index : getSecondaryIndexes()) {
-      deleteEntry(index, Keys.encodeKey(table, index, row), primaryKey);
+      deleteEntries(store, index, Keys.encodeKey(table, index, row), primaryKey, row);
     }
   }
 
   /** Returns the first unique index in which another row has the key of {@code newValues}. */
   @Nullable IndexDefinition findViolatedIndex(
       @Nullable Object[] oldValues, @Nullable Object[] newValues) {
+    Row newRow = Row.of(newValues);
     for (IndexDefinition index : table.indexes()) {
-      if (index.unique() && index.readable()) {
-        byte[] newKey = Keys.encodeKey(table, index, Row.of(newValues));
-        if (!Arrays.equals(newKey, Keys.encodeKey(table, index, Row.of(oldValues)))
-            && view.getForUpdate(newKey) != null) {
-          return index;
-        }
+      if (index.unique()
+          && index.readable()
+          && !Arrays.equals(
+              Keys.encodeKey(table, index, newRow), Keys.encodeKey(table, index, Row.of(oldValues)))
+          && lockUniqueKey(index, newRow, true) != null) {
+        return index;
       }
     }
     return null;
   }
 
+  /**
+   * Applies the SET list of an UPDATE, and returns whether that has changed the row. It adds an
+   * assigned AUTO_INCREMENT value to {@code unclaimedIds}.
+   */
+  boolean applyUpdate(
+      RowUpdate update,
+      @Nullable Object[] oldValues,
+      Row otherValues,
+      @Nullable Object[] parameters,
+      List<Long> unclaimedIds) {
+    @Nullable Object[] newValues = update.computeValues(table, oldValues, otherValues, parameters);
+    if (newValues != null) {
+      updateRow(oldValues, newValues);
+      RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
+    }
+    return newValues != null;
+  }
+
   /** Changes an existing row, or throws error 1062. */
   void updateRow(@Nullable Object[] oldValues, @Nullable Object[] newValues) {
     int shardKey = table.shardKeyColumn();
-    if (Values.compare(table.getColumnType(shardKey), oldValues[shardKey], newValues[shardKey])
-        != 0) {
+    if (!shards.hasAllShards()
+        && Values.compare(table.getColumnType(shardKey), oldValues[shardKey], newValues[shardKey])
+            != 0) {
       throw SqlError.unsupported(
-          "changing the shard key '%s'; delete the row and insert a new one"
+          "changing the shard key '%s' in ON DUPLICATE KEY UPDATE; use UPDATE"
               .formatted(table.columns().get(shardKey).name()));
     }
     replaceRow(Row.of(oldValues), Row.of(newValues), RowFormat.encode(table, newValues));
@@ -121,49 +122,100 @@ final class TableWriter {
     return DuplicateKeyError.create(table, index, row);
   }
 
+  EntryStore getStore(Row row) {
+    return shards.getRowStore(table, row);
+  }
+
   private void replaceRow(Row oldRow, Row newRow, byte[] newRowBytes) {
+    EntryStore oldStore = getStore(oldRow);
+    EntryStore newStore = getStore(newRow);
     byte[] oldPrimaryKey = encodePrimaryKey(oldRow);
     byte[] newPrimaryKey = encodePrimaryKey(newRow);
     boolean moves = !Arrays.equals(oldPrimaryKey, newPrimaryKey);
     if (moves) {
-      view.delete(oldPrimaryKey);
-      requireUnusedKey(table.getPrimaryKey(), newPrimaryKey, newRow);
+      oldStore.delete(oldPrimaryKey);
+      requireUnusedKey(table.getPrimaryKey(), newRow);
     }
-    view.put(newPrimaryKey, newRowBytes);
+    newStore.put(newPrimaryKey, newRowBytes);
     for (IndexDefinition index : getSecondaryIndexes()) {
       byte[] oldKey = Keys.encodeKey(table, index, oldRow);
       byte[] newKey = Keys.encodeKey(table, index, newRow);
       if (moves || !Arrays.equals(oldKey, newKey)) {
-        deleteEntry(index, oldKey, oldPrimaryKey);
-        requireUnusedKey(index, newKey, newRow);
-        putEntry(index, newKey, newPrimaryKey, newRow);
+        deleteEntries(oldStore, index, oldKey, oldPrimaryKey, oldRow);
+        requireUnusedKey(index, newRow);
+        putEntries(newStore, index, newKey, newPrimaryKey, newRow);
       }
     }
   }
 
-  private void requireUnusedKey(IndexDefinition index, byte[] key, Row row) {
-    if (index.unique() && index.readable() && view.getForUpdate(key) != null) {
+  /**
+   * Locks the entry that decides whether the key of {@code row} is in use, and returns its value.
+   */
+  private byte @Nullable [] lockUniqueKey(IndexDefinition index, Row row, boolean isExclusive) {
+    if (index.columns().contains(table.shardKeyColumn())) {
+      return getStore(row).lockKey(Keys.encodeKey(table, index, row), isExclusive);
+    }
+    GlobalEntry entry = GlobalEntry.create(table, index, row);
+    return entry == null
+        ? null
+        : shards.getStore(entry.shardHash()).lockKey(entry.key(), isExclusive);
+  }
+
+  /** {@code entryValue} is what {@link #lockUniqueKey} has returned for {@code row}. */
+  private byte @Nullable [] lockIndexedRow(
+      IndexDefinition index, Row row, byte[] entryValue, boolean isExclusive) {
+    if (index.columns().contains(table.shardKeyColumn())) {
+      return getStore(row).lockIndexedRow(entryValue, isExclusive);
+    }
+    GlobalEntry.RowLocation location = GlobalEntry.RowLocation.decode(entryValue);
+    return shards.getStore(location.shardHash()).lockIndexedRow(location.primaryKey(), isExclusive);
+  }
+
+  private void requireUnusedKey(IndexDefinition index, Row row) {
+    if (index.unique() && index.readable() && lockUniqueKey(index, row, true) != null) {
       throw createDuplicateError(index, row);
     }
   }
 
-  private void putEntry(IndexDefinition index, byte[] key, byte[] primaryKey, Row row) {
+  private void putEntries(
+      EntryStore store, IndexDefinition index, byte[] key, byte[] primaryKey, Row row) {
     if (index.damaged() && index.unique()) {
       throw SqlError.INDEX_DAMAGED.toException(
           "Unique index '%s' lost entries in a forced recovery, and cannot check new keys until it is rebuilt; see SHOW INDEX"
               .formatted(index.name()));
     }
-    if (!index.readable() && index.unique() && view.getForUpdate(key) != null) {
-      UniqueViolations.recordViolation(view, table, index, row);
-    } else {
-      view.put(key, primaryKey);
+    putEntry(store, index, key, primaryKey, row);
+    GlobalEntry entry = index.isGlobal(table) ? GlobalEntry.create(table, index, row) : null;
+    if (entry != null) {
+      putEntry(shards.getStore(entry.shardHash()), index, entry.key(), entry.value(), row);
     }
   }
 
-  private void deleteEntry(IndexDefinition index, byte[] key, byte[] primaryKey) {
+  private void putEntry(
+      EntryStore store, IndexDefinition index, byte[] key, byte[] value, Row row) {
+    if (!index.readable() && index.unique() && store.lockKey(key, true) != null) {
+      store.put(
+          UniqueViolations.getKey(table, index),
+          UniqueViolations.encodeViolation(table, index, row));
+    } else {
+      store.put(key, value);
+    }
+  }
+
+  private void deleteEntries(
+      EntryStore store, IndexDefinition index, byte[] key, byte[] primaryKey, Row row) {
+    deleteEntry(store, index, key, primaryKey);
+    GlobalEntry entry = index.isGlobal(table) ? GlobalEntry.create(table, index, row) : null;
+    if (entry != null) {
+      deleteEntry(shards.getStore(entry.shardHash()), index, entry.key(), entry.value());
+    }
+  }
+
+  private static void deleteEntry(
+      EntryStore store, IndexDefinition index, byte[] key, byte[] value) {
     // Until a unique index is backfilled, its entry can belong to another row with equal values.
-    if (index.readable() || !index.unique() || Arrays.equals(view.getForUpdate(key), primaryKey)) {
-      view.delete(key);
+    if (index.readable() || !index.unique() || Arrays.equals(store.lockKey(key, true), value)) {
+      store.delete(key);
     }
   }
 

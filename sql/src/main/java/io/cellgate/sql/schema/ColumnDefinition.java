@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One column of a table.
  *
- * @param defaultValue the default if {@code defaultKind} is VALUE, already of {@code type}
+ * @param defaultValue the default if {@code defaultKind} is VALUE, already of {@code type}; its
+ *     text if that is EXPRESSION
  * @param absentValue what rows that were written before ADD COLUMN read as
  */
 public record ColumnDefinition(
@@ -45,7 +46,7 @@ public record ColumnDefinition(
   /** Returns whether INSERT may omit this column. An ENUM defaults to its first member. */
   public boolean hasDefault() {
     return switch (defaultKind) {
-      case VALUE, CURRENT_TIMESTAMP -> true;
+      case VALUE, CURRENT_TIMESTAMP, EXPRESSION -> true;
       case NONE -> nullable || autoIncrement || type.kind() == TypeKind.ENUM;
       case DROPPED -> false;
     };

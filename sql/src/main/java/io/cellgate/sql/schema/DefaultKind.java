@@ -7,5 +7,7 @@ public enum DefaultKind {
   VALUE,
   CURRENT_TIMESTAMP,
   /** After DROP DEFAULT, a nullable column needs a value too. */
-  DROPPED
+  DROPPED,
+  /** An expression in parentheses, which is stored as text and evaluated for each row. */
+  EXPRESSION
 }

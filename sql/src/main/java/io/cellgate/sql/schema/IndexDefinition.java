@@ -1,23 +1,41 @@
 package io.cellgate.sql.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.type.Row;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The primary key or a secondary index.
  *
  * @param id part of every key of the index, and never reused within a table
- * @param columns indexes into {@link TableDefinition#columns}
+ * @param columns indexes into {@link TableDefinition#columns}, or -1 - i for staged column i
  * @param readable false while the index is maintained by writes but not yet backfilled
  * @param damaged whether it was readable until a forced recovery lost entries of it
+ * @param stagedColumns null unless the index is built for an ALTER TABLE whose other clauses apply
+ *     when the build ends. These are the key columns that it adds; every row has their absent
+ *     values.
  */
 public record IndexDefinition(
-    int id, String name, List<Integer> columns, boolean unique, boolean readable, boolean damaged) {
+    int id,
+    String name,
+    List<Integer> columns,
+    boolean unique,
+    boolean readable,
+    boolean damaged,
+    IndexOptions options,
+    @Nullable List<ColumnDefinition> stagedColumns) {
   public static final int PRIMARY_ID = 0;
 
   private static final int READABLE_FLAG = 1;
   private static final int DAMAGED_FLAG = 1 << 1;
+
+  // Each of these announces a field after the flags, which earlier releases did not store.
+  private static final int OPTIONS_FLAG = 1 << 2;
+  private static final int STAGED_FLAG = 1 << 3;
 
   public IndexDefinition {
     columns = List.copyOf(columns);
@@ -25,7 +43,7 @@ public record IndexDefinition(
 
   public IndexDefinition(
       int id, String name, List<Integer> columns, boolean unique, boolean readable) {
-    this(id, name, columns, unique, readable, false);
+    this(id, name, columns, unique, readable, false, IndexOptions.NONE, null);
   }
 
   public static IndexDefinition ofPrimaryKey(List<Integer> columns) {
@@ -36,12 +54,56 @@ public record IndexDefinition(
     return id == PRIMARY_ID;
   }
 
+  /** Returns whether the index has a {@link GlobalEntry} beside each entry on a row's shard. */
+  public boolean isGlobal(TableDefinition table) {
+    return (options.global() && columns.getFirst() != table.shardKeyColumn())
+        || (unique && !columns.contains(table.shardKeyColumn()));
+  }
+
+  /** {@code column} is one of {@link #columns}. */
+  public ColumnDefinition getColumn(TableDefinition table, int column) {
+    return column >= 0
+        ? table.columns().get(column)
+        : requireNonNull(stagedColumns).get(-1 - column);
+  }
+
+  /** {@code column} is one of {@link #columns}. */
+  public @Nullable Object readValue(Row row, int column) {
+    return column >= 0
+        ? row.getValue(column)
+        : requireNonNull(stagedColumns).get(-1 - column).absentValue();
+  }
+
+  /** Returns the rank in MySQL's order of keys, which decides the duplicate that a write meets. */
+  public int getRank(TableDefinition table) {
+    if (!unique) {
+      return 2;
+    }
+    return columns.stream().anyMatch(column -> getColumn(table, column).nullable()) ? 1 : 0;
+  }
+
+  public IndexDefinition withState(int newId, boolean isReadable, boolean isDamaged) {
+    return new IndexDefinition(
+        newId, name, columns, unique, isReadable, isDamaged, options, stagedColumns);
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeVarInt(id).writeString(name);
     writer.writeList(columns, (column, output) -> output.writeVarInt(column));
+    boolean hasOptions = !options.equals(IndexOptions.NONE);
     writer
         .writeBoolean(unique)
-        .writeByte((readable ? READABLE_FLAG : 0) | (damaged ? DAMAGED_FLAG : 0));
+        .writeByte(
+            (readable ? READABLE_FLAG : 0)
+                | (damaged ? DAMAGED_FLAG : 0)
+                | (hasOptions ? OPTIONS_FLAG : 0)
+                | (stagedColumns == null ? 0 : STAGED_FLAG));
+    if (hasOptions) {
+      options.writeTo(writer);
+    }
+    if (stagedColumns != null) {
+      writer.writeList(stagedColumns, ColumnDefinition::writeTo);
+    }
   }
 
   public static IndexDefinition readFrom(ByteReader reader) {
@@ -51,6 +113,13 @@ public record IndexDefinition(
     boolean unique = reader.readBoolean();
     int flags = reader.readByte();
     return new IndexDefinition(
-        id, name, columns, unique, (flags & READABLE_FLAG) != 0, (flags & DAMAGED_FLAG) != 0);
+        id,
+        name,
+        columns,
+        unique,
+        (flags & READABLE_FLAG) != 0,
+        (flags & DAMAGED_FLAG) != 0,
+        (flags & OPTIONS_FLAG) == 0 ? IndexOptions.NONE : IndexOptions.readFrom(reader),
+        (flags & STAGED_FLAG) == 0 ? null : reader.readList(ColumnDefinition::readFrom));
   }
 }

@@ -95,6 +95,17 @@ public final class Keys {
     }
   }
 
+  /** Like {@link #appendValue}, in either direction. */
+  public static void appendSortValue(
+      ByteWriter writer, SqlType type, @Nullable Object value, boolean descending) {
+    int start = writer.getSize();
+    appendValue(writer, type, value);
+    // No encoded value is a prefix of another, so inverting its bytes reverses the order.
+    for (int index = start; descending && index < writer.getSize(); index++) {
+      writer.getBuffer()[index] ^= (byte) 0xFF;
+    }
+  }
+
   /** Returns whether {@link #readValue} can recover values of {@code type} from a key. */
   public static boolean isDecodable(SqlType type) {
     return type.getFamily().isExactNumber()
@@ -141,9 +152,9 @@ public final class Keys {
       ByteWriter writer, TableDefinition table, IndexDefinition index, Row row) {
     boolean hasNull = false;
     for (int column : index.columns()) {
-      Object value = row.getValue(column);
+      Object value = index.readValue(row, column);
       hasNull |= value == null;
-      appendValue(writer, table.getColumnType(column), value);
+      appendValue(writer, index.getColumn(table, column).type(), value);
     }
     return hasNull;
   }

@@ -1,6 +1,7 @@
 package io.cellgate.sql.schema;
 
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,25 @@ public final class ShardHash {
 
   /** Each shard owns one contiguous range of hash values, so that it can later be split. */
   public static int getShard(SqlType columnType, @Nullable Object value, int shardCount) {
-    return (int) Math.unsignedMultiplyHigh(mixBits(reduceToLong(columnType, value)), shardCount);
+    return getShard(computeHash(columnType, value), shardCount);
+  }
+
+  public static int getShard(long hash, int shardCount) {
+    return (int) Math.unsignedMultiplyHigh(hash, shardCount);
+  }
+
+  public static long computeHash(SqlType columnType, @Nullable Object value) {
+    return mixBits(reduceToLong(columnType, value));
+  }
+
+  public static long computeHash(ByteWriter bytes) {
+    return mixBits(hashBytes(bytes));
+  }
+
+  /** Returns the hash that decides the shard of {@code row}. */
+  public static long computeHash(TableDefinition table, Row row) {
+    return computeHash(
+        table.getColumnType(table.shardKeyColumn()), row.getValue(table.shardKeyColumn()));
   }
 
   private static long reduceToLong(SqlType type, @Nullable Object value) {
@@ -39,6 +58,10 @@ public final class ShardHash {
     } else {
       Keys.appendValue(writer, type, value);
     }
+    return hashBytes(writer);
+  }
+
+  private static long hashBytes(ByteWriter writer) {
     long hash = FNV_OFFSET_BASIS;
     for (int index = 0; index < writer.getSize(); index++) {
       hash = (hash ^ (writer.getBuffer()[index] & 0xFF)) * FNV_PRIME;

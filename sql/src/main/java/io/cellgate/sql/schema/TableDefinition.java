@@ -36,6 +36,11 @@ public record TableDefinition(
     return indexes.getFirst();
   }
 
+  /** Returns the global indexes, readable or not. */
+  public List<IndexDefinition> getGlobalIndexes() {
+    return indexes.stream().filter(index -> index.isGlobal(this)).toList();
+  }
+
   public SqlType getColumnType(int column) {
     return columns.get(column).type();
   }

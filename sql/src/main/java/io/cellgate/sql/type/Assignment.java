@@ -379,6 +379,6 @@ public final class Assignment {
   }
 
   private static String describe(String problem, String columnName) {
-    return problem + " for column '" + columnName + "' at row " + Warnings.getRowNumber();
+    return problem + " for column '" + columnName + "'" + Warnings.describeRow();
   }
 }

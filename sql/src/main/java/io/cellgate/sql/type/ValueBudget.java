@@ -64,6 +64,12 @@ public final class ValueBudget {
     }
   }
 
+  /** Returns an action that gives the running work a new budget, as for each row of a long one. */
+  public static Runnable getResetAction() {
+    ValueBudget budget = CURRENT.get();
+    return () -> budget.usedBytes = 0;
+  }
+
   /** Returns a test of whether the running program should end its page. */
   public static BooleanSupplier getPageEndTest() {
     ValueBudget budget = CURRENT.orElse(new ValueBudget());

@@ -105,6 +105,24 @@ class CatalogRepairTest {
   }
 
   @Test
+  void rebuildsGlobalIndexAfterShardLosesRowsAndEntries() {
+    database.run("UPDATE t SET code = id");
+    database.run("CREATE UNIQUE INDEX by_code ON t (code)");
+    savedEntries = IntStream.range(0, SHARD_COUNT).mapToObj(database.cluster::getEntries).toList();
+    database.run("UPDATE t SET code = code + 100");
+    revertShard(1);
+    database.cluster.raiseRecoveryEpoch(1);
+
+    repairCatalog();
+    database.loop.runUntil(() ->
+        database.catalogCache.getCatalog().findTable("app", "t").indexes().getLast().readable());
+
+    database.assertStorageIsConsistent();
+    Catalog repaired = database.catalogCache.getCatalog();
+    assertThat(repairCatalog()).isSameAs(repaired);
+  }
+
+  @Test
   void leavesEqualCatalogsUnchanged() {
     Catalog before = database.catalogCache.getCatalog();
 

@@ -136,7 +136,7 @@ class ExecutionTest {
         "SELECT id FROM stock GROUP BY " + "id, ".repeat(4096) + "id", SqlError.TOO_MANY_COLUMNS);
     assertFails("SELECT " + "stock.*, ".repeat(1400) + "id FROM stock", SqlError.TOO_MANY_COLUMNS);
     String tables =
-        IntStream.range(0, 17)
+        IntStream.range(0, 62)
             .mapToObj(index -> "stock t" + index)
             .collect(Collectors.joining(", "));
     assertFails("SELECT 1 FROM " + tables, SqlError.TOO_MANY_TABLES);
@@ -186,20 +186,17 @@ class ExecutionTest {
   }
 
   @Test
-  void onlyStatementsThatRetainRowsNeedQueryMemory() {
+  void onlyRowsThatCannotSpillNeedQueryMemory() {
     database.resources =
         new QueryResources(PageLimits.ON_REPLICAS, PageLimits.ON_PRIMARIES, 40_000, 1 << 20);
     assertThat(database.run("SELECT * FROM stock ORDER BY id")).hasSize(ROW_COUNT);
     assertThat(database.run("SELECT * FROM stock ORDER BY note DESC LIMIT 5")).hasSize(5);
     assertThat(database.run("SELECT id, MAX(note) FROM stock GROUP BY id")).hasSize(ROW_COUNT);
-    assertFails("SELECT * FROM stock ORDER BY note", SqlError.QUERY_MEMORY_EXCEEDED);
-    assertFails("SELECT DISTINCT note FROM stock", SqlError.QUERY_MEMORY_EXCEEDED);
-    assertFails("SELECT note FROM stock GROUP BY note", SqlError.QUERY_MEMORY_EXCEEDED);
     assertFails("SELECT COUNT(DISTINCT note) FROM stock", SqlError.QUERY_MEMORY_EXCEEDED);
 
     database.resources =
         new QueryResources(PageLimits.ON_REPLICAS, PageLimits.ON_PRIMARIES, 1 << 20, 40_000);
-    assertFails("SELECT * FROM stock ORDER BY note", ClusterError.OVERLOADED);
+    assertFails("SELECT COUNT(DISTINCT note) FROM stock", ClusterError.OVERLOADED);
   }
 
   @Test

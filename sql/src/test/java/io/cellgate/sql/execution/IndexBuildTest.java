@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,13 +9,16 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.catalog.BuildMonitor;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.testing.TestLoop;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,7 +46,13 @@ class IndexBuildTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"INDEX i ON t (code)", "UNIQUE INDEX i ON t (code, tenant)"})
+  @ValueSource(
+      strings = {
+        "INDEX i ON t (code)",
+        "UNIQUE INDEX i ON t (code, tenant)",
+        "INDEX i ON t (code) GLOBAL",
+        "UNIQUE INDEX i ON t (code)"
+      })
   void indexesRowsThatChangeDuringBuild(String index) {
     startDdl("CREATE " + index);
     RandomGenerator random = new SplittableRandom(1);
@@ -121,18 +131,23 @@ class IndexBuildTest {
   }
 
   /** A duplicate of a row that the backfill has passed is seen only by its writer. */
-  @Test
-  void neverCompletesUniqueIndexOverDuplicateWrittenAtAnyStep() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"tenant, code | 0 | 0-0", "code | 1 | 0", "code | 2 | 0"})
+  void neverCompletesUniqueIndexOverDuplicateWrittenAtAnyStep(
+      String columns, int tenant, String entry) {
     database.run("DELETE FROM t WHERE id > 20");
     for (int stepCount = 0; ; stepCount++) {
       CompletableFuture<Long> build =
           database.startDdl(
-              (DdlStatement) Parser.parse("CREATE UNIQUE INDEX i ON t (tenant, code)").statement());
+              (DdlStatement)
+                  Parser.parse("CREATE UNIQUE INDEX i ON t (" + columns + ")").statement());
       for (int step = 0; step < stepCount; step++) {
         database.loop.runNextTask();
       }
       try {
-        runWithRetry("INSERT INTO t VALUES (0, -1, 0)");
+        runWithRetry("INSERT INTO t VALUES (" + tenant + ", -1, 0)");
       } catch (DatabaseException e) {
         assertThat(e.getCode()).isEqualTo(1062);
         assertThat(getIndexStates()).containsExactly("i readable");
@@ -140,7 +155,7 @@ class IndexBuildTest {
         return;
       }
       database.loop.runUntil(build::isDone);
-      assertThat(build.exceptionNow()).hasMessage("Duplicate entry '0-0' for key 't.i'");
+      assertThat(build.exceptionNow()).hasMessage("Duplicate entry '" + entry + "' for key 't.i'");
       database.run("DELETE FROM t WHERE id = -1");
     }
   }
@@ -193,13 +208,60 @@ class IndexBuildTest {
   }
 
   @Test
-  void reportsThatOtherClausesOutliveFailedBuild() {
-    Cancellable statement = startDdl("ALTER TABLE t ADD extra INT, ADD INDEX i (extra)");
+  void appliesNoClauseOfCancelledStatement() {
+    List<String> definition = database.run("SHOW CREATE TABLE t");
+    Cancellable statement =
+        startDdl("ALTER TABLE t ADD extra INT, ADD INDEX i (extra), RENAME TO u");
     database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    assertThat(database.run("SHOW CREATE TABLE t")).isEqualTo(definition);
     statement.cancel();
     finishDdl();
 
-    assertThat(outcome.exceptionNow()).hasMessageContaining("applied except for its new indexes");
+    assertThat(((DatabaseException) outcome.exceptionNow()).getCode()).isEqualTo(1317);
+    assertThat(database.run("SHOW CREATE TABLE t")).isEqualTo(definition);
+    assertThat(getIndexStates()).isEmpty();
+  }
+
+  @Test
+  void enforcesOldUniqueKeyUntilItsReplacementIsComplete() {
+    database.run("CREATE UNIQUE INDEX i ON t (tenant, code)");
+    startDdl("ALTER TABLE t DROP KEY i, ADD UNIQUE KEY i (code, tenant, id)");
+    database.loop.runUntil(() -> getIndexStates().size() == 2);
+    assertThatThrownBy(() -> database.run("INSERT INTO t VALUES (0, -1, 0)"))
+        .hasMessage("Duplicate entry '0-0' for key 't.i'");
+    finishDdl();
+
+    assertThat(database.run("INSERT INTO t VALUES (0, -1, 0)"))
+        .containsExactly("affected 1, matched 1");
+    assertThat(getIndexStates()).containsExactly("i readable");
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void indexesAddedColumnOfRowsAndColumnsThatArriveDuringBuild() {
+    startDdl(
+        "ALTER TABLE t ADD added DATETIME(6) DEFAULT CURRENT_TIMESTAMP(6), ADD INDEX i (added, code)");
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    database.run("ALTER TABLE t ADD other INT");
+    database.run("INSERT INTO t VALUES (0, -1, -1, 5)");
+    finishDdl();
+
+    assertThat(
+            database.run(
+                "SELECT COUNT(*), COUNT(DISTINCT added) FROM t FORCE INDEX (i) WHERE added > '2000-01-01'"))
+        .containsExactly((ROW_COUNT + 1) + " | 1");
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void failsWhenKeyColumnNameMovesToAnotherColumnDuringBuild() {
+    startDdl("ALTER TABLE t ADD INDEX i (code), COMMENT 'new'");
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    database.run("ALTER TABLE t RENAME COLUMN code TO old_code, ADD code INT");
+    finishDdl();
+
+    assertThat(outcome.exceptionNow()).hasMessageContaining("Another statement changed table 't'");
+    assertThat(getIndexStates()).isEmpty();
   }
 
   @Test
@@ -232,13 +294,60 @@ class IndexBuildTest {
     assertThat(getIndexStates()).isEmpty();
   }
 
+  @Test
+  void resumesAbandonedBuildAtItsCheckpoints() {
+    database.run(
+        IntStream.range(ROW_COUNT, 4 * ROW_COUNT)
+            .mapToObj(id -> "(%d, %d, %d)".formatted(id % 8, id, id))
+            .collect(Collectors.joining(",", "INSERT INTO t VALUES ", "")));
+    database.cluster.startRecording();
+    startDdl("CREATE UNIQUE INDEX i ON t (code)");
+    database.loop.runUntil(() -> countRowLocks() > 8 * ROW_COUNT);
+    database.loop.discardTasks();
+    database.cluster.startRecording();
+
+    runMonitorUntil(() -> getIndexStates().equals(List.of("i readable")));
+
+    assertThat(outcome).isNotDone();
+    assertThat(countRowLocks())
+        .as("locks; a whole build takes three per row")
+        .isLessThan(9L * ROW_COUNT);
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void dropsIndexOfAbandonedStatementWithOtherClauses() {
+    startDdl("ALTER TABLE t ADD extra INT, ADD INDEX i (extra)");
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    database.loop.discardTasks();
+
+    runMonitorUntil(() -> getIndexStates().isEmpty());
+
+    assertThat(database.run("SHOW COLUMNS FROM t")).hasSize(3);
+  }
+
+  private long countRowLocks() {
+    return Collections.frequency(database.cluster.getOperations(), "getForUpdate");
+  }
+
+  private void runMonitorUntil(BooleanSupplier condition) {
+    BuildMonitor monitor = new BuildMonitor(database.cluster, database.loop, database.catalogCache);
+    for (int second = 0; !condition.getAsBoolean(); second++) {
+      assertThat(second).isLessThan(300);
+      monitor.checkBuilds();
+      while (database.loop.runNextTask()) {}
+      database.loop.advanceTime(SECONDS.toNanos(1));
+    }
+  }
+
   private Cancellable startDdl(String sql) {
     return new DdlExecutor(database.cluster, builderLoop, database.catalogCache)
         .execute(
             (DdlStatement) Parser.parse(sql).statement(),
             "app",
             "root",
-            Callback.of(outcome::complete, outcome::completeExceptionally));
+            Callback.of(
+                result -> outcome.complete(result.position()), outcome::completeExceptionally));
   }
 
   private void finishDdl() {

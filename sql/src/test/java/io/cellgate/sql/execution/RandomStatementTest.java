@@ -38,8 +38,12 @@ class RandomStatementTest {
     for (String table : TABLES) {
       statements.add(
           ("CREATE TABLE %s (k INT, n INT, a INT, b INT NOT NULL, u INT, PRIMARY KEY (%s),"
-                  + " KEY by_a (a), KEY by_b_a (b, a), UNIQUE KEY by_u (k, u)) PARTITION BY KEY (k)")
-              .formatted(table, table.equals("s") ? "n, k" : "k, n"));
+                  + " KEY by_a (a)%3$s, KEY by_b_a (b, a)%3$s, UNIQUE KEY by_u (%4$s)) PARTITION BY KEY (k)")
+              .formatted(
+                  table,
+                  table.equals("s") ? "n, k" : "k, n",
+                  table.equals("r") ? " GLOBAL" : "",
+                  table.equals("r") ? "u, n" : "k, u"));
       statements.add("INSERT IGNORE INTO " + table + " VALUES " + repeat(30, this::generateRow));
     }
     Stream.generate(this::generateStatement).limit(STATEMENT_COUNT).forEach(statements::add);
@@ -85,7 +89,7 @@ class RandomStatementTest {
           "UPDATE %s{hint} SET %2$s = (%2$s + 1) %% 8 WHERE %3$s%4$s"
               .formatted(
                   table,
-                  choose(List.of("n", "u")),
+                  choose(List.of("n", "u", "k")),
                   generateCondition(tables, 2),
                   generateOrder(getColumns(tables)));
       case 6 ->

@@ -25,6 +25,8 @@ class ScriptTest {
   @ValueSource(
       strings = {
         "plans",
+        "trees",
+        "nested",
         "unsupported",
         "errors",
         "ddl",
@@ -44,7 +46,7 @@ class ScriptTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"select", "join", "group", "write"})
+  @ValueSource(strings = {"nested", "select", "join", "group", "write"})
   void producesSameOutputWithTinyPagesAndRestarts(String name) throws IOException {
     Path path = DIRECTORY.resolve(name + ".txt");
     String expected = runScript(path, new TestDatabase(1, PageLimits.ON_REPLICAS));

@@ -29,6 +29,7 @@ import io.cellgate.sql.plan.PlanContext;
 import io.cellgate.sql.plan.Planner;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.program.ProgramDecoder;
+import io.cellgate.sql.schema.GlobalEntry;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.ShardHash;
@@ -40,6 +41,7 @@ import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Literals;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -88,7 +90,11 @@ final class TestDatabase implements StatementEnvironment {
   CompletableFuture<Long> startDdl(DdlStatement ddl) {
     CompletableFuture<Long> done = new CompletableFuture<>();
     new DdlExecutor(cluster, loop, catalogCache)
-        .execute(ddl, "app", "root", Callback.of(done::complete, done::completeExceptionally));
+        .execute(
+            ddl,
+            "app",
+            "root",
+            Callback.of(result -> done.complete(result.position()), done::completeExceptionally));
     return done;
   }
 
@@ -152,6 +158,7 @@ final class TestDatabase implements StatementEnvironment {
   /** Asserts that each row is on its shard, and that the indexes have exactly the rows' entries. */
   void assertStorageIsConsistent() {
     for (TableDefinition table : catalogCache.getCatalog().getTables("app")) {
+      assertGlobalEntriesMatchRows(table);
       for (int shard = 0; shard < cluster.getShardCount(); shard++) {
         NavigableMap<byte[], byte[]> entries = cluster.getEntries(shard);
         NavigableMap<byte[], byte[]> expected = new TreeMap<>(KeyRange.KEY_ORDER);
@@ -176,6 +183,31 @@ final class TestDatabase implements StatementEnvironment {
                     .flatMap(index -> formatEntries(selectIndex(entries, table, index))))
             .containsExactlyElementsOf(formatEntries(expected).toList());
       }
+    }
+  }
+
+  private void assertGlobalEntriesMatchRows(TableDefinition table) {
+    for (IndexDefinition index : table.getGlobalIndexes()) {
+      List<String> expected = new ArrayList<>();
+      List<String> actual = new ArrayList<>();
+      for (int shard = 0; shard < cluster.getShardCount(); shard++) {
+        NavigableMap<byte[], byte[]> entries = cluster.getEntries(shard);
+        for (byte[] rowBytes : selectIndex(entries, table, table.getPrimaryKey()).values()) {
+          GlobalEntry entry =
+              GlobalEntry.create(table, index, new StoredRow(table).reset(rowBytes));
+          if (entry != null) {
+            int entryShard = ShardHash.getShard(entry.shardHash(), cluster.getShardCount());
+            formatEntries(Map.of(entry.key(), entry.value()))
+                .forEach(text -> expected.add(entryShard + ":" + text));
+          }
+        }
+        String prefix = shard + ":";
+        formatEntries(KeyRange.ofPrefix(GlobalEntry.getPrefix(table, index)).selectFrom(entries))
+            .forEach(text -> actual.add(prefix + text));
+      }
+      assertThat(actual.stream().sorted().toList())
+          .as("global entries of %s", index.name())
+          .isEqualTo(expected.stream().sorted().toList());
     }
   }
 
@@ -217,7 +249,12 @@ final class TestDatabase implements StatementEnvironment {
 
   @Override
   public Object getSessionValue(SessionValue value) {
-    return value == SessionValue.NOW ? now : null;
+    return switch (value) {
+      case NOW -> now;
+      case GROUP_CONCAT_MAX_LEN -> 1024L;
+      case CTE_MAX_RECURSION_DEPTH -> 1000L;
+      default -> null;
+    };
   }
 
   @Override

@@ -9,9 +9,13 @@ import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TextFormat;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.WithNull;
 import org.junit.jupiter.api.Test;
@@ -19,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class AccumulatorTest {
   @Property(tries = 2000, seed = "1")
   void mergedPartialStatesEqualOnePass(
-      @ForAll AggregateFunction function,
+      @ForAll("scalarFunctions") AggregateFunction function,
       @ForAll boolean distinct,
       @ForAll List<@WithNull Double> values,
       @ForAll @IntRange(min = 2, max = 5) int shardCount) {
@@ -29,6 +33,11 @@ class AccumulatorTest {
 
     assertThat(aggregateOnShards(aggregate, scaled, shardCount))
         .isEqualTo(aggregateOnShards(aggregate, scaled, 1));
+  }
+
+  @Provide
+  Arbitrary<AggregateFunction> scalarFunctions() {
+    return Arbitraries.of(EnumSet.range(AggregateFunction.COUNT, AggregateFunction.MAX));
   }
 
   @Test

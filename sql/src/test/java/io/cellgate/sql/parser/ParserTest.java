@@ -54,7 +54,7 @@ class ParserTest {
           COMMIT WORK AND NO CHAIN ==> COMMIT
           SET GLOBAL a = ON, b := off, NAMES DEFAULT ==> SET @@global.a = 'ON', @@GLOBAL.B = 'off', NAMES 'utf8mb4'
           DESC d.t ==> SHOW FIELDS FROM t IN d
-          CREATE UNIQUE INDEX i USING BTREE ON t (a DESC) LOCK=NONE ==> ALTER TABLE t ADD CONSTRAINT i UNIQUE (a)
+          CREATE UNIQUE INDEX i USING BTREE ON t (a DESC) LOCK=NONE ==> ALTER TABLE t ADD CONSTRAINT i UNIQUE (a DESC) USING BTREE
           CREATE TABLE t (a INTEGER KEY) /*! ENGINE = innodb */ /*!50100 PARTITION BY HASH (a) PARTITIONS 8 */ ==> CREATE TABLE t (a INT, PRIMARY KEY (a)) PARTITION BY KEY (a)
           """)
   void parsesToSameTree(String text, String equivalent) {
@@ -100,13 +100,7 @@ class ParserTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT 1 UNION SELECT 2",
-        "WITH c AS (SELECT 1) SELECT * FROM c",
-        "SELECT SUM(a) OVER () FROM t",
         "SELECT a INTO @a FROM t",
-        "SELECT a FROM t GROUP BY a WITH ROLLUP",
-        "SELECT a FROM t RIGHT JOIN u ON 1",
-        "SELECT a FROM t NATURAL JOIN u",
         "SELECT a FROM t FULL JOIN u ON 1",
         "SELECT a FROM t PARTITION (p0)",
         "SELECT SQL_CALC_FOUND_ROWS a FROM t",
@@ -115,17 +109,14 @@ class ParserTest {
         "SELECT 'a' /* c */ 'b'",
         "SELECT a SOUNDS LIKE b",
         "SELECT /*+ SET_VAR(read_mode = 'primary') */ 1",
-        "INSERT INTO t SELECT 1",
         "UPDATE IGNORE t SET a = 1",
-        "UPDATE t, u SET a = 1",
-        "DELETE t FROM t JOIN u",
         "COMMIT RELEASE",
         "XA START 'a'",
         "CALL p()",
         "SHOW MASTER STATUS",
-        "EXPLAIN ANALYZE SELECT 1",
+        "EXPLAIN ANALYZE DELETE FROM t",
         "CREATE TEMPORARY TABLE t (a INT)",
-        "CREATE VIEW v AS SELECT 1",
+        "CREATE VIEW v AS SELECT 1 WITH CHECK OPTION",
         "CREATE TABLE t (a INT REFERENCES u (a))",
         "CREATE TABLE t (a INT CHECK (a > 0))",
         "CREATE TABLE t (a INT ZEROFILL)",

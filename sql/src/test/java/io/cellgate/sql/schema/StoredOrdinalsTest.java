@@ -18,7 +18,7 @@ class StoredOrdinalsTest {
         Collation.values(),
         "BINARY AI_CI_1400 GENERAL_CI UNICODE_CI BIN BIN_0900 AI_CI_0900 UTF8MB3_GENERAL_CI"
             + " UTF8MB3_UNICODE_CI UTF8MB3_BIN ASCII_GENERAL_CI ASCII_BIN");
-    assertStartsWith(DefaultKind.values(), "NONE VALUE CURRENT_TIMESTAMP DROPPED");
+    assertStartsWith(DefaultKind.values(), "NONE VALUE CURRENT_TIMESTAMP DROPPED EXPRESSION");
   }
 
   private static void assertStartsWith(Enum<?>[] constants, String expectedNames) {

@@ -135,6 +135,10 @@ public final class MemoryCluster implements Cluster {
     return decoder.decode(program);
   }
 
+  public void advancePosition(long distance) {
+    position += distance;
+  }
+
   long allocatePosition() {
     return ++position;
   }

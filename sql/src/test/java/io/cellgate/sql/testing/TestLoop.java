@@ -7,25 +7,35 @@ import io.cellgate.core.runtime.EventLoop;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** An event loop that a test drives, with simulated time. */
 public final class TestLoop implements EventLoop {
+  private static final long WORKER_TIMEOUT_SECONDS = 60;
+
   private record Task(long dueNanos, long sequence, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(
           Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
   private final RandomGenerator random = new SplittableRandom(1);
+  private final Thread loopThread = Thread.currentThread();
+  private final BlockingQueue<Runnable> workerTasks = new LinkedBlockingQueue<>();
   private long nowNanos;
   private long nextSequence;
 
   /** Returns false if no task was pending. */
   public boolean runNextTask() {
+    for (Runnable action = workerTasks.poll(); action != null; action = workerTasks.poll()) {
+      schedule(0, action);
+    }
     Task task = tasks.poll();
     if (task == null) {
       return false;
@@ -35,6 +45,11 @@ public final class TestLoop implements EventLoop {
     return true;
   }
 
+  /** Forgets all pending tasks, as a crash does. */
+  public void discardTasks() {
+    tasks.clear();
+  }
+
   /** Lets time pass without running a task, as a busy loop does. */
   public void advanceTime(long nanos) {
     nowNanos += nanos;
@@ -42,7 +57,19 @@ public final class TestLoop implements EventLoop {
 
   public void runUntil(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
-      assertThat(runNextTask()).as("a task is pending").isTrue();
+      if (!runNextTask()) {
+        awaitWorkerTask();
+      }
+    }
+  }
+
+  private void awaitWorkerTask() {
+    try {
+      Runnable action = workerTasks.poll(WORKER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      assertThat(action).as("a pending task").isNotNull();
+      schedule(0, action);
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
     }
   }
 
@@ -53,7 +80,11 @@ public final class TestLoop implements EventLoop {
 
   @Override
   public void execute(Runnable task) {
-    schedule(0, task);
+    if (Thread.currentThread().equals(loopThread)) {
+      schedule(0, task);
+    } else {
+      workerTasks.add(task);
+    }
   }
 
   @Override

@@ -1,9 +1,9 @@
 package io.cellgate.transport.netty;
 
-import java.util.Collections;
-import java.util.HashSet;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Map;
-import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,26 +31,29 @@ public record Credentials(
   }
 
   /**
-   * Returns the generations on which this process and {@code peerId} must agree: their own, and
-   * those of all nodes of each shard that both host. A replaced node that is still alive can then
-   * be in no quorum with any replica that knows its replacement.
+   * Returns a digest of the generations on which this process and {@code peerId} must agree: their
+   * own and, between two nodes, those of all nodes, since replicas move. A replaced node that is
+   * still alive can then be in no quorum with any replica that knows its replacement.
    */
   String describeGenerations(String peerId) {
-    Set<Integer> commonShards = new HashSet<>(getShards(localId));
-    commonShards.retainAll(getShards(peerId));
-    return peers.values().stream()
-        .filter(peer -> peer.generation() > 0)
-        .filter(peer ->
-            peer.id().equals(localId)
-                || peer.id().equals(peerId)
-                || !Collections.disjoint(peer.shards(), commonShards))
-        .map(peer -> peer.id() + "=" + peer.generation())
-        .sorted()
-        .collect(Collectors.joining(","));
+    boolean isBetweenNodes = isNode(localId) && isNode(peerId);
+    String generations =
+        peers.values().stream()
+            .filter(peer -> peer.generation() > 0)
+            .filter(peer ->
+                peer.id().equals(localId)
+                    || peer.id().equals(peerId)
+                    || (isBetweenNodes && peer.isNode()))
+            .map(peer -> peer.id() + "=" + peer.generation())
+            .sorted()
+            .collect(Collectors.joining(","));
+    return generations.isEmpty()
+        ? ""
+        : UUID.nameUUIDFromBytes(generations.getBytes(UTF_8)).toString();
   }
 
-  private Set<Integer> getShards(String id) {
+  private boolean isNode(String id) {
     Peer peer = findPeer(id);
-    return peer == null ? Set.of() : peer.shards();
+    return peer != null && peer.isNode();
   }
 }

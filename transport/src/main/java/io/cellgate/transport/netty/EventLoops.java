@@ -46,12 +46,13 @@ public final class EventLoops implements AutoCloseable {
   public EventLoops(String threadName, int loopCount, Consumer<Throwable> onFatalError) {
     IoHandlerFactory handlerFactory =
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    LatencyTolerance tolerance = new LatencyTolerance();
     Map<Executor, LoopPacer> pacers = new HashMap<>();
     IoHandlerFactory pacedFactory =
         executor ->
             new PacedIoHandler(
                 handlerFactory.newHandler(executor),
-                pacers.computeIfAbsent(executor, _ -> new LoopPacer()));
+                pacers.computeIfAbsent(executor, _ -> new LoopPacer(tolerance)));
     group =
         new MultiThreadIoEventLoopGroup(
             loopCount, new DefaultThreadFactory(threadName, true), pacedFactory);

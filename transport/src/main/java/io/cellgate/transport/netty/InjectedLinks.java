@@ -5,9 +5,13 @@ import java.util.Set;
 
 /** The injected latency and partitions between sites, as one process applies them. Thread-safe. */
 public final class InjectedLinks {
+  /** One direction of the link between two sites. */
+  public record SiteLink(String fromSite, String toSite) {}
+
   private final boolean enabled;
   private final long oneWayDelayNanos;
   private volatile Set<String> partitionedSites = Set.of();
+  private volatile Set<SiteLink> blockedLinks = Set.of();
 
   private InjectedLinks(boolean enabled, long oneWayDelayNanos) {
     this.enabled = enabled;
@@ -28,6 +32,11 @@ public final class InjectedLinks {
     partitionedSites = Set.copyOf(sites);
   }
 
+  /** Stalls the traffic on each of {@code links}, replacing the previous set. */
+  public void setBlockedLinks(Set<SiteLink> links) {
+    blockedLinks = Set.copyOf(links);
+  }
+
   boolean isEnabled() {
     return enabled;
   }
@@ -36,8 +45,11 @@ public final class InjectedLinks {
     return oneWayDelayNanos;
   }
 
-  boolean isPartitioned(String site, String otherSite) {
+  boolean isBlocked(String fromSite, String toSite) {
+    Set<SiteLink> links = blockedLinks;
     Set<String> sites = partitionedSites;
-    return sites.contains(site) || sites.contains(otherSite);
+    return sites.contains(fromSite)
+        || sites.contains(toSite)
+        || (!links.isEmpty() && links.contains(new SiteLink(fromSite, toSite)));
   }
 }

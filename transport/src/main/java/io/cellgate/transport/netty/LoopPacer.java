@@ -16,21 +16,26 @@ public final class LoopPacer {
 
   private static final double MIN_PEER_BATCHES_PER_INTERVAL = 1.25;
 
-  /** Clients that are idle for less, on average, would lose throughput to the added latency. */
-  private static final int MIN_THINK_TIME_INTERVALS = 4;
-
   /** Keeps a few long-idle connections from outweighing busy ones in the mean. */
   private static final int MAX_THINK_TIME_INTERVALS = 20;
 
+  private final LatencyTolerance tolerance;
   private long intervalNanos;
   private long windowStartNanoTime;
   private long passStartNanoTime;
   private long commandCount;
-  private long thinkTimeSumNanos;
+  private int passCommandCount;
+  private int passIdleCommandCount;
+  private double passThinkTimeIntervals;
   private long peerBatchCount;
+  private boolean hasClientLoad;
   private boolean isPacedForClients;
   private boolean isPacedForPeers;
   private boolean hasUnfinishedWork;
+
+  LoopPacer(LatencyTolerance tolerance) {
+    this.tolerance = tolerance;
+  }
 
   /** Sets the time between polls of a paced loop. The default, 0, turns pacing off. */
   public void setIntervalNanos(long intervalNanos) {
@@ -39,8 +44,10 @@ public final class LoopPacer {
 
   /** Counts a client's command that came {@code thinkTimeNanos} after its previous response. */
   public void recordCommand(long thinkTimeNanos) {
-    commandCount++;
-    thinkTimeSumNanos += Math.min(thinkTimeNanos, MAX_THINK_TIME_INTERVALS * intervalNanos);
+    double intervalCount = (double) thinkTimeNanos / Math.max(1, intervalNanos);
+    passCommandCount++;
+    passIdleCommandCount += intervalCount >= LatencyTolerance.MIN_THINK_TIME_INTERVALS ? 1 : 0;
+    passThinkTimeIntervals += Math.min(intervalCount, MAX_THINK_TIME_INTERVALS);
   }
 
   /** Counts a batch of messages from a loop for which {@link #isPacedForClients} holds. */
@@ -62,9 +69,17 @@ public final class LoopPacer {
 
   /** Returns how long to sleep before the pass that could start at {@code now}. */
   long planPause(long now) {
+    commandCount += passCommandCount;
     if (Math.abs(now - windowStartNanoTime) >= WINDOW_NANOS) {
       finishWindow(now);
     }
+    isPacedForClients =
+        tolerance.recordCommands(
+                now, passCommandCount, passIdleCommandCount, passThinkTimeIntervals)
+            && hasClientLoad;
+    passCommandCount = 0;
+    passIdleCommandCount = 0;
+    passThinkTimeIntervals = 0;
     long pauseNanos =
         (isPacedForClients || isPacedForPeers) && !hasUnfinishedWork
             ? Math.max(0, passStartNanoTime + intervalNanos - now)
@@ -76,13 +91,10 @@ public final class LoopPacer {
 
   private void finishWindow(long now) {
     double windowsPerInterval = (double) intervalNanos / (now - windowStartNanoTime);
-    isPacedForClients =
-        commandCount * windowsPerInterval >= MIN_COMMANDS_PER_INTERVAL
-            && thinkTimeSumNanos >= commandCount * MIN_THINK_TIME_INTERVALS * intervalNanos;
+    hasClientLoad = commandCount * windowsPerInterval >= MIN_COMMANDS_PER_INTERVAL;
     isPacedForPeers = peerBatchCount * windowsPerInterval >= MIN_PEER_BATCHES_PER_INTERVAL;
     windowStartNanoTime = now;
     commandCount = 0;
-    thinkTimeSumNanos = 0;
     peerBatchCount = 0;
   }
 }

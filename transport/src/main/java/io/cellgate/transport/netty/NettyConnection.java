@@ -133,7 +133,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
           new InjectedLink(
               network.getLoop(),
               links.getOneWayDelayNanos(),
-              () -> links.isPartitioned(local.site(), peer.site()),
+              () -> links.isBlocked(peer.site(), local.site()),
               reading -> {
                 if (channel != null) {
                   channel.config().setAutoRead(reading);

@@ -41,6 +41,7 @@ public final class NodeLink implements Connection.Handler {
   private @Nullable Connection connection;
   private long reconnectNanoTime;
   private long lastRequestId;
+  private int closeCount;
 
   public NodeLink(
       String nodeId,
@@ -86,6 +87,11 @@ public final class NodeLink implements Connection.Handler {
     return connection == null || connection.isWritable();
   }
 
+  /** Returns how many connections have ended, and with them their state on the node. */
+  public int getCloseCount() {
+    return closeCount;
+  }
+
   public int getPendingCount() {
     return callbacks.size();
   }
@@ -125,6 +131,7 @@ public final class NodeLink implements Connection.Handler {
   @Override
   public void onClose() {
     connection = null;
+    closeCount++;
     reconnectNanoTime = loop.nanoTime() + RECONNECT_DELAY_NANOS;
     Collection<Consumer<Reply>> unanswered = callbacks.values();
     callbacks = new LinkedHashMap<>();

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class PrepareVotes {
   private final Set<Integer> undecidedShards;
   private boolean hasExpiredVote;
+  private boolean hasWithdrawnVote;
   private long highestPreparePosition;
   private Reply.@Nullable Outcome decision;
 
@@ -26,6 +27,8 @@ public final class PrepareVotes {
     if (outcome.state() == Reply.Outcome.State.EXPIRED) {
       // A forced recovery may have discarded that PREPARE, after another participant committed.
       hasExpiredVote = true;
+    } else if (outcome.state() == Reply.Outcome.State.WITHDRAWN) {
+      hasWithdrawnVote = true;
     } else if (outcome.state() != Reply.Outcome.State.PREPARED) {
       decision = outcome;
       return;
@@ -34,7 +37,7 @@ public final class PrepareVotes {
     undecidedShards.remove(shard);
     if (undecidedShards.isEmpty()) {
       decision =
-          hasExpiredVote
+          hasExpiredVote || hasWithdrawnVote
               ? Reply.Outcome.EXPIRED
               : new Reply.Outcome(Reply.Outcome.State.COMMITTED, highestPreparePosition);
     }

@@ -7,7 +7,9 @@ import io.cellgate.core.codec.ByteWriter;
  * What a replica tells the trackers of its site. It only steers routing: nodes verify every read.
  *
  * @param readable whether the replica is verified and recently proved its freshness
- * @param primaryIndex the primary of {@code term} as an index into the shard's replicas, or -1
+ * @param primaryNumber the primary of {@code term} by {@code Topology#getReplicaNumber}, or -1
+ * @param hasPrimaryContact whether it holds a lease, or is connected to a primary that it has heard
+ *     from within a lease length
  * @param closedPosition every entry at or below it is applied
  * @param resolvedPosition at most {@code closedPosition}, and below every in-doubt PREPARE
  * @param recoveryEpoch that of the last applied entry; it rises at each forced recovery of the
@@ -16,15 +18,17 @@ import io.cellgate.core.codec.ByteWriter;
 public record ReplicaReport(
     boolean readable,
     long term,
-    int primaryIndex,
+    int primaryNumber,
+    boolean hasPrimaryContact,
     long closedPosition,
     long resolvedPosition,
     long recoveryEpoch) {
   /** Stands for a replica whose connection closed. */
-  public static final ReplicaReport DOWN = new ReplicaReport(false, -1, -1, 0, 0, 0);
+  public static final ReplicaReport DOWN = new ReplicaReport(false, -1, -1, false, 0, 0, 0);
 
   public void writeTo(ByteWriter writer) {
-    writer.writeBoolean(readable).writeVarLong(term + 1).writeVarInt(primaryIndex + 1);
+    writer.writeBoolean(readable).writeVarLong(term + 1).writeVarInt(primaryNumber + 1);
+    writer.writeBoolean(hasPrimaryContact);
     writer.writeLong(closedPosition).writeLong(resolvedPosition).writeVarLong(recoveryEpoch);
   }
 
@@ -33,6 +37,7 @@ public record ReplicaReport(
         reader.readBoolean(),
         reader.readVarLong() - 1,
         reader.readVarInt() - 1,
+        reader.readBoolean(),
         reader.readLong(),
         reader.readLong(),
         reader.readVarLong());

@@ -17,18 +17,13 @@ public sealed interface Reply extends Message {
     int tag = reader.readByte();
     return switch (tag) {
       case Rows.TAG -> Rows.readFields(reader);
-      case Changes.TAG ->
-          new Changes(
-              reader.readLong(),
-              reader.readLong(),
-              reader.readLong(),
-              reader.readVarLong(),
-              reader.readList(KeyChange::readFrom),
-              reader.readList(KeyChange::readFrom));
+      case ChangeBatch.TAG -> new ChangeBatch(reader.readList(Changes::readFrom));
       case Reached.TAG -> new Reached(reader.readVarLong());
       case LastPosition.TAG -> new LastPosition(reader.readLong());
       case TooOld.TAG -> new TooOld(reader.readLong());
       case Failed.TAG -> new Failed(DatabaseException.readFrom(reader));
+      case RowChanged.TAG -> new RowChanged(DatabaseException.readFrom(reader), reader.readBytes());
+      case Reserved.TAG -> new Reserved();
       case Executed.TAG -> Executed.readFields(reader);
       case Outcome.TAG -> Outcome.readFields(reader);
       case Unavailable.TAG -> new Unavailable(reader.readBoolean());
@@ -39,7 +34,8 @@ public sealed interface Reply extends Message {
           new SnapshotList(
               reader.readBoolean(),
               reader.readBoolean(),
-              reader.readList(RetainedSnapshotStatus::readFrom));
+              reader.readList(RetainedSnapshotStatus::readFrom),
+              reader.readList(EndedCut::readFrom));
       default -> throw new IllegalArgumentException("unknown reply tag " + tag);
     };
   }
@@ -102,20 +98,42 @@ public sealed interface Reply extends Message {
       long freshnessFloor,
       long recoveryEpoch,
       List<KeyChange> changes,
-      List<KeyChange> inDoubt)
-      implements Reply {
-    static final int TAG = 32;
+      List<KeyChange> inDoubt) {
+    /** For a shard whose replica is absent from the node, not fresh or behind. */
+    public static final Changes UNAVAILABLE = new Changes(0, 0, 0, 0, List.of(), List.of());
 
-    @Override
-    public void writeTo(ByteWriter writer) {
+    public boolean isAvailable() {
+      return end > 0;
+    }
+
+    static Changes readFrom(ByteReader reader) {
+      return new Changes(
+          reader.readLong(),
+          reader.readLong(),
+          reader.readLong(),
+          reader.readVarLong(),
+          reader.readList(KeyChange::readFrom),
+          reader.readList(KeyChange::readFrom));
+    }
+
+    void writeTo(ByteWriter writer) {
       writer
-          .writeByte(TAG)
           .writeLong(start)
           .writeLong(end)
           .writeLong(freshnessFloor)
           .writeVarLong(recoveryEpoch)
           .writeList(changes, KeyChange::writeTo)
           .writeList(inDoubt, KeyChange::writeTo);
+    }
+  }
+
+  /** One element of {@code shards} per cursor of a {@link Request.GetChanges}, in its order. */
+  record ChangeBatch(List<Changes> shards) implements Reply {
+    static final int TAG = 32;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeList(shards, Changes::writeTo);
     }
   }
 
@@ -182,7 +200,11 @@ public sealed interface Reply extends Message {
    *
    * @param readable whether it is fresh enough to retain another
    */
-  record SnapshotList(boolean primary, boolean readable, List<RetainedSnapshotStatus> cuts)
+  record SnapshotList(
+      boolean primary,
+      boolean readable,
+      List<RetainedSnapshotStatus> cuts,
+      List<EndedCut> endedCuts)
       implements Reply {
     static final int TAG = 21;
 
@@ -190,6 +212,7 @@ public sealed interface Reply extends Message {
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeBoolean(primary).writeBoolean(readable);
       writer.writeList(cuts, RetainedSnapshotStatus::writeTo);
+      writer.writeList(endedCuts, EndedCut::writeTo);
     }
   }
 
@@ -214,6 +237,27 @@ public sealed interface Reply extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       error.writeTo(writer.writeByte(TAG));
+    }
+  }
+
+  /** Like {@link Failed}, for a transaction that has read an outdated version of {@code key}. */
+  record RowChanged(DatabaseException error, byte[] key) implements Reply {
+    static final int TAG = 15;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      error.writeTo(writer.writeByte(TAG));
+      writer.writeBytes(key);
+    }
+  }
+
+  /** See {@link Request.ReserveRow}. */
+  record Reserved() implements Reply {
+    static final int TAG = 16;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG);
     }
   }
 
@@ -277,7 +321,12 @@ public sealed interface Reply extends Message {
       COMMITTED,
       ABORTED,
       /** The id is below the shard's watermark, and has no record there. */
-      EXPIRED
+      EXPIRED,
+      /**
+       * Prepared, but another participant no longer knows the transaction. This shard commits it
+       * only if another one has, whatever votes a router or a primary collected before.
+       */
+      WITHDRAWN
     }
 
     public Outcome(State state, long position) {

@@ -25,6 +25,7 @@ public sealed interface Request extends Message {
               reader.readBoolean());
       case ScanSnapshot.TAG ->
           new ScanSnapshot(reader.readLong(), reader.readBoolean(), ShardRequest.readFrom(reader));
+      case ScanChanges.TAG -> new ScanChanges(reader.readLong(), (ScanSnapshot) readFrom(reader));
       case MeasureSnapshot.TAG -> new MeasureSnapshot(reader.readLong(), KeyRange.readFrom(reader));
       case ListSnapshots.TAG -> new ListSnapshots();
       case RenewSnapshot.TAG ->
@@ -33,11 +34,21 @@ public sealed interface Request extends Message {
       case ReadSnapshotChunk.TAG ->
           new ReadSnapshotChunk(reader.readLong(), reader.readBoolean(), reader.readBytes());
       case GetLogIndex.TAG -> new GetLogIndex(ReadOptions.readFrom(reader));
-      case GetChanges.TAG -> new GetChanges(ReadOptions.readFrom(reader), reader.readLong());
+      case GetChanges.TAG ->
+          new GetChanges(
+              reader.readLong(),
+              reader.readVarLong(),
+              reader.readList(GetChanges.Cursor::readFrom));
       case GetOutcome.TAG ->
           new GetOutcome(ReadOptions.readFrom(reader), TransactionId.readFrom(reader));
       case GetLastPosition.TAG -> new GetLastPosition();
       case InDoubt.TAG -> InDoubt.readFields(reader);
+      case SubscribeToCommits.TAG -> new SubscribeToCommits(reader.readInt(), reader.readBoolean());
+      case CommitApplied.TAG ->
+          new CommitApplied(
+              TransactionId.readFrom(reader),
+              reader.readVarInt(),
+              (Reply.Outcome) Reply.readFrom(reader));
       case Committed.TAG -> new Committed(TransactionId.readFrom(reader), reader.readLong());
       case Execute.TAG -> Execute.readFields(reader);
       case Commit.TAG ->
@@ -53,12 +64,14 @@ public sealed interface Request extends Message {
               reader.readList(ByteReader::readVarInt),
               reader.readList(ShardRequest::readFrom));
       case CancelBatch.TAG -> new CancelBatch(TransactionId.readFrom(reader));
+      case ReserveRow.TAG -> new ReserveRow(TransactionId.readFrom(reader), reader.readBytes());
       case UnlockRanges.TAG -> new UnlockRanges(TransactionId.readFrom(reader));
       case RetainHistory.TAG -> new RetainHistory(reader.readLong());
       case Rollback.TAG -> new Rollback(TransactionId.readFrom(reader));
       case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
       case GetTransactionStatus.TAG ->
           new GetTransactionStatus(TransactionId.readFrom(reader), reader.readBoolean());
+      case WithdrawVote.TAG -> new WithdrawVote(TransactionId.readFrom(reader));
       case GetResolveReports.TAG -> new GetResolveReports();
       case DeadlockProbe.TAG -> DeadlockProbe.readFields(reader);
       default -> throw new IllegalArgumentException("unknown request tag " + tag);
@@ -163,6 +176,19 @@ public sealed interface Request extends Message {
     }
   }
 
+  /**
+   * Runs {@code scan} on the keys whose values differ from those in the durable cut {@code
+   * sinceId}. Each value is a {@link io.cellgate.core.shard.ValueChange}.
+   */
+  record ScanChanges(long sinceId, ScanSnapshot scan) implements ForRetainedSnapshot {
+    static final int TAG = 29;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      scan.writeTo(writer.writeByte(TAG).writeLong(sinceId));
+    }
+  }
+
   /** Estimates the disk size of a range of a durable cut. Answered by {@link Reply.Size}. */
   record MeasureSnapshot(long snapshotId, KeyRange range) implements ForRetainedSnapshot {
     static final int TAG = 21;
@@ -255,14 +281,35 @@ public sealed interface Request extends Message {
     }
   }
 
-  /** Asks what changed above {@code knownPosition}. Answered by {@link Reply.Changes}. */
-  record GetChanges(ReadOptions options, long knownPosition) implements AtCut {
+  /**
+   * Asks the node of any replica what changed in several of its shards. Answered at once, by {@link
+   * Reply.ChangeBatch}.
+   *
+   * @param minPosition a replica that has not closed this position lists nothing
+   * @param maxStalenessNanos the bound on the age of each replica's freshness proof
+   */
+  record GetChanges(long minPosition, long maxStalenessNanos, List<Cursor> cursors)
+      implements Request {
     static final int TAG = 32;
+
+    /** Selects the changes of {@code shard} above {@code knownPosition}. */
+    public record Cursor(int shard, long knownPosition) {
+      void writeTo(ByteWriter writer) {
+        writer.writeVarInt(shard).writeLong(knownPosition);
+      }
+
+      static Cursor readFrom(ByteReader reader) {
+        return new Cursor(reader.readVarInt(), reader.readLong());
+      }
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {
-      options.writeTo(writer.writeByte(TAG));
-      writer.writeLong(knownPosition);
+      writer
+          .writeByte(TAG)
+          .writeLong(minPosition)
+          .writeVarLong(maxStalenessNanos)
+          .writeList(cursors, Cursor::writeTo);
     }
   }
 
@@ -325,6 +372,31 @@ public sealed interface Request extends Message {
     }
   }
 
+  /**
+   * Starts or ends {@link CommitApplied} messages on this connection, for the commits whose ids
+   * have {@code clientId}. Not answered.
+   */
+  record SubscribeToCommits(int clientId, boolean isEnabled) implements Request {
+    static final int TAG = 16;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeInt(clientId).writeBoolean(isEnabled);
+    }
+  }
+
+  /** Tells a router that a follower has applied a commit or a PREPARE. Not answered. */
+  record CommitApplied(TransactionId commitId, int shard, Reply.Outcome outcome)
+      implements Request {
+    static final int TAG = 17;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      commitId.writeTo(writer.writeByte(TAG));
+      outcome.writeTo(writer.writeVarInt(shard));
+    }
+  }
+
   /** Tells any replica that every PREPARE of {@code commitId} is committed. Not answered. */
   record Committed(TransactionId commitId, long commitPosition) implements Request {
     static final int TAG = 42;
@@ -342,10 +414,17 @@ public sealed interface Request extends Message {
   sealed interface ForPrimary extends Request {}
 
   /**
+   * States that a transaction without locks has read the shard from batch {@code firstBatch} on,
+   * and that those reads hold at {@code position}.
+   */
+  record EarlierReads(int firstBatch, long position) {}
+
+  /**
    * Runs one batch of a transaction on a primary. The transaction lives only as long as this
    * connection and the primary's term. Answered by {@link Reply.Executed}.
    *
    * @param opens whether the request may create the transaction
+   * @param earlierReads used only if it does
    * @param batch increases within a transaction; repeating a number replaces that attempt
    * @param firstDiscardedBatch writes from this batch on were rolled back
    * @param snapshot if it is above the previous one, earlier reads are validated first. The node
@@ -357,6 +436,7 @@ public sealed interface Request extends Message {
   record Execute(
       TransactionId owner,
       boolean opens,
+      @Nullable EarlierReads earlierReads,
       int batch,
       int firstDiscardedBatch,
       long snapshot,
@@ -371,7 +451,11 @@ public sealed interface Request extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       owner.writeTo(writer.writeByte(TAG));
-      writer.writeBoolean(opens).writeVarInt(batch).writeVarInt(firstDiscardedBatch);
+      writer.writeBoolean(opens).writeBoolean(earlierReads != null);
+      if (earlierReads != null) {
+        writer.writeVarInt(earlierReads.firstBatch()).writeLong(earlierReads.position());
+      }
+      writer.writeVarInt(batch).writeVarInt(firstDiscardedBatch);
       statement.writeTo(writer.writeLong(snapshot));
       writer.writeVarLong(waitNanos).writeBoolean(ends).writeBoolean(commitId != null);
       if (commitId != null) {
@@ -384,6 +468,7 @@ public sealed interface Request extends Message {
       return new Execute(
           TransactionId.readFrom(reader),
           reader.readBoolean(),
+          reader.readBoolean() ? new EarlierReads(reader.readVarInt(), reader.readLong()) : null,
           reader.readVarInt(),
           reader.readVarInt(),
           reader.readLong(),
@@ -446,6 +531,20 @@ public sealed interface Request extends Message {
     }
   }
 
+  /**
+   * Holds other transactions off a row for a moment, so that {@code owner} can read and then write
+   * it. Answered by {@link Reply.Reserved}, or by {@link Reply.Unavailable} after a timeout.
+   */
+  record ReserveRow(TransactionId owner, byte[] key) implements ForPrimary {
+    static final int TAG = 15;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      owner.writeTo(writer.writeByte(TAG));
+      writer.writeBytes(key);
+    }
+  }
+
   /** Releases the range locks of a batch at READ COMMITTED. Not answered. */
   record UnlockRanges(TransactionId owner) implements ForPrimary {
     static final int TAG = 13;
@@ -457,7 +556,7 @@ public sealed interface Request extends Message {
   }
 
   /** Keeps a snapshot readable for a transaction that may still come here. Not answered. */
-  record RetainHistory(long snapshot) implements ForPrimary {
+  record RetainHistory(long snapshot) implements Request {
     /** The request is in force for a few of these intervals. */
     public static final long INTERVAL_NANOS = 1_000_000_000L;
 
@@ -516,24 +615,57 @@ public sealed interface Request extends Message {
   }
 
   /**
-   * States that {@code initiator} waits, directly or not, for a lock of {@code holder}. A node
-   * sends it to the holder's router, which passes it to the nodes where the holder is running. A
-   * probe that returns to its initiator proves a deadlock. Not answered.
+   * A {@link GetTransactionStatus} that first makes an undecided participant withdraw its vote. See
+   * {@link Reply.Outcome.State#WITHDRAWN}.
    */
-  record DeadlockProbe(TransactionId initiator, TransactionId holder, int hopCount)
-      implements ForPrimary {
-    static final int TAG = 11;
+  record WithdrawVote(TransactionId commitId) implements ForPrimary {
+    static final int TAG = 77;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      initiator.writeTo(writer.writeByte(TAG));
+      commitId.writeTo(writer.writeByte(TAG));
+    }
+  }
+
+  /**
+   * States that {@code initiator} waits, directly or not, for a lock of {@code holder}. A node
+   * sends it to the holder's router, which passes it to the nodes where the holder is running. A
+   * probe that returns to its initiator proves a deadlock. Not answered.
+   *
+   * @param youngest of the transactions on the path so far
+   */
+  record DeadlockProbe(
+      long id, TransactionId initiator, TransactionId youngest, TransactionId holder, int hopCount)
+      implements ForPrimary {
+    public static final String ERROR_MESSAGE =
+        "Deadlock found when trying to get lock; try restarting transaction";
+
+    static final int TAG = 11;
+
+    public boolean hasFoundCycle() {
+      return hopCount > 0 && holder.equals(initiator);
+    }
+
+    public DeadlockProbe forwardTo(TransactionId blocker) {
+      TransactionId younger = blocker.compareTo(youngest) > 0 ? blocker : youngest;
+      return new DeadlockProbe(id, initiator, younger, blocker, hopCount + 1);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      initiator.writeTo(writer.writeByte(TAG).writeLong(id));
+      youngest.writeTo(writer);
       holder.writeTo(writer);
       writer.writeVarInt(hopCount);
     }
 
     private static DeadlockProbe readFields(ByteReader reader) {
       return new DeadlockProbe(
-          TransactionId.readFrom(reader), TransactionId.readFrom(reader), reader.readVarInt());
+          reader.readLong(),
+          TransactionId.readFrom(reader),
+          TransactionId.readFrom(reader),
+          TransactionId.readFrom(reader),
+          reader.readVarInt());
     }
   }
 }

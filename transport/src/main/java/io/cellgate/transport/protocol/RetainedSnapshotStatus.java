@@ -12,15 +12,26 @@ import io.cellgate.core.codec.ByteWriter;
 public record RetainedSnapshotStatus(
     long id,
     long position,
+    long logIndex,
     SnapshotKind kind,
     String owner,
     boolean durable,
     long remainingLeaseNanos,
     long retainedBytes) {
+  public boolean hasName(String name) {
+    return kind == SnapshotKind.NAMED && owner.equals(name);
+  }
+
+  /** Returns the owner, which a client chose, without characters that could control a terminal. */
+  public String formatOwner() {
+    return owner.replaceAll("\\p{Cntrl}", "?");
+  }
+
   void writeTo(ByteWriter writer) {
     writer
         .writeLong(id)
         .writeLong(position)
+        .writeVarLong(logIndex)
         .writeEnum(kind)
         .writeString(owner)
         .writeBoolean(durable);
@@ -31,6 +42,7 @@ public record RetainedSnapshotStatus(
     return new RetainedSnapshotStatus(
         reader.readLong(),
         reader.readLong(),
+        reader.readVarLong(),
         reader.readEnum(SnapshotKind.values()),
         reader.readString(),
         reader.readBoolean(),

@@ -4,7 +4,9 @@ package io.cellgate.transport.protocol;
 public enum SnapshotKind {
   EXPORT("exports"),
   TRANSACTION("long snapshots"),
-  SCAN("slow scans");
+  SCAN("slow scans"),
+  /** Its owner is its name, and its id is the position at which it was created. */
+  NAMED("named cuts");
 
   private final String pluralName;
 

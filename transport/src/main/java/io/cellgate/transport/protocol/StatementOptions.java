@@ -12,6 +12,8 @@ import io.cellgate.core.shard.IsolationLevel;
  * @param isStrongCut whether the snapshot is known to cover every write acknowledged before it
  * @param repeatsSnapshot whether the statement only reads the snapshot of an earlier one
  * @param locksRanges whether READ COMMITTED locks ranges, until {@link Request.UnlockRanges}
+ * @param followsLocks whether the statement both locks rows and takes the snapshot, which must then
+ *     cover what the previous holders of its locks committed
  */
 public record StatementOptions(
     IsolationLevel isolation,
@@ -19,16 +21,18 @@ public record StatementOptions(
     int snapshotBatch,
     boolean isStrongCut,
     boolean repeatsSnapshot,
-    boolean locksRanges) {
+    boolean locksRanges,
+    boolean followsLocks) {
   public static final int NO_SNAPSHOT = Integer.MAX_VALUE;
 
   /** The first statement of a transaction at the default level. */
   public static final StatementOptions FIRST =
-      new StatementOptions(IsolationLevel.REPEATABLE_READ, 0, 0, false, false, false);
+      new StatementOptions(IsolationLevel.REPEATABLE_READ, 0, 0, false, false, false, false);
 
   void writeTo(ByteWriter writer) {
     writer.writeEnum(isolation).writeVarInt(firstBatch).writeVarInt(snapshotBatch);
     writer.writeBoolean(isStrongCut).writeBoolean(repeatsSnapshot).writeBoolean(locksRanges);
+    writer.writeBoolean(followsLocks);
   }
 
   static StatementOptions readFrom(ByteReader reader) {
@@ -36,6 +40,7 @@ public record StatementOptions(
         reader.readEnum(IsolationLevel.values()),
         reader.readVarInt(),
         reader.readVarInt(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean());

@@ -10,7 +10,7 @@ class LoopPacerTest {
   private static final long LONG_THINK_TIME_NANOS = 10 * INTERVAL_NANOS;
   private static final long PASS_NANOS = 300_000;
 
-  private final LoopPacer pacer = new LoopPacer();
+  private final LoopPacer pacer = new LoopPacer(new LatencyTolerance());
 
   /** Monotonic time can be negative. */
   private long now = -1_000_000_000;
@@ -51,6 +51,28 @@ class LoopPacerTest {
     recordCommands(1000, INTERVAL_NANOS);
     recordCommands(10, 3600_000 * INTERVAL_NANOS);
     assertThat(planPauseInNextWindow()).isZero();
+  }
+
+  @Test
+  void poolWithShortThinkTimesIsPacedWhileItKeepsItsRate() {
+    assertThat(countPacedWindows(1000, 1000)).isBetween(290, 299);
+  }
+
+  @Test
+  void closedLoopBesideIdleConnectionsIsPacedOnlyInRareTrials() {
+    assertThat(countPacedWindows(5000, 1000)).isBetween(1, 9);
+  }
+
+  /** Runs 300 windows, in which 3% of the commands follow a long think time. */
+  private int countPacedWindows(int unpacedCommandCount, int pacedCommandCount) {
+    int pacedCount = 0;
+    for (int window = 0; window < 300; window++) {
+      int commandCount = pacer.isPacedForClients() ? pacedCommandCount : unpacedCommandCount;
+      recordCommands(commandCount * 97 / 100, INTERVAL_NANOS / 10);
+      recordCommands(commandCount * 3 / 100, LONG_THINK_TIME_NANOS);
+      pacedCount += planPauseInNextWindow() > 0 ? 1 : 0;
+    }
+    return pacedCount;
   }
 
   @Test

@@ -54,9 +54,9 @@ class NettyNetworkTest {
               connection.send(writer -> writer.writeString(text));
             }));
     int port = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    peers.put("server", new Peer("server", "a", "127.0.0.1", port, Set.of(7, 8), 0));
-    peers.put("local", new Peer("local", "a", "127.0.0.1", 0, Set.of(), 1));
-    peers.put("remote", new Peer("remote", "b", "127.0.0.1", 0, Set.of(), 0));
+    peers.put("server", new Peer("server", "a", "127.0.0.1", port, true, 0));
+    peers.put("local", new Peer("local", "a", "127.0.0.1", 0, false, 1));
+    peers.put("remote", new Peer("remote", "b", "127.0.0.1", 0, false, 0));
   }
 
   @AfterEach
@@ -133,18 +133,18 @@ class NettyNetworkTest {
   @Test
   void refusesReplacedProcess() throws Exception {
     Map<String, Peer> stalePeers = new HashMap<>(peers);
-    stalePeers.put("local", new Peer("local", "a", "127.0.0.1", 0, Set.of(), 0));
+    stalePeers.put("local", new Peer("local", "a", "127.0.0.1", 0, false, 0));
     assertRefused(
         new NettyNetwork(loop, new Credentials(1, "local", stalePeers, SECRET, null, links)),
         "disagree on a replaced node");
   }
 
   @Test
-  void refusesReplicaThatMissedReplacementInItsShard() throws Exception {
-    peers.put("copy", new Peer("copy", "a", "127.0.0.1", 0, Set.of(7), 0));
-    peers.put("replaced", new Peer("replaced", "a", "127.0.0.1", 0, Set.of(7), 0));
+  void refusesNodeThatMissedReplacementOfAnotherNode() throws Exception {
+    peers.put("copy", new Peer("copy", "a", "127.0.0.1", 0, true, 0));
+    peers.put("replaced", new Peer("replaced", "a", "127.0.0.1", 0, true, 0));
     Map<String, Peer> stalePeers = Map.copyOf(peers);
-    peers.put("replaced", new Peer("replaced", "a", "127.0.0.2", 0, Set.of(7), 1));
+    peers.put("replaced", new Peer("replaced", "a", "127.0.0.2", 0, true, 1));
     assertRefused(
         new NettyNetwork(loop, new Credentials(1, "copy", stalePeers, SECRET, null, links)),
         "disagree on a replaced node");
@@ -152,22 +152,6 @@ class NettyNetworkTest {
         new NettyNetwork(loop, new Credentials(1, "local", stalePeers, SECRET, null, links)),
         "router");
     assertThat(clientEvents.take()).isEqualTo("router");
-  }
-
-  @Test
-  void replacementMattersOnlyBetweenNodesThatShareOneOfItsShards() throws Exception {
-    peers.put("sharing", new Peer("sharing", "a", "127.0.0.1", 0, Set.of(6, 8), 0));
-    peers.put("unrelated", new Peer("unrelated", "a", "127.0.0.1", 0, Set.of(7, 9), 0));
-    peers.put("replaced", new Peer("replaced", "a", "127.0.0.1", 0, Set.of(8, 9), 0));
-    Map<String, Peer> stalePeers = Map.copyOf(peers);
-    peers.put("replaced", new Peer("replaced", "a", "127.0.0.2", 0, Set.of(8, 9), 1));
-    assertRefused(
-        new NettyNetwork(loop, new Credentials(1, "sharing", stalePeers, SECRET, null, links)),
-        "disagree on a replaced node");
-    openConnection(
-        new NettyNetwork(loop, new Credentials(1, "unrelated", stalePeers, SECRET, null, links)),
-        "node");
-    assertThat(clientEvents.take()).isEqualTo("node");
   }
 
   @Test

@@ -6,8 +6,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * The intended start times of one class in one site: a Poisson process that does not depend on
- * responses. An idle client claims the next time and sleeps until then. When every client is busy,
- * the unclaimed times are the queue, so it needs neither memory nor a dispatcher thread.
+ * responses. Thread-safe.
  */
 public final class ArrivalSchedule {
   private final DoubleSupplier requestsPerSecond;

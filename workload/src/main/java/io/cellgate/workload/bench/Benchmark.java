@@ -4,11 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.workload.check.Checker;
 import io.cellgate.workload.check.Findings;
-import io.cellgate.workload.client.Retries;
 import io.cellgate.workload.client.RouterAddress;
 import io.cellgate.workload.client.Target;
 import io.cellgate.workload.client.Tasks;
+import io.cellgate.workload.marketplace.MarketplaceStatements;
 import io.cellgate.workload.marketplace.OrderEvent;
+import io.cellgate.workload.protocol.Connector;
 import io.cellgate.workload.report.BenchmarkResult;
 import io.cellgate.workload.report.Event;
 import io.cellgate.workload.report.Histograms;
@@ -21,12 +22,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -35,7 +33,6 @@ public final class Benchmark {
   private static final int SAMPLE_INTERVAL_SECONDS = 5;
 
   private static final int MAX_CONNECTION_COUNT = 100_000;
-  private static final int PARALLEL_CONNECT_COUNT = 16;
 
   private final Target target;
   private final BenchmarkOptions options;
@@ -45,7 +42,6 @@ public final class Benchmark {
   private final ServerSampler serverSampler = new ServerSampler();
 
   private final List<StalenessSample> stalenessSamples = new ArrayList<>();
-  private final double readRate;
   private final Scenario scenario;
   private final List<RequestStream> streams;
   private Duration clientCpuTime = Duration.ZERO;
@@ -62,17 +58,16 @@ public final class Benchmark {
     this.checker = new Checker(target, options.dataset());
     this.routerSelector = new RouterSelector(target.routers());
     List<String> sites = options.sites().isEmpty() ? routerSites : options.sites();
-    this.readRate = options.computeLocalReadRate();
     this.scenario = scenario;
     StreamFactory factory =
         new StreamFactory(
             sites, target.shardCount(), options, options.warmup().negated(), options.duration());
     this.streams =
         Stream.concat(
-                factory.createMarketplace(readRate).stream(),
+                factory.createMarketplace(options.readRate()).stream(),
                 scenario.createStreams(factory).stream())
             .toList();
-    long connectionCount = streams.stream().mapToLong(RequestStream::connectionCount).sum();
+    long connectionCount = getConnectionCount();
     if (connectionCount > MAX_CONNECTION_COUNT) {
       throw new IllegalArgumentException(
           "this rate needs %s connections, but one client machine is limited to %s"
@@ -90,78 +85,53 @@ public final class Benchmark {
       throws SQLException, InterruptedException {
     // About one second of cross-shard writes: in flight, in doubt and just committed.
     int crossShardCapacity =
-        1 + (int) Mix.getRate(RequestClass.CROSS_SHARD_WRITE, readRate, target.shardCount());
-    RunContext context =
-        new RunContext(
-            options,
-            target.connectionFactory(),
-            routerSelector,
-            checker.readInitialState(),
-            checker,
-            new RecentWrites(crossShardCapacity),
-            timeline);
-    List<Client> clients = createClients(context);
+        1
+            + (int)
+                streams.stream()
+                    .filter(stream -> stream.requestClass() == RequestClass.CROSS_SHARD_WRITE)
+                    .mapToDouble(RequestStream::rate)
+                    .sum();
     List<Event> events = new ArrayList<>();
-    Tasks.Task runTask =
-        () -> {
-          try {
-            connectClients(clients);
+    try (Connector connector = new Connector(target.clientSettings())) {
+      RunContext context =
+          new RunContext(
+              options,
+              connector,
+              new MarketplaceStatements(options.dataset()),
+              routerSelector,
+              checker.readInitialState(),
+              checker,
+              new RecentWrites(crossShardCapacity),
+              timeline);
+      ClientLoops clients = new ClientLoops(context, streams, scenario::getRateFactor);
+      Tasks.Task runTask =
+          () -> {
+            clients.connect();
             events.addAll(runClients(clients, serverUsage));
-          } finally {
-            clients.forEach(Client::close);
-          }
-        };
-    Tasks.runAll(List.of(runTask), target.routers().stream().map(this::createMonitor).toList());
+          };
+      Tasks.runAll(List.of(runTask), target.routers().stream().map(this::createMonitor).toList());
+    }
     checker.reconcile();
     return createResult(events);
   }
 
-  /** Returns the requests per second of all streams together. */
-  public double getPeakRequestRate() {
-    return streams.stream().mapToDouble(RequestStream::rate).sum();
+  public long getConnectionCount() {
+    return streams.stream().mapToLong(RequestStream::connectionCount).sum();
   }
 
   private Tasks.Task createMonitor(RouterAddress router) {
     return () -> routerSelector.monitorRouter(router, target.connectionFactory());
   }
 
-  private List<Client> createClients(RunContext context) {
-    List<Client> clients = new ArrayList<>();
-    for (RequestStream stream : streams) {
-      ArrivalSchedule schedule =
-          new ArrivalSchedule(
-              () -> stream.rate() * scenario.getRateFactor(), stream.start().toNanos());
-      for (int i = 0; i < stream.connectionCount(); i++) {
-        clients.add(new Client(context, stream, clients.size(), schedule));
-      }
-    }
-    return clients;
-  }
-
-  private void connectClients(List<Client> clients) throws SQLException, InterruptedException {
-    clients.getFirst().makeInitialWrites();
-    Queue<Client> pendingClients = new ConcurrentLinkedQueue<>(clients);
-    Tasks.Task connectTask =
-        () -> {
-          for (Client next = pendingClients.poll(); next != null; next = pendingClients.poll()) {
-            Retries.runWithRetries(next::connect);
-          }
-        };
-    Tasks.runAll(Collections.nCopies(PARALLEL_CONNECT_COUNT, connectTask), List.of());
-  }
-
   private List<Event> runClients(
-      List<Client> clients, Supplier<Map<String, ServerUsage>> serverUsage)
+      ClientLoops clients, Supplier<Map<String, ServerUsage>> serverUsage)
       throws SQLException, InterruptedException {
     RunClock clock =
         new RunClock(System.nanoTime() + getStartDelay().plus(options.warmup()).toNanos());
     RunControl control = new RunControl(clock, routerSelector, timeline);
-    List<Tasks.Task> tasks = new ArrayList<>();
-    clients.forEach(client -> tasks.add(() -> client.run(clock)));
+    List<Tasks.Task> tasks = new ArrayList<>(clients.start(clock, routerSelector));
     tasks.add(() -> scenario.run(control));
     tasks.add(() -> Tasks.runOnPlatformThreads(List.of(() -> sampleUsage(clock, serverUsage))));
-    routerSelector.setUnreachableListener(
-        router -> clients.forEach(client -> client.abortRequest(router)));
     Tasks.runAll(tasks, List.of());
     sampleStaleness(clock);
     return control.getEvents();

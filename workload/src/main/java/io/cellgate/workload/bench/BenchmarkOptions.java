@@ -24,7 +24,8 @@ public record BenchmarkOptions(
     List<String> sites,
     double connectionFactor,
     Duration routerLatency,
-    @Nullable Instant startTime) {
+    @Nullable Instant startTime,
+    TrafficOptions traffic) {
   private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
   public BenchmarkOptions {
@@ -54,15 +55,11 @@ public record BenchmarkOptions(
         List.of(),
         1,
         Duration.ZERO,
-        null);
+        null,
+        TrafficOptions.DEFAULT);
   }
 
-  /** Returns the part of {@code readRate} that goes to the keys that this machine owns. */
-  public double computeLocalReadRate() {
-    return readRate * dataset.getRowKeys().computeShare();
-  }
-
-  private static void requireArgument(boolean condition, String requirement, Object value) {
+  static void requireArgument(boolean condition, String requirement, Object value) {
     if (!condition) {
       throw new IllegalArgumentException(requirement + ", but is " + value);
     }

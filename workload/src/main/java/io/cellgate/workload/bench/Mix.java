@@ -53,7 +53,7 @@ final class Mix {
       case TOKEN_READ -> tokenRate;
       case SINGLE_SHARD_WRITE -> writeRate - paymentRate;
       case CROSS_SHARD_WRITE -> paymentRate;
-      case FILTERED_READ, WAITING_READ, HOT_ROW_WRITE -> 0;
+      default -> 0;
     };
   }
 
@@ -61,11 +61,12 @@ final class Mix {
   static double getProvisionedLatencySeconds(RequestClass requestClass, Duration routerLatency) {
     double roundTripSeconds = routerLatency.toNanos() / 1e9;
     return switch (requestClass) {
-      case POINT_READ, FILTERED_READ -> 0.01 + roundTripSeconds;
+      case POINT_READ, READ_AFTER_WRITE, FILTERED_READ -> 0.01 + roundTripSeconds;
       case READ_TRANSACTION -> 0.04 + (MEAN_TRANSACTION_SELECT_COUNT + 2) * roundTripSeconds;
       case TOKEN_READ, WAITING_READ -> 0.1 + roundTripSeconds;
+      case STRONG_READ -> 0.2 + roundTripSeconds;
       case SINGLE_SHARD_WRITE, HOT_ROW_WRITE -> 0.25 + 2 * roundTripSeconds;
-      case CROSS_SHARD_WRITE -> 1 + 5 * roundTripSeconds;
+      case CROSS_SHARD_WRITE, LOGIN, NEW_CONNECTION_READ -> 1 + 5 * roundTripSeconds;
     };
   }
 

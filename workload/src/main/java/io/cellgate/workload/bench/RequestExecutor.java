@@ -7,230 +7,252 @@ import io.cellgate.workload.check.OrderWrite;
 import io.cellgate.workload.check.VersionChecker;
 import io.cellgate.workload.client.RouterAddress;
 import io.cellgate.workload.client.SqlErrors;
+import io.cellgate.workload.marketplace.KeyDistribution;
 import io.cellgate.workload.marketplace.MarketplaceSession;
 import io.cellgate.workload.marketplace.Order;
 import io.cellgate.workload.marketplace.OrderEvent;
 import io.cellgate.workload.marketplace.OrderTable;
 import io.cellgate.workload.marketplace.VersionedRow;
 import io.cellgate.workload.marketplace.VersionedTable;
-import io.cellgate.workload.marketplace.ZipfKeys;
 import io.cellgate.workload.report.RequestClass;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** Sends the marketplace's requests on one connection, and has every answer checked. */
+/**
+ * Sends the marketplace's requests on one connection, and has every answer checked. The future of a
+ * request returns the number of reads in it.
+ */
 final class RequestExecutor {
   private static final double PLACEMENT_SHARE_OF_SINGLE_SHARD_WRITES = 0.1;
   private static final double REFUND_SHARE_OF_CROSS_SHARD_WRITES = 0.1;
+  private static final CompletableFuture<Integer> NO_READ = CompletableFuture.completedFuture(0);
 
   private final MarketplaceSession session;
   private final RouterAddress router;
-  private final ZipfKeys keys;
+  private final KeyDistribution keys;
+  private final boolean readsAllKeys;
   private final Checker checker;
   private final RecentWrites recentWrites;
   private final MonotonicReadChecker monotonicReadChecker;
   private final RandomGenerator random = new SplittableRandom();
 
-  private RequestExecutor(RunContext context, RouterAddress router, MarketplaceSession session) {
+  RequestExecutor(RunContext context, RouterAddress router, MarketplaceSession session) {
     this.session = session;
     this.router = router;
     this.keys = context.options().dataset().getRowKeys();
+    this.readsAllKeys = context.options().traffic().readKeys() == TrafficOptions.ReadKeys.ALL;
     this.checker = context.checker();
     this.recentWrites = context.recentWrites();
     this.monotonicReadChecker = new MonotonicReadChecker(checker.getFindings());
   }
 
-  static RequestExecutor connect(RunContext context, RouterAddress router) throws SQLException {
-    BenchmarkOptions options = context.options();
-    MarketplaceSession session =
-        new MarketplaceSession(
-            context.connectionFactory().open(router, options.requestTimeout()), options.dataset());
-    try {
-      session.setToken(context.initialToken());
-    } catch (SQLException e) {
-      session.close();
-      throw e;
-    }
-    return new RequestExecutor(context, router, session);
-  }
-
-  RouterAddress getRouter() {
-    return router;
-  }
-
-  MarketplaceSession getSession() {
-    return session;
-  }
-
-  /** Runs one request, and returns the number of reads in it. */
-  int executeRequest(RequestClass requestClass) throws SQLException {
+  CompletableFuture<Integer> executeRequest(RequestClass requestClass) {
     return switch (requestClass) {
-      case POINT_READ -> {
-        readRows(drawTable(), keys.drawKey(random));
-        yield 1;
-      }
+      case POINT_READ, NEW_CONNECTION_READ -> readRows(drawTable(), drawReadKey());
       case READ_TRANSACTION -> readInTransaction(Mix.drawTransactionKeyCount(random));
-      case TOKEN_READ -> {
-        readWithToken();
-        yield 1;
-      }
-      case SINGLE_SHARD_WRITE -> {
-        if (random.nextDouble() < PLACEMENT_SHARE_OF_SINGLE_SHARD_WRITES) {
-          recentWrites.addAcknowledgedOrder(OrderEvent.PLACEMENT, placeOrder());
-        } else {
-          updateRow();
-        }
-        yield 0;
-      }
-      case CROSS_SHARD_WRITE -> {
-        payOrRefund();
-        yield 0;
-      }
-      case FILTERED_READ, WAITING_READ, HOT_ROW_WRITE ->
+      case TOKEN_READ -> readWithToken();
+      case STRONG_READ -> readCurrentRow();
+      case SINGLE_SHARD_WRITE -> writeOnOneShard();
+      case CROSS_SHARD_WRITE -> payOrRefund();
+      case READ_AFTER_WRITE, LOGIN, FILTERED_READ, WAITING_READ, HOT_ROW_WRITE ->
           throw new IllegalArgumentException(requestClass + " is not a marketplace request class");
     };
   }
 
-  int readFilteredRow(LongPredicate keyFilter) throws SQLException {
-    long key = keys.drawKey(random);
+  CompletableFuture<Integer> readFilteredRow(LongPredicate keyFilter) {
+    long key = drawReadKey();
     while (!keyFilter.test(key)) {
-      key = keys.drawKey(random);
+      key = drawReadKey();
     }
-    readRows(drawTable(), key);
-    return 1;
+    return readRows(drawTable(), key);
   }
 
   /** Any answer is wrong: it reflects less than {@code token} demands. */
-  int readWithUnreachedToken(String token) throws SQLException {
+  CompletableFuture<Integer> readWithUnreachedToken(String token) {
     VersionedTable table = drawTable();
-    checker
-        .getVersionChecker(table)
-        .checkToken(
-            session.readRowWithToken(table, keys.drawKey(random), token), Integer.MAX_VALUE);
-    return 1;
+    return session
+        .readRowWithToken(table, keys.drawKey(random), token)
+        .thenApply(rows -> {
+          checker.getVersionChecker(table).checkToken(rows, Integer.MAX_VALUE);
+          return 1;
+        });
   }
 
-  int updateHotRow() throws SQLException {
-    updateRow(VersionedTable.LISTINGS, keys.getOwnedRange().first());
-    return 0;
+  CompletableFuture<Integer> updateHotRow() {
+    return updateRow(VersionedTable.LISTINGS, keys.getOwnedRange().first());
   }
 
   /** Makes the writes that the first token reads and read-only transactions refer to. */
-  void makeInitialWrites() throws SQLException {
-    updateRow();
-    payOrRefund();
+  CompletableFuture<Integer> makeInitialWrites() {
+    return updateRow(drawTable(), keys.drawKey(random)).thenCompose(_ -> payOrRefund());
   }
 
-  private void readRows(VersionedTable table, long... rowKeys) throws SQLException {
+  private CompletableFuture<Integer> readRows(VersionedTable table, long... rowKeys) {
     long sendTimeNanos = System.nanoTime();
-    checkRead(table, rowKeys, session.readRows(table, rowKeys), sendTimeNanos);
+    return session
+        .readRows(table, rowKeys)
+        .thenApply(rows -> checkRead(table, rowKeys, rows, sendTimeNanos));
   }
 
-  private void readWithToken() throws SQLException {
+  private CompletableFuture<Integer> readWithToken() {
     RecentWrites.Update update = recentWrites.getUpdateForReader(router);
     long sendTimeNanos = System.nanoTime();
-    List<VersionedRow> rows =
-        session.readRowWithToken(update.table(), update.key(), update.token());
-    checkRead(update.table(), new long[] {update.key()}, rows, sendTimeNanos);
-    checker.getVersionChecker(update.table()).checkToken(rows, update.minVersion());
+    return session
+        .readRowWithToken(update.table(), update.key(), update.token())
+        .thenApply(rows -> {
+          checker.getVersionChecker(update.table()).checkToken(rows, update.minVersion());
+          return checkRead(update.table(), new long[] {update.key()}, rows, sendTimeNanos);
+        });
   }
 
-  private void checkRead(
+  /** The connection is in strong mode. */
+  private CompletableFuture<Integer> readCurrentRow() {
+    VersionedTable table = drawTable();
+    VersionChecker versionChecker = checker.getVersionChecker(table);
+    long[] rowKeys = {keys.drawKey(random)};
+    int minVersion = versionChecker.getAcknowledgedVersion(rowKeys[0]);
+    long sendTimeNanos = System.nanoTime();
+    return session
+        .readRows(table, rowKeys)
+        .thenApply(rows -> {
+          versionChecker.checkStrongRead(rows, minVersion);
+          return checkRead(table, rowKeys, rows, sendTimeNanos);
+        });
+  }
+
+  /** Returns the number of reads, which is 1. */
+  private int checkRead(
       VersionedTable table, long[] rowKeys, List<VersionedRow> rows, long sendTimeNanos) {
     checker.getVersionChecker(table).checkRead(rowKeys, rows, sendTimeNanos);
     monotonicReadChecker.checkRead(table, rows);
+    return 1;
   }
 
   /** Reads a recent cross-shard write's rows first and last, which a moving cut would separate. */
-  private int readInTransaction(int keyCount) throws SQLException {
+  private CompletableFuture<Integer> readInTransaction(int keyCount) {
     OrderWrite write = recentWrites.drawCrossShardWrite(random);
-    List<OrderTable> tables = write.getEvent().getTables();
-    int otherKeyCount = keyCount - Mix.MIN_TRANSACTION_KEY_COUNT;
-    session.beginReadOnly();
-    List<Order> buyerRows = session.readOrderRows(tables.getFirst(), write.getOrder());
-    if (otherKeyCount > 0) {
-      readRows(VersionedTable.BUYERS, keys.drawKey(random));
-    }
-    if (otherKeyCount > 1) {
-      readRows(VersionedTable.LISTINGS, drawDistinctKeys(otherKeyCount - 1));
-    }
+    OrderTable buyerTable = write.getEvent().getTables().getFirst();
+    return session
+        .beginReadOnly()
+        .thenCompose(_ -> session.readOrderRows(buyerTable, write.getOrder()))
+        .thenCompose(buyerRows ->
+            readOtherRows(keyCount - Mix.MIN_TRANSACTION_KEY_COUNT)
+                .thenCompose(_ -> readSellerRows(write, buyerRows)))
+        .thenCompose(_ -> session.commit())
+        .thenApply(_ -> Mix.getTransactionSelectCount(keyCount));
+  }
+
+  private CompletableFuture<Integer> readOtherRows(int keyCount) {
+    CompletableFuture<Integer> buyerRead =
+        keyCount > 0 ? readRows(VersionedTable.BUYERS, drawReadKey()) : NO_READ;
+    return keyCount > 1
+        ? buyerRead.thenCompose(
+            _ -> readRows(VersionedTable.LISTINGS, drawDistinctKeys(keyCount - 1)))
+        : buyerRead;
+  }
+
+  private CompletableFuture<Void> readSellerRows(OrderWrite write, List<Order> buyerRows) {
     long sendTimeNanos = System.nanoTime();
-    List<Order> sellerRows = session.readOrderRows(tables.getLast(), write.getOrder());
-    checker.getOrderChecker().checkRead(write, buyerRows, sellerRows, sendTimeNanos);
-    session.commit();
-    return Mix.getTransactionSelectCount(keyCount);
+    return session
+        .readOrderRows(write.getEvent().getTables().getLast(), write.getOrder())
+        .thenAccept(sellerRows ->
+            checker.getOrderChecker().checkRead(write, buyerRows, sellerRows, sendTimeNanos));
   }
 
-  private void updateRow() throws SQLException {
-    updateRow(drawTable(), keys.drawKey(random));
+  private CompletableFuture<Integer> writeOnOneShard() {
+    return random.nextDouble() < PLACEMENT_SHARE_OF_SINGLE_SHARD_WRITES
+        ? writeAndOfferOrder(OrderEvent.PLACEMENT, checker.getOrderChecker().createOrder())
+        : updateRow(drawTable(), keys.drawKey(random));
   }
 
-  private void updateRow(VersionedTable table, long key) throws SQLException {
+  private CompletableFuture<Integer> updateRow(VersionedTable table, long key) {
     VersionChecker versionChecker = checker.getVersionChecker(table);
     int minVersion = versionChecker.recordUpdateStart(key);
-    int rowCount;
-    try {
-      rowCount = session.updateRow(table, key);
-    } catch (SQLException e) {
-      if (SqlErrors.isRefusal(e)) {
-        versionChecker.recordRefusal(key);
-      }
-      throw e;
-    }
-    versionChecker.checkUpdateCount(key, rowCount);
-    versionChecker.recordAcknowledgement(key, System.nanoTime());
-    recentWrites.addUpdate(
-        new RecentWrites.Update(router, table, key, minVersion, session.getToken()));
+    return session
+        .updateRow(table, key)
+        .whenComplete((_, failure) -> {
+          if (isRefusal(failure)) {
+            versionChecker.recordRefusal(key);
+          }
+        })
+        .thenCompose(result -> {
+          versionChecker.checkUpdateCount(key, result.affectedRowCount());
+          versionChecker.recordAcknowledgement(key, System.nanoTime());
+          monotonicReadChecker.recordVersion(table, key, minVersion);
+          return session.fetchToken();
+        })
+        .thenApply(token -> {
+          recentWrites.addUpdate(new RecentWrites.Update(router, table, key, minVersion, token));
+          return 0;
+        });
   }
 
-  private Order placeOrder() throws SQLException {
-    Order order = checker.getOrderChecker().createOrder();
-    writeOrderEvent(OrderEvent.PLACEMENT, order);
-    return order;
-  }
-
-  private void payOrRefund() throws SQLException {
+  private CompletableFuture<Integer> payOrRefund() {
     Order paidOrder =
         random.nextDouble() < REFUND_SHARE_OF_CROSS_SHARD_WRITES
             ? recentWrites.pollPaidOrder()
             : null;
     if (paidOrder != null) {
-      writeOrderEvent(OrderEvent.REFUND, paidOrder);
-      return;
+      return writeOrderEvent(OrderEvent.REFUND, paidOrder);
     }
     Order unpaidOrder = recentWrites.pollUnpaidOrder();
-    Order order = unpaidOrder == null ? placeOrder() : unpaidOrder;
-    writeOrderEvent(OrderEvent.PAYMENT, order);
-    recentWrites.addAcknowledgedOrder(OrderEvent.PAYMENT, order);
+    if (unpaidOrder != null) {
+      return writeAndOfferOrder(OrderEvent.PAYMENT, unpaidOrder);
+    }
+    Order order = checker.getOrderChecker().createOrder();
+    return writeOrderEvent(OrderEvent.PLACEMENT, order)
+        .thenCompose(_ -> writeAndOfferOrder(OrderEvent.PAYMENT, order));
   }
 
-  private void writeOrderEvent(OrderEvent event, Order order) throws SQLException {
+  private CompletableFuture<Integer> writeAndOfferOrder(OrderEvent event, Order order) {
+    return writeOrderEvent(event, order)
+        .thenApply(readCount -> {
+          recentWrites.addAcknowledgedOrder(event, order);
+          return readCount;
+        });
+  }
+
+  private CompletableFuture<Integer> writeOrderEvent(OrderEvent event, Order order) {
     OrderChecker orderChecker = checker.getOrderChecker();
     OrderWrite write = orderChecker.recordStart(event, order);
     if (event != OrderEvent.PLACEMENT) {
       recentWrites.addCrossShardWrite(write);
     }
-    try {
-      session.writeOrderEvent(event, order);
-    } catch (SQLException e) {
-      if (SqlErrors.isRefusal(e)) {
-        orderChecker.recordRefusal(write);
-      }
-      throw e;
-    }
-    orderChecker.recordAcknowledgement(write, System.nanoTime());
+    return session
+        .writeOrderEvent(event, order)
+        .whenComplete((_, failure) -> {
+          if (isRefusal(failure)) {
+            orderChecker.recordRefusal(write);
+          }
+        })
+        .thenApply(_ -> {
+          orderChecker.recordAcknowledgement(write, System.nanoTime());
+          return 0;
+        });
+  }
+
+  private static boolean isRefusal(@Nullable Throwable failure) {
+    return failure != null
+        && SqlErrors.unwrapFailure(failure) instanceof SQLException error
+        && SqlErrors.isRefusal(error);
   }
 
   private VersionedTable drawTable() {
     return random.nextBoolean() ? VersionedTable.BUYERS : VersionedTable.LISTINGS;
   }
 
+  private long drawReadKey() {
+    return readsAllKeys ? keys.drawAnyKey(random) : keys.drawKey(random);
+  }
+
   private long[] drawDistinctKeys(int keyCount) {
-    return LongStream.generate(() -> keys.drawKey(random))
+    return LongStream.generate(this::drawReadKey)
         .distinct()
         .limit(Math.min(keyCount, Math.ceilDiv(keys.getOwnedRange().getSize(), 2)))
         .toArray();

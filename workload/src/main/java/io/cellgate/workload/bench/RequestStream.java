@@ -1,14 +1,14 @@
 package io.cellgate.workload.bench;
 
 import io.cellgate.workload.report.RequestClass;
-import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Requests of one class from one site. A stream has its own schedule and connections, so it never
- * queues behind another in the client.
+ * Requests of one class from one site, on their own schedule.
  *
  * @param rate requests per second
+ * @param connectionCount what the stream adds to the size of its pools
  */
 public record RequestStream(
     RequestClass requestClass,
@@ -20,6 +20,6 @@ public record RequestStream(
     Request request) {
   /** Sends one request, and returns the number of reads in it. */
   interface Request {
-    int execute(RequestExecutor executor) throws SQLException;
+    CompletableFuture<Integer> execute(RequestExecutor executor);
   }
 }

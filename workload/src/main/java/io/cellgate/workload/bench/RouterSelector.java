@@ -37,11 +37,20 @@ final class RouterSelector {
   /** Per site, the routers of each group of clients. */
   private volatile Map<String, List<List<RouterAddress>>> candidatesBySite = Map.of();
 
+  private Runnable changeListener = () -> {};
   private Consumer<RouterAddress> unreachableListener = _ -> {};
 
   RouterSelector(List<RouterAddress> routers) {
     this.routers = routers;
     updateCandidates();
+  }
+
+  List<RouterAddress> getRouters() {
+    return routers;
+  }
+
+  List<RouterAddress> getRouters(String site) {
+    return routers.stream().filter(router -> router.site().equals(site)).toList();
   }
 
   RouterAddress selectRouter(String site, int clientNumber) {
@@ -55,9 +64,18 @@ final class RouterSelector {
     updateCandidates();
   }
 
+  /** Calls {@code listener} after the assignment of clients may have changed. */
+  synchronized void setChangeListener(Runnable listener) {
+    changeListener = listener;
+  }
+
   /** Calls {@code listener} when a router stops answering and its clients have another to use. */
   synchronized void setUnreachableListener(Consumer<RouterAddress> listener) {
     unreachableListener = listener;
+  }
+
+  synchronized boolean isReachable(RouterAddress router) {
+    return !unreachableRouters.contains(router);
   }
 
   synchronized void setReachable(RouterAddress router, boolean reachable) {
@@ -116,6 +134,7 @@ final class RouterSelector {
                   .toList());
     }
     candidatesBySite = bySite;
+    changeListener.run();
   }
 
   private List<RouterAddress> findCandidates(String site, int group) {

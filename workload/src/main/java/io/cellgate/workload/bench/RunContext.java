@@ -1,7 +1,8 @@
 package io.cellgate.workload.bench;
 
 import io.cellgate.workload.check.Checker;
-import io.cellgate.workload.client.ConnectionFactory;
+import io.cellgate.workload.marketplace.MarketplaceStatements;
+import io.cellgate.workload.protocol.Connector;
 import io.cellgate.workload.report.TimelineRecorder;
 
 /**
@@ -11,7 +12,8 @@ import io.cellgate.workload.report.TimelineRecorder;
  */
 record RunContext(
     BenchmarkOptions options,
-    ConnectionFactory connectionFactory,
+    Connector connector,
+    MarketplaceStatements statements,
     RouterSelector routerSelector,
     String initialToken,
     Checker checker,

@@ -37,11 +37,15 @@ public final class RunControl {
 
   /**
    * Sends {@code share} of a site's clients, from 0 to 1, to the other sites. Clients leave a
-   * router that stops answering pings by themselves, but a partitioned router still answers its own
-   * site.
+   * router that stops answering pings by themselves.
    */
   public void setEvacuatedShare(String site, double share) {
     routerSelector.setEvacuatedShare(site, share);
+  }
+
+  /** Returns whether a router of {@code site} answers the clients' pings. */
+  public boolean hasReachableRouter(String site) {
+    return routerSelector.getRouters(site).stream().anyMatch(routerSelector::isReachable);
   }
 
   TimelineRecorder getTimeline() {

@@ -2,6 +2,7 @@ package io.cellgate.workload.bench;
 
 import io.cellgate.workload.report.RequestClass;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 
@@ -29,16 +30,40 @@ public final class StreamFactory {
         sites, shardCount, options, Duration.ofSeconds(startSecond), Duration.ofSeconds(endSecond));
   }
 
-  /** Creates the marketplace mix at {@code readRate} reads/s over all sites. */
+  /** Creates this machine's part of the marketplace mix at {@code readRate} reads/s. */
   public List<RequestStream> createMarketplace(double readRate) {
-    return Mix.CLASSES.stream()
-        .flatMap(requestClass ->
-            createStreams(
-                requestClass,
-                Mix.getRate(requestClass, readRate, shardCount),
-                executor -> executor.executeRequest(requestClass))
-                .stream())
-        .toList();
+    TrafficOptions traffic = options.traffic();
+    double ownedShare = options.dataset().getRowKeys().computeShare();
+    double readShare =
+        traffic.readKeys() == TrafficOptions.ReadKeys.ALL
+            ? 1.0 / options.dataset().getClientCount()
+            : ownedShare;
+    List<RequestStream> streams = new ArrayList<>();
+    for (RequestClass requestClass : Mix.CLASSES) {
+      double rate = Mix.getRate(requestClass, readRate, shardCount);
+      if (requestClass == RequestClass.POINT_READ) {
+        double strongRate = rate * traffic.strongReadShare();
+        streams.addAll(createClassStreams(RequestClass.STRONG_READ, strongRate * ownedShare));
+        rate -= strongRate;
+      }
+      streams.addAll(
+          createClassStreams(
+              requestClass, rate * (requestClass.isTokenlessRead() ? readShare : ownedShare)));
+    }
+    return streams;
+  }
+
+  /** Creates logins from {@code site}, each followed by a point read. The connections stay open. */
+  public RequestStream createLoginBurst(String site, int loginCount) {
+    return new RequestStream(
+        RequestClass.NEW_CONNECTION_READ,
+        site,
+        loginCount * 1000.0 / end.minus(start).toMillis(),
+        // The number of arrivals is random.
+        2 * loginCount,
+        start,
+        end,
+        executor -> executor.executeRequest(RequestClass.NEW_CONNECTION_READ));
   }
 
   /** Creates point reads of the keys that pass {@code keyFilter}. */
@@ -63,6 +88,12 @@ public final class StreamFactory {
         start,
         end,
         executor -> executor.readWithUnreachedToken(token));
+  }
+
+  private List<RequestStream> createClassStreams(RequestClass requestClass, double rate) {
+    return rate > 0
+        ? createStreams(requestClass, rate, executor -> executor.executeRequest(requestClass))
+        : List.of();
   }
 
   private List<RequestStream> createStreams(

@@ -4,6 +4,7 @@ import io.cellgate.workload.client.RetryingConnection;
 import io.cellgate.workload.client.Statements;
 import io.cellgate.workload.client.Target;
 import io.cellgate.workload.marketplace.Dataset;
+import io.cellgate.workload.marketplace.KeyDistribution;
 import io.cellgate.workload.marketplace.KeyRange;
 import io.cellgate.workload.marketplace.MarketplaceScans;
 import io.cellgate.workload.marketplace.Order;
@@ -11,7 +12,6 @@ import io.cellgate.workload.marketplace.OrderEvent;
 import io.cellgate.workload.marketplace.OrderTable;
 import io.cellgate.workload.marketplace.VersionedRow;
 import io.cellgate.workload.marketplace.VersionedTable;
-import io.cellgate.workload.marketplace.ZipfKeys;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.BitSet;
@@ -135,7 +135,7 @@ public final class Checker {
     return Statements.getToken(connection);
   }
 
-  private static List<KeyRange> splitKeys(ZipfKeys keys) {
+  private static List<KeyRange> splitKeys(KeyDistribution keys) {
     return keys.getOwnedRange().split(SCAN_KEY_COUNT);
   }
 }

@@ -5,8 +5,9 @@ import io.cellgate.workload.marketplace.VersionedTable;
 import java.util.List;
 
 /**
- * Checks that one connection never reads a row's versions backwards. It remembers recent rows in a
- * fixed number of slots; frequent rows, which change most, stay in them. Not thread-safe.
+ * Checks that one connection never reads an older version of a row than it has read or written. It
+ * remembers recent rows in a fixed number of slots; frequent rows, which change most, stay in them.
+ * Not thread-safe.
  */
 public final class MonotonicReadChecker {
   private static final int SLOT_COUNT = 509;
@@ -21,18 +22,31 @@ public final class MonotonicReadChecker {
 
   public void checkRead(VersionedTable table, List<VersionedRow> rows) {
     for (VersionedRow row : rows) {
-      long rowId = row.key() * 2 + table.ordinal();
+      long rowId = getRowId(table, row.key());
       int slot = Math.floorMod(rowId, SLOT_COUNT);
       if (rowIds[slot] == rowId && row.version() < versions[slot]) {
         findings.recordViolation(
             Violation.NON_MONOTONIC_READ,
             "a connection read %s %s at version %s after version %s"
                 .formatted(table, row.key(), row.version(), versions[slot]));
-      } else if (row.version() > 0) {
-        // Nothing is older than version 0, so such a row is not worth a slot.
-        rowIds[slot] = rowId;
-        versions[slot] = row.version();
+      } else {
+        recordVersion(table, row.key(), row.version());
       }
     }
+  }
+
+  /** Records that the connection has read or written {@code version} or a later one. */
+  public void recordVersion(VersionedTable table, long key, long version) {
+    long rowId = getRowId(table, key);
+    int slot = Math.floorMod(rowId, SLOT_COUNT);
+    // Nothing is older than version 0, so such a row is not worth a slot.
+    if (version > (rowIds[slot] == rowId ? versions[slot] : 0)) {
+      rowIds[slot] = rowId;
+      versions[slot] = version;
+    }
+  }
+
+  private static long getRowId(VersionedTable table, long key) {
+    return key * 2 + table.ordinal();
   }
 }

@@ -24,7 +24,7 @@ public final class VersionChecker {
   private record Acknowledgement(long versionId, long timeNanos) {}
 
   private final VersionedTable table;
-  private final long firstKey;
+  private final KeyRange ownedKeys;
   private final Findings findings;
   private final AtomicIntegerArray minVersions;
   private final AtomicIntegerArray maxVersions;
@@ -36,7 +36,7 @@ public final class VersionChecker {
 
   public VersionChecker(VersionedTable table, KeyRange keys, Findings findings) {
     this.table = table;
-    this.firstKey = keys.first();
+    this.ownedKeys = keys;
     this.findings = findings;
     this.minVersions = new AtomicIntegerArray(keys.getSize());
     this.maxVersions = new AtomicIntegerArray(keys.getSize());
@@ -57,11 +57,15 @@ public final class VersionChecker {
     return minVersions.get(getIndex(key)) + 1;
   }
 
+  public int getAcknowledgedVersion(long key) {
+    return minVersions.get(getIndex(key));
+  }
+
   public void recordRefusal(long key) {
     maxVersions.decrementAndGet(getIndex(key));
   }
 
-  public void checkUpdateCount(long key, int rowCount) {
+  public void checkUpdateCount(long key, long rowCount) {
     if (rowCount != 1) {
       findings.recordViolation(
           Violation.WRONG_CONTENT,
@@ -98,7 +102,10 @@ public final class VersionChecker {
       return;
     }
     for (VersionedRow row : rows) {
-      if (checkCommitted(row) && row.version() < minVersions.get(getIndex(row.key()))) {
+      if (!ownedKeys.contains(row.key())) {
+        // Only the machine that writes a key knows which of its versions are current.
+        checkContent(row);
+      } else if (checkCommitted(row) && row.version() < minVersions.get(getIndex(row.key()))) {
         Acknowledgement missed = acknowledgements.get(getVersionId(row.key(), row.version() + 1));
         long missedTimeNanos = missed == null ? expiryTimeNanos : missed.timeNanos();
         findings.recordMissedWrite(sendTimeNanos - missedTimeNanos, () -> describeRow(row));
@@ -108,11 +115,21 @@ public final class VersionChecker {
 
   /** Checks rows read with the token of an update that produced {@code minVersion} or later. */
   public void checkToken(List<VersionedRow> rows, int minVersion) {
+    checkMinVersion(rows, minVersion, Violation.OLDER_THAN_TOKEN, "with a token of");
+  }
+
+  /** Checks rows of a strong read that was sent after {@code minVersion} was acknowledged. */
+  public void checkStrongRead(List<VersionedRow> rows, int minVersion) {
+    checkMinVersion(rows, minVersion, Violation.STALE_STRONG_READ, "in strong mode after");
+  }
+
+  private void checkMinVersion(
+      List<VersionedRow> rows, int minVersion, Violation violation, String circumstance) {
     for (VersionedRow row : rows) {
       if (row.version() < minVersion) {
         findings.recordViolation(
-            Violation.OLDER_THAN_TOKEN,
-            describeRow(row) + " was read with a token of version " + minVersion);
+            violation,
+            "%s was read %s version %s".formatted(describeRow(row), circumstance, minVersion));
       }
     }
   }
@@ -142,8 +159,7 @@ public final class VersionChecker {
 
   /** Returns whether {@code row} is a version that the updates sent so far can have produced. */
   private boolean checkCommitted(VersionedRow row) {
-    if (row.version() < 0 || !row.equals(table.createRow(row.key(), row.version()))) {
-      findings.recordViolation(Violation.WRONG_CONTENT, table + " returned " + row);
+    if (!checkContent(row)) {
       return false;
     }
     int maxVersion = maxVersions.get(getIndex(row.key()));
@@ -155,6 +171,14 @@ public final class VersionChecker {
       return false;
     }
     return true;
+  }
+
+  private boolean checkContent(VersionedRow row) {
+    boolean isCorrect = row.version() >= 0 && row.equals(table.createRow(row.key(), row.version()));
+    if (!isCorrect) {
+      findings.recordViolation(Violation.WRONG_CONTENT, table + " returned " + row);
+    }
+    return isCorrect;
   }
 
   private static boolean hasExactlyKeys(List<VersionedRow> rows, long[] keys) {
@@ -171,7 +195,7 @@ public final class VersionChecker {
   }
 
   private int getIndex(long key) {
-    return Math.toIntExact(key - firstKey);
+    return Math.toIntExact(key - ownedKeys.first());
   }
 
   private static long getVersionId(long key, long version) {

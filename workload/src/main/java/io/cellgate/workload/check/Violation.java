@@ -9,7 +9,9 @@ public enum Violation {
   /** A read misses a write that was acknowledged more than the staleness bound earlier. */
   STALE_READ,
   OLDER_THAN_TOKEN,
-  /** A connection read an older version of a row than it had read before. */
+  /** A strong read misses a write that was acknowledged before it was sent. */
+  STALE_STRONG_READ,
+  /** A connection read an older version of a row than it had read or written before. */
   NON_MONOTONIC_READ,
   /** A read-only transaction saw one shard's part of a transaction without the other's. */
   PARTIAL_TRANSACTION,

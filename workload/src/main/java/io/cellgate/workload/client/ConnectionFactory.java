@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,12 @@ public final class ConnectionFactory {
   public ConnectionFactory(JdbcDriver driver, Map<String, String> driverProperties) {
     this.driver = driver;
     this.driverProperties = Map.copyOf(driverProperties);
+  }
+
+  ConnectionFactory withAccount(String user, String password) {
+    Map<String, String> properties = new HashMap<>(driverProperties);
+    properties.putAll(Map.of("user", user, "password", password));
+    return new ConnectionFactory(driver, properties);
   }
 
   /** Opens a connection that fails once a response takes longer than {@code socketTimeout}. */

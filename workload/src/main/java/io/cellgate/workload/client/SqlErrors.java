@@ -2,6 +2,7 @@ package io.cellgate.workload.client;
 
 import java.sql.SQLException;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 
 /** Classifies errors by the codes that cellgate documents. */
 public final class SqlErrors {
@@ -14,6 +15,12 @@ public final class SqlErrors {
   /** Returns whether the server declined the statement, which then had no effect. */
   public static boolean isRefusal(SQLException error) {
     return REFUSAL_CODES.contains(error.getErrorCode());
+  }
+
+  /** Returns the cause of a future's {@code failure}, which a dependent stage wraps. */
+  public static Throwable unwrapFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? cause : failure;
   }
 
   public static boolean isDuplicateKey(SQLException error) {

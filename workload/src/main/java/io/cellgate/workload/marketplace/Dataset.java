@@ -19,11 +19,15 @@ public final class Dataset {
   private final int sellerCount;
   private final int clientIndex;
   private final int clientCount;
-  private final ZipfKeys rowKeys;
-  private final ZipfKeys sellerKeys;
+  private final KeyDistribution rowKeys;
+  private final KeyDistribution sellerKeys;
+
+  public Dataset(int buyerCount, int clientIndex, int clientCount) {
+    this(buyerCount, clientIndex, clientCount, KeySkew.ZIPF);
+  }
 
   /** Describes {@code buyerCount} buyers and as many listings. */
-  public Dataset(int buyerCount, int clientIndex, int clientCount) {
+  public Dataset(int buyerCount, int clientIndex, int clientCount, KeySkew skew) {
     if (buyerCount < MIN_BUYER_COUNT) {
       throw new IllegalArgumentException(
           "the buyer count must be at least %s, but is %s".formatted(MIN_BUYER_COUNT, buyerCount));
@@ -43,8 +47,8 @@ public final class Dataset {
     this.clientCount = clientCount;
     // The size is in the name, so that datasets of different sizes never share rows.
     this.database = "cellgate_bench_" + buyerCount;
-    this.rowKeys = new ZipfKeys(buyerCount, clientIndex, clientCount);
-    this.sellerKeys = new ZipfKeys(sellerCount, clientIndex, clientCount);
+    this.rowKeys = new KeyDistribution(buyerCount, clientIndex, clientCount, skew);
+    this.sellerKeys = new KeyDistribution(sellerCount, clientIndex, clientCount, skew);
   }
 
   public String getDatabase() {
@@ -72,11 +76,11 @@ public final class Dataset {
   }
 
   /** Returns the distribution of buyer ids, which listing ids follow too. */
-  public ZipfKeys getRowKeys() {
+  public KeyDistribution getRowKeys() {
     return rowKeys;
   }
 
-  public ZipfKeys getSellerKeys() {
+  public KeyDistribution getSellerKeys() {
     return sellerKeys;
   }
 

@@ -9,6 +9,10 @@ public record KeyRange(long first, long last) {
     return Math.toIntExact(last - first + 1);
   }
 
+  public boolean contains(long key) {
+    return key >= first && key <= last;
+  }
+
   public boolean overlaps(KeyRange other) {
     return first <= other.last && other.first <= last;
   }

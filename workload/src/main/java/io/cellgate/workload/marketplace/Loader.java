@@ -8,10 +8,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Creates the marketplace's tables and inserts the rows that one client machine owns. Every client
@@ -19,9 +19,12 @@ import java.util.stream.LongStream;
  * batch is already loaded. An interrupted load therefore resumes when it is run again.
  */
 public final class Loader {
-  private static final int BATCH_ROWS_PER_SHARD = 250;
-  private static final int MIN_BATCH_ROW_COUNT = 1000;
-  private static final int MAX_BATCH_ROW_COUNT = 8000;
+  /** The mean. A batch is on one shard, so that it commits in one log entry without a PREPARE. */
+  private static final int BATCH_ROW_COUNT = 1000;
+
+  private static final int CONNECTION_COUNT = 48;
+
+  private record Batch(KeyRange keys, int shard) {}
 
   private final Target target;
   private final Dataset dataset;
@@ -33,24 +36,19 @@ public final class Loader {
 
   public void load() throws SQLException, InterruptedException {
     String schemaToken = createSchema();
-    int batchRowCount =
-        Math.clamp(
-            (long) BATCH_ROWS_PER_SHARD * target.shardCount(),
-            MIN_BATCH_ROW_COUNT,
-            MAX_BATCH_ROW_COUNT);
     for (VersionedTable table : VersionedTable.values()) {
       insertBatches(
           schemaToken,
           table.getTableName(),
-          getOwnedBatches(dataset.getBuyerCount(), batchRowCount, dataset.getRowKeys()),
+          getOwnedRanges(dataset.getBuyerCount(), BATCH_ROW_COUNT, dataset.getRowKeys()),
           key -> formatRow(table.createRow(key, 0)));
     }
     insertBatches(
         schemaToken,
         "seller_balances",
-        getOwnedBatches(
+        getOwnedRanges(
             dataset.getSellerCount(),
-            batchRowCount / Dataset.BALANCE_STRIPE_COUNT,
+            BATCH_ROW_COUNT / Dataset.BALANCE_STRIPE_COUNT,
             dataset.getSellerKeys()),
         Loader::formatBalanceRows);
   }
@@ -99,23 +97,43 @@ public final class Loader {
         .formatted(dataset.qualifyTable(tableName), definitions);
   }
 
-  private static List<KeyRange> getOwnedBatches(int keyCount, int batchKeyCount, ZipfKeys keys) {
+  /** Returns ranges that each have one batch on every shard. */
+  private List<KeyRange> getOwnedRanges(int keyCount, int batchKeyCount, KeyDistribution keys) {
     return new KeyRange(1, keyCount)
-        .split(batchKeyCount).stream().filter(keys.getOwnedRange()::overlaps).toList();
+        .split(batchKeyCount * target.shardCount()).stream()
+            .filter(keys.getOwnedRange()::overlaps)
+            .toList();
   }
 
   private void insertBatches(
-      String schemaToken, String tableName, List<KeyRange> batches, LongFunction<String> formatKey)
+      String schemaToken, String tableName, List<KeyRange> ranges, LongFunction<String> formatKey)
       throws SQLException, InterruptedException {
+    long firstKey = ranges.getFirst().first();
+    char[] shards = new char[new KeyRange(firstKey, ranges.getLast().last()).getSize()];
+    for (int index = 0; index < shards.length; index++) {
+      shards[index] = (char) target.shardFunction().applyAsInt(firstKey + index);
+    }
+    List<Batch> batches = new ArrayList<>();
+    for (KeyRange range : ranges) {
+      IntStream.range(0, target.shardCount())
+          .forEach(shard -> batches.add(new Batch(range, shard)));
+    }
     String prefix = "INSERT INTO " + dataset.qualifyTable(tableName) + " VALUES ";
     target.runInParallel(
         batches,
+        CONNECTION_COUNT,
         (retryingConnection, batch) -> {
-          String sql =
-              LongStream.rangeClosed(batch.first(), batch.last())
-                  .mapToObj(formatKey)
-                  .collect(Collectors.joining(",", prefix, ""));
-          retryingConnection.run(connection -> insertIfAbsent(connection, schemaToken, sql));
+          StringJoiner rows = new StringJoiner(",", prefix, "").setEmptyValue("");
+          int endIndex = (int) (batch.keys().last() - firstKey);
+          for (int index = (int) (batch.keys().first() - firstKey); index <= endIndex; index++) {
+            if (shards[index] == batch.shard()) {
+              rows.add(formatKey.apply(firstKey + index));
+            }
+          }
+          String sql = rows.toString();
+          if (!sql.isEmpty()) {
+            retryingConnection.run(connection -> insertIfAbsent(connection, schemaToken, sql));
+          }
         });
   }
 

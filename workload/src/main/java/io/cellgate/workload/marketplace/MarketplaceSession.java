@@ -1,191 +1,123 @@
 package io.cellgate.workload.marketplace;
 
-import io.cellgate.workload.client.ConnectionFactory;
-import io.cellgate.workload.client.Statements;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.SQLException;
-import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.workload.protocol.AsyncConnection;
+import io.cellgate.workload.protocol.Result;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 
-/** The marketplace application's statements on one connection. Not thread-safe. */
-public final class MarketplaceSession implements AutoCloseable {
-  private enum StatementKind {
-    SELECT,
-    INSERT,
-    UPDATE
-  }
-
-  private record StatementKey(StatementKind kind, String tableName, int keyCount) {}
-
-  private final Connection connection;
-  private final Dataset dataset;
-  private final Map<StatementKey, PreparedStatement> preparedStatements = new HashMap<>();
+/** The marketplace application's statements on one connection, for its event loop only. */
+public final class MarketplaceSession {
+  private final AsyncConnection connection;
+  private final MarketplaceStatements statements;
   private boolean inTransaction;
 
-  /** Takes ownership of {@code connection}. */
-  public MarketplaceSession(Connection connection, Dataset dataset) {
+  public MarketplaceSession(AsyncConnection connection, MarketplaceStatements statements) {
     this.connection = connection;
-    this.dataset = dataset;
+    this.statements = statements;
   }
 
   /** Reads the rows with the given distinct keys in one statement. */
-  public List<VersionedRow> readRows(VersionedTable table, long... keys) throws SQLException {
+  public CompletableFuture<List<VersionedRow>> readRows(VersionedTable table, long... keys) {
     // Padding the IN list to a power of two limits the number of prepared statements.
-    int parameterCount = Integer.highestOneBit(2 * keys.length - 1);
-    PreparedStatement statement =
-        prepareStatement(
-            new StatementKey(StatementKind.SELECT, table.name(), parameterCount),
-            () ->
-                createSelect(table, "")
-                    + (parameterCount == 1
-                        ? " = ?"
-                        : " IN (?" + ", ?".repeat(parameterCount - 1) + ")"));
-    for (int i = 0; i < parameterCount; i++) {
-      statement.setLong(i + 1, keys[Math.min(i, keys.length - 1)]);
-    }
-    return Statements.mapRows(statement.executeQuery(), VersionedRow::mapRow);
+    long[] parameters = Arrays.copyOf(keys, Integer.highestOneBit(2 * keys.length - 1));
+    Arrays.fill(parameters, keys.length, parameters.length, keys[keys.length - 1]);
+    return connection
+        .execute(statements.getRowSelect(table, parameters.length), parameters)
+        .thenApply(MarketplaceSession::mapVersionedRows);
   }
 
-  public List<VersionedRow> readRowWithToken(VersionedTable table, long key, String token)
-      throws SQLException {
-    String hint = "/*+ POSITION_TOKEN(" + Statements.quoteString(token) + ") */ ";
-    return Statements.queryRows(
-        connection, createSelect(table, hint) + " = " + key, VersionedRow::mapRow);
+  public CompletableFuture<List<VersionedRow>> readRowWithToken(
+      VersionedTable table, long key, String token) {
+    return connection
+        .query(statements.createTokenSelect(table, key, token))
+        .thenApply(MarketplaceSession::mapVersionedRows);
   }
 
-  /** Advances a row by one version, and returns the number of rows that changed. */
-  public int updateRow(VersionedTable table, long key) throws SQLException {
-    PreparedStatement statement =
-        prepareStatement(
-            new StatementKey(StatementKind.UPDATE, table.name(), 1),
-            () ->
-                "UPDATE %1$s SET version = version + 1, %2$s = %2$s + ? WHERE %3$s = ?"
-                    .formatted(
-                        dataset.qualifyTable(table.getTableName()),
-                        table.getAmountColumn(),
-                        table.getKeyColumn()));
-    return bindParameters(statement, VersionedTable.getAmountStep(key), key).executeUpdate();
+  /** Advances a row by one version. */
+  public CompletableFuture<Result> updateRow(VersionedTable table, long key) {
+    return connection.execute(
+        statements.getRowUpdate(table), VersionedTable.getAmountStep(key), key);
   }
 
   /** Returns the rows of {@code table} for {@code order}: one or none. */
-  public List<Order> readOrderRows(OrderTable table, Order order) throws SQLException {
-    PreparedStatement statement =
-        prepareStatement(
-            new StatementKey(StatementKind.SELECT, table.name(), 1),
-            () ->
-                "SELECT %s FROM %s WHERE %s = ? AND order_id = ?"
-                    .formatted(
-                        Order.COLUMNS,
-                        dataset.qualifyTable(table.getTableName()),
-                        table.getShardKeyColumn()));
-    return Statements.mapRows(
-        bindParameters(statement, table.getShardKey(order), order.orderId()).executeQuery(),
-        Order::mapRow);
+  public CompletableFuture<List<Order>> readOrderRows(OrderTable table, Order order) {
+    return connection
+        .execute(statements.getOrderSelect(table), table.getShardKey(order), order.orderId())
+        .thenApply(result ->
+            result.mapRows(
+                row -> new Order(row.getLong(0), row.getLong(1), row.getLong(2), row.getLong(3))));
   }
 
   /** Commits {@code event}. A payment or refund writes on the buyer's and the seller's shard. */
-  public void writeOrderEvent(OrderEvent event, Order order) throws SQLException {
+  public CompletableFuture<Result> writeOrderEvent(OrderEvent event, Order order) {
+    List<OrderTable> tables = event.getTables();
     if (event == OrderEvent.PLACEMENT) {
-      insertOrderRow(OrderTable.ORDERS, order);
-      return;
+      return insertOrderRow(tables.getFirst(), order);
     }
-    beginTransaction("BEGIN");
-    for (OrderTable table : event.getTables()) {
-      insertOrderRow(table, order);
-    }
-    // The only contended row is locked last, so that its lock is held for the shortest time.
-    PreparedStatement statement =
-        prepareStatement(
-            new StatementKey(StatementKind.UPDATE, "seller_balances", 1),
-            () ->
-                "UPDATE %s SET balance_cents = balance_cents + ? WHERE seller_id = ? AND stripe = ?"
-                    .formatted(dataset.qualifyTable("seller_balances")));
-    bindParameters(
-            statement, event.getBalanceChange(order), order.sellerId(), order.getBalanceStripe())
-        .executeUpdate();
-    commit();
+    return beginTransaction("BEGIN")
+        .thenCompose(_ -> insertOrderRow(tables.getFirst(), order))
+        .thenCompose(_ -> insertOrderRow(tables.getLast(), order))
+        // The only contended row is locked last, so that its lock is held for the shortest time.
+        .thenCompose(_ ->
+            connection.execute(
+                statements.getBalanceUpdate(),
+                event.getBalanceChange(order),
+                order.sellerId(),
+                order.getBalanceStripe()))
+        .thenCompose(_ -> commit());
   }
 
-  public void beginReadOnly() throws SQLException {
-    beginTransaction("START TRANSACTION READ ONLY");
+  public CompletableFuture<Result> beginReadOnly() {
+    return beginTransaction("START TRANSACTION READ ONLY");
   }
 
-  public void commit() throws SQLException {
-    Statements.execute(connection, "COMMIT");
-    inTransaction = false;
+  public CompletableFuture<Result> commit() {
+    return endTransaction("COMMIT");
   }
 
-  /** Ends any transaction that a failed statement left open. Returns whether still usable. */
-  public boolean recoverFromError() {
-    try {
-      if (inTransaction) {
-        Statements.execute(connection, "ROLLBACK");
-        inTransaction = false;
-      }
-      return !connection.isClosed();
-    } catch (SQLException _) {
-      return false;
-    }
+  /** Returns whether a failed statement may have left a transaction open. */
+  public boolean isInTransaction() {
+    return inTransaction;
   }
 
-  public String getToken() throws SQLException {
-    return Statements.getToken(connection);
+  public CompletableFuture<Result> rollBack() {
+    return endTransaction("ROLLBACK");
   }
 
-  public void setToken(String token) throws SQLException {
-    Statements.setToken(connection, token);
+  public CompletableFuture<String> fetchToken() {
+    return connection
+        .query("SELECT @@position_token")
+        .thenApply(result -> requireNonNull(result.rows().getFirst().getString(0)));
   }
 
-  @Override
-  public void close() {
-    ConnectionFactory.closeQuietly(connection);
-  }
-
-  private void beginTransaction(String sql) throws SQLException {
+  private CompletableFuture<Result> beginTransaction(String sql) {
     inTransaction = true;
-    Statements.execute(connection, sql);
+    return connection.query(sql);
   }
 
-  private void insertOrderRow(OrderTable table, Order order) throws SQLException {
-    PreparedStatement statement =
-        prepareStatement(
-            new StatementKey(StatementKind.INSERT, table.name(), 1),
-            () ->
-                "INSERT INTO %s (%s) VALUES (?, ?, ?, ?)"
-                    .formatted(dataset.qualifyTable(table.getTableName()), Order.COLUMNS));
-    bindParameters(
-            statement, order.orderId(), order.buyerId(), order.sellerId(), order.amountCents())
-        .executeUpdate();
+  private CompletableFuture<Result> endTransaction(String sql) {
+    return connection
+        .query(sql)
+        .thenApply(result -> {
+          inTransaction = false;
+          return result;
+        });
   }
 
-  private String createSelect(VersionedTable table, String hint) {
-    return "SELECT "
-        + hint
-        + table.getColumns()
-        + " FROM "
-        + dataset.qualifyTable(table.getTableName())
-        + " WHERE "
-        + table.getKeyColumn();
+  private CompletableFuture<Result> insertOrderRow(OrderTable table, Order order) {
+    return connection.execute(
+        statements.getOrderInsert(table),
+        order.orderId(),
+        order.buyerId(),
+        order.sellerId(),
+        order.amountCents());
   }
 
-  private PreparedStatement prepareStatement(StatementKey key, Supplier<String> sql)
-      throws SQLException {
-    PreparedStatement statement = preparedStatements.get(key);
-    if (statement == null) {
-      statement = connection.prepareStatement(sql.get());
-      preparedStatements.put(key, statement);
-    }
-    return statement;
-  }
-
-  private static PreparedStatement bindParameters(PreparedStatement statement, long... parameters)
-      throws SQLException {
-    for (int i = 0; i < parameters.length; i++) {
-      statement.setLong(i + 1, parameters[i]);
-    }
-    return statement;
+  private static List<VersionedRow> mapVersionedRows(Result result) {
+    return result.mapRows(
+        row -> new VersionedRow(row.getLong(0), row.getLong(1), row.getLong(2), row.getString(3)));
   }
 }

@@ -20,7 +20,7 @@ public enum OrderTable {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  public ZipfKeys getShardKeys(Dataset dataset) {
+  public KeyDistribution getShardKeys(Dataset dataset) {
     return shardedBySeller ? dataset.getSellerKeys() : dataset.getRowKeys();
   }
 

@@ -13,6 +13,7 @@ import java.util.function.DoublePredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
 
 /**
  * Everything that one or more client machines recorded in a run.
@@ -53,6 +54,17 @@ public record BenchmarkResult(
                 interval -> interval.key().second(),
                 TreeMap::new,
                 Collectors.collectingAndThen(Collectors.toList(), RequestSummary::summarize)));
+  }
+
+  /** Returns the share of the answered requests in {@code filter} that took over {@code millis}. */
+  public double computeShareSlowerThan(Predicate<Interval.Key> filter, double millis) {
+    Histogram micros =
+        Histograms.decodeSum(
+            intervals.stream()
+                .filter(interval -> filter.test(interval.key()))
+                .map(Interval::latencyMicros)
+                .toList());
+    return 1 - micros.getPercentileAtOrBelowValue((long) (1000 * millis)) / 100;
   }
 
   /** Combines this with the result of other client machines in the same run. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Percentiles in milliseconds. Null means infinite; all are 0 if there is no sample. */
 public record Percentiles(
     @Nullable Double p50Millis,
+    @Nullable Double p75Millis,
     @Nullable Double p99Millis,
     @Nullable Double p999Millis,
     @Nullable Double maxMillis) {
@@ -15,6 +16,7 @@ public record Percentiles(
   static Percentiles compute(Histogram micros, long infiniteCount) {
     return new Percentiles(
         computeMillis(micros, infiniteCount, 500),
+        computeMillis(micros, infiniteCount, 750),
         computeMillis(micros, infiniteCount, 990),
         computeMillis(micros, infiniteCount, 999),
         computeMillis(micros, infiniteCount, 1000));

@@ -41,7 +41,7 @@ public record Summary(
         classes.put(requestClass, requests);
       }
       readCount += requests.selectCount();
-      writeCount += requestClass.isRead() ? 0 : requests.successCount();
+      writeCount += requestClass.isWrite() ? requests.successCount() : 0;
     }
     double readsPerSecond = readCount / result.durationSeconds();
     Histogram stalenessMicros =

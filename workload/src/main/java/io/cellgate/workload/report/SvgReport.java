@@ -89,7 +89,10 @@ public final class SvgReport {
             List.of(
                 createSeries("reads answered", isRead, RequestSummary::selectCount),
                 createSeries("refused", _ -> true, RequestSummary::refusedCount),
-                createSeries("writes saved", isRead.negate(), RequestSummary::successCount),
+                createSeries(
+                    "writes saved",
+                    key -> key.requestClass().isWrite(),
+                    RequestSummary::successCount),
                 createSeries("failed", _ -> true, RequestSummary::failedCount))));
     charts.add(
         new SvgChart(

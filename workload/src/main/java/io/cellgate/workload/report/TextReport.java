@@ -65,6 +65,18 @@ public final class TextReport {
                 formatMillis(requests.latency().p999Millis()),
                 requests.refusedCount(),
                 requests.failedCount()));
+    summary
+        .classes()
+        .forEach((requestClass, requests) -> {
+          if (requestClass.isWrite() || requestClass == RequestClass.STRONG_READ) {
+            addLine(
+                "p75 of a %s: %s ms",
+                requestClass.getLabel(), formatMillis(requests.latency().p75Millis()));
+          }
+        });
+    addLine(
+        "Generator CPU: %.1f us per read",
+        1e6 * result.clientCpuSeconds() / result.durationSeconds() / summary.readsPerSecond());
   }
 
   private void addServer() {
@@ -75,12 +87,18 @@ public final class TextReport {
     addLine(
         "%nServer CPU: %.2f cores, %,.0f reads per CPU second",
         server.busyCoreCount(), server.readsPerCpuSecond());
-    addLine(
-        "Shard reads: %.2f%% from the router's cache, %.2f%% on a replica in the caller's site, %.2f%% in another site, %.2f%% on a primary",
-        100 * server.cachedShare(),
-        100 * server.localReplicaShare(),
-        100 * server.remoteReplicaShare(),
-        100 * server.primaryShare());
+    if (server.cachedShare()
+            + server.localReplicaShare()
+            + server.remoteReplicaShare()
+            + server.primaryShare()
+        > 0) {
+      addLine(
+          "Shard reads: %.2f%% from the router's cache, %.2f%% on a replica in the caller's site, %.2f%% in another site, %.2f%% on a primary",
+          100 * server.cachedShare(),
+          100 * server.localReplicaShare(),
+          100 * server.remoteReplicaShare(),
+          100 * server.primaryShare());
+    }
     addLine("%n%8s %10s %13s %18s", "second", "processes", "resident MiB", "heap after GC MiB");
     List<ServerSample> samples = result.serverSamples();
     int stride = Math.ceilDiv(samples.size() - 1, MAX_MEMORY_ROW_COUNT);

@@ -131,6 +131,35 @@ class VersionCheckerTest {
     assertViolations(Violation.NON_MONOTONIC_READ, 2);
   }
 
+  @Test
+  void reportsAConnectionThatMissesItsOwnWrite() {
+    MonotonicReadChecker connection = new MonotonicReadChecker(findings);
+    connection.checkRead(LISTINGS, createRows(3));
+    connection.recordVersion(LISTINGS, KEY, 2);
+    connection.checkRead(LISTINGS, createRows(2));
+    connection.recordVersion(LISTINGS, KEY, 4);
+    connection.checkRead(LISTINGS, createRows(3));
+    connection.checkRead(LISTINGS, createRows(4));
+    assertViolations(Violation.NON_MONOTONIC_READ, 2);
+  }
+
+  @Test
+  void reportsAStrongReadThatMissesAnAcknowledgedUpdate() {
+    acknowledgeUpdate(1000);
+    checker.checkStrongRead(createRows(1), checker.getAcknowledgedVersion(KEY));
+    checker.checkStrongRead(createRows(0), checker.getAcknowledgedVersion(KEY));
+    assertViolations(Violation.STALE_STRONG_READ, 1);
+  }
+
+  @Test
+  void checksTheContentOfRowsThatAnotherMachineWrites() {
+    long[] keys = {KEYS.last() + 1};
+    VersionedRow row = LISTINGS.createRow(keys[0], 5);
+    checker.checkRead(keys, List.of(row), 0);
+    checker.checkRead(keys, List.of(new VersionedRow(keys[0], 6, row.amount(), row.text())), 0);
+    assertViolations(Violation.WRONG_CONTENT, 1);
+  }
+
   private void acknowledgeUpdate(long timeMillis) {
     checker.recordUpdateStart(KEY);
     checker.recordAcknowledgement(KEY, MILLISECONDS.toNanos(timeMillis));

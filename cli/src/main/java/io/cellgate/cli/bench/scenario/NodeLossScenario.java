@@ -70,6 +70,9 @@ final class NodeLossScenario implements FaultScenario {
     return List.of(
         probes.computeVerdict(),
         run.selectReads().requireNoErrors("reads"),
+        run.selectFrom(ScenarioOptions.FAULT_START_SECOND)
+            .selectTokenlessReads()
+            .requireP99InEverySecond("reads without a token", Window.FAULT_P99_LIMIT_MILLIS),
         run.selectFrom(context.options().faultEndSecond())
             .requireNoErrors("requests after the return"));
   }

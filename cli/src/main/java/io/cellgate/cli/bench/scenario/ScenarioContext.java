@@ -4,10 +4,9 @@ import io.cellgate.cli.local.ProcessLauncher;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.config.ClusterConfig;
-import io.cellgate.sql.schema.ShardHash;
-import io.cellgate.sql.type.SqlType;
 import io.cellgate.workload.bench.BenchmarkOptions;
 import io.cellgate.workload.bench.RequestStream;
+import io.cellgate.workload.bench.RunControl;
 import io.cellgate.workload.bench.StreamFactory;
 import io.cellgate.workload.client.RetryingConnection;
 import io.cellgate.workload.client.Target;
@@ -15,6 +14,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 
 /** A scenario's parameters and its access to a local cluster. */
@@ -30,6 +30,7 @@ record ScenarioContext(
   static final int FAULTED_SHARD = 0;
 
   private static final Duration SERVING_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final double OTHER_SHARD_READ_RATE = 1500;
 
   int getShardCount() {
@@ -38,7 +39,7 @@ record ScenarioContext(
 
   /** Returns the shard of a BIGINT shard key. */
   int getShard(long key) {
-    return ShardHash.getShard(SqlType.BIGINT, key, getShardCount());
+    return target.shardFunction().applyAsInt(key);
   }
 
   /** Returns the lowest positive key of {@code shard}. */
@@ -63,12 +64,16 @@ record ScenarioContext(
         key -> !faultedShards.contains(getShard(key)));
   }
 
-  /** Opens a connection to the routers outside the faulted site. */
-  RetryingConnection connectOutsideSite() {
-    return new RetryingConnection(
-        target.connectionFactory(),
-        target.routers().stream().filter(router -> !router.site().equals(options.site())).toList(),
-        0);
+  /** Returns the second at which {@code condition} held, or infinity if the fault ended first. */
+  double waitDuringFault(RunControl control, BooleanSupplier condition)
+      throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      if (control.getElapsedSeconds() > options.faultEndSecond()) {
+        return Double.POSITIVE_INFINITY;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    return control.getElapsedSeconds();
   }
 
   /**

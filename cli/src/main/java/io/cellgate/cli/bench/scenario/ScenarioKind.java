@@ -18,6 +18,11 @@ public enum ScenarioKind {
   REPLICA_PAUSE(context -> new SlowReplicaScenario(context, SlowReplicaScenario.Fault.PAUSE)),
   REPLICA_SLOW_DISK(
       context -> new SlowReplicaScenario(context, SlowReplicaScenario.Fault.SLOW_DISK)),
+  NODE_SLOW_DISK(SlowDiskScenario::new),
+  LINK_PARTITION(context -> new LinkFaultScenario(context, LinkFaultScenario.Fault.BOTH_WAYS)),
+  LINK_ONE_WAY(context -> new LinkFaultScenario(context, LinkFaultScenario.Fault.ONE_WAY)),
+  LINK_FLAP(context -> new LinkFaultScenario(context, LinkFaultScenario.Fault.FLAPPING)),
+  LOGIN_BURST(LoginBurstScenario::new),
   QUORUM_LOSS(QuorumLossScenario::new),
   OVERLOAD(OverloadScenario::new),
   HOT_ROW(HotRowScenario::new),

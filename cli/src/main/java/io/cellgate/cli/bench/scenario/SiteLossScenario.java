@@ -5,8 +5,8 @@ import static io.cellgate.cli.bench.scenario.ScenarioOptions.FAULT_START_SECOND;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.workload.bench.RunControl;
+import io.cellgate.workload.client.Tasks;
 import io.cellgate.workload.report.HealthSample;
-import io.cellgate.workload.report.RequestClass;
 import io.cellgate.workload.report.Verdict;
 import java.sql.SQLException;
 import java.util.List;
@@ -14,6 +14,12 @@ import java.util.List;
 /** A whole site fails, its clients move to the other two, and later it returns. */
 final class SiteLossScenario implements FaultScenario {
   private static final double IN_DOUBT_LIMIT_MILLIS = 4000;
+  private static final double READ_WAIT_LIMIT_MILLIS = 2000;
+  private static final int MOVE_LIMIT_SECONDS_AFTER_KILL = 2;
+
+  /** For a site whose routers reset no connection. */
+  private static final int MOVE_LIMIT_SECONDS = 7;
+
   private static final int LAG_RECOVERY_SECONDS = 10;
 
   /** A load balancer's slow start, which lets restarted JVMs compile before they take full load. */
@@ -31,6 +37,7 @@ final class SiteLossScenario implements FaultScenario {
   private final Fault fault;
   private final String site;
   private final WriteProbes probes;
+  private double moveSeconds = Double.POSITIVE_INFINITY;
 
   SiteLossScenario(ScenarioContext context, Fault fault) {
     this.context = context;
@@ -49,14 +56,23 @@ final class SiteLossScenario implements FaultScenario {
     List<String> ids = context.config().getProcessIds(site);
     context.health().setFaultedIds(ids);
     double startSecond = control.getElapsedSeconds();
-    control.recordEvent("site " + site + " is lost, and its clients move");
-    control.setEvacuatedShare(site, 1);
+    control.recordEvent("site " + site + " is lost");
     switch (fault) {
       case KILL, WIPE -> context.launcher().killProcesses(ids);
       case PARTITION -> context.admin().partitionSite(site);
       case PAUSE -> context.launcher().pauseProcesses(ids);
     }
-    probes.measureOutage(control, startSecond);
+    Tasks.Task waitForClients =
+        () -> {
+          moveSeconds =
+              context.waitDuringFault(control, () -> !control.hasReachableRouter(site))
+                  - startSecond;
+          control.recordEvent("its clients move");
+          // They stay away until the slow start.
+          control.setEvacuatedShare(site, 1);
+        };
+    Tasks.runAll(
+        List.of(waitForClients, () -> probes.measureOutage(control, startSecond)), List.of());
     if (fault == Fault.WIPE) {
       for (String id : ids) {
         DataDirectory directory = new DataDirectory(context.config(), id);
@@ -88,8 +104,18 @@ final class SiteLossScenario implements FaultScenario {
     Window survivors = run.selectSites(other -> !other.equals(site));
     Window outage = survivors.selectSeconds(FAULT_START_SECOND, returnSecond);
     Window afterReturn = run.selectFrom(returnSecond);
+    int moveLimitSeconds =
+        fault == Fault.KILL || fault == Fault.WIPE
+            ? MOVE_LIMIT_SECONDS_AFTER_KILL
+            : MOVE_LIMIT_SECONDS;
     return List.of(
         probes.computeVerdict(),
+        Verdict.requireAtMost(
+            "time until the lost site's clients move", moveSeconds, moveLimitSeconds, "s"),
+        run.selectSites(site::equals)
+            .selectSeconds(FAULT_START_SECOND + moveLimitSeconds, returnSecond)
+            .selectReads()
+            .requireNoErrors("those clients' later reads"),
         Verdict.requireAtMost(
             "oldest sampled transaction in doubt",
             outage.findMax(HealthSample::inDoubtMillis),
@@ -98,12 +124,8 @@ final class SiteLossScenario implements FaultScenario {
         outage.selectReads().requireNoErrors("reads in the surviving sites"),
         outage
             .selectTokenlessReads()
-            .requireP99InEverySecond("their reads without a token", Window.READ_P99_LIMIT_MILLIS),
-        Verdict.requireAtMost(
-            "their slowest token read",
-            outage.selectClasses(RequestClass.TOKEN_READ).getMaxMillis(),
-            1000 * probes.getOutageSeconds(),
-            "ms"),
+            .requireP99InEverySecond("their reads without a token", Window.FAULT_P99_LIMIT_MILLIS),
+        outage.selectReads().requireWaitsAtMost("their reads", READ_WAIT_LIMIT_MILLIS),
         Verdict.requireAtMost(
             "replica lag from " + LAG_RECOVERY_SECONDS + " s after the loss",
             outage
@@ -116,6 +138,6 @@ final class SiteLossScenario implements FaultScenario {
             .selectFrom(returnSecond)
             .selectTokenlessReads()
             .requireP99InEverySecond(
-                "the surviving sites' reads after the return", Window.READ_P99_LIMIT_MILLIS));
+                "the surviving sites' reads after the return", Window.FAULT_P99_LIMIT_MILLIS));
   }
 }

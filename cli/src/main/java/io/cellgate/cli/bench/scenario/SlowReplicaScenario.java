@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 /** One replica in the faulted site falls behind. A pause or a slow disk affects its whole node. */
 final class SlowReplicaScenario implements FaultScenario {
   private static final Duration APPLY_DELAY = Duration.ofSeconds(20);
-  private static final Duration SYNC_DELAY = Duration.ofSeconds(1);
+  private static final Duration DISK_DELAY = Duration.ofSeconds(1);
   private static final int DETECTION_SECONDS = 1;
   private static final int DETECTION_TIMEOUT_SECONDS = 5;
   private static final Duration DETECTION_POLL_INTERVAL = Duration.ofMillis(25);
@@ -98,7 +98,7 @@ final class SlowReplicaScenario implements FaultScenario {
     switch (fault) {
       case LAG -> context.admin().setLag(id, APPLY_DELAY);
       case PAUSE -> context.launcher().pauseProcesses(List.of(target.node()));
-      case SLOW_DISK -> context.admin().setSyncDelay(target.node(), SYNC_DELAY);
+      case SLOW_DISK -> context.admin().setDiskDelay(target.node(), DISK_DELAY);
     }
     while (control.getElapsedSeconds() < startSecond + DETECTION_TIMEOUT_SECONDS) {
       if (isAvoidedBySite(id)) {

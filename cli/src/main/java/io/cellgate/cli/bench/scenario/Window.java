@@ -5,6 +5,7 @@ import io.cellgate.workload.report.HealthSample;
 import io.cellgate.workload.report.Interval;
 import io.cellgate.workload.report.RequestClass;
 import io.cellgate.workload.report.RequestSummary;
+import io.cellgate.workload.report.Summary;
 import io.cellgate.workload.report.Verdict;
 import java.util.List;
 import java.util.Locale;
@@ -18,7 +19,13 @@ record Window(BenchmarkResult result, List<HealthSample> health, Predicate<Inter
   /** The limit on the p99 of reads that wait for no token. */
   static final double READ_P99_LIMIT_MILLIS = 10;
 
+  /** The same limit, for the worst second of a failover or a burst of logins. */
+  static final double FAULT_P99_LIMIT_MILLIS = 25;
+
   private static final double CUT_AGE_LIMIT_MILLIS = 1000;
+
+  /** Longer than any wait for replication, and shorter than an election. */
+  private static final double FAILOVER_WAIT_MILLIS = 250;
 
   Window selectSeconds(int startSecond, int endSecond) {
     return new Window(
@@ -48,7 +55,10 @@ record Window(BenchmarkResult result, List<HealthSample> health, Predicate<Inter
 
   Window selectReads() {
     return selectClasses(
-        RequestClass.POINT_READ, RequestClass.READ_TRANSACTION, RequestClass.TOKEN_READ);
+        RequestClass.POINT_READ,
+        RequestClass.READ_TRANSACTION,
+        RequestClass.TOKEN_READ,
+        RequestClass.READ_AFTER_WRITE);
   }
 
   Window selectTokenlessReads() {
@@ -75,6 +85,28 @@ record Window(BenchmarkResult result, List<HealthSample> health, Predicate<Inter
 
   double getMaxMillis() {
     return Objects.requireNonNullElse(summarize().latency().maxMillis(), Double.POSITIVE_INFINITY);
+  }
+
+  /** Ignores this window's filter, since staleness is sampled for all sites, every 5 s. */
+  double getStalenessP99Millis(int startSecond, int endSecond) {
+    return Objects.requireNonNullElse(
+        Summary.compute(result.selectPeriod(startSecond, endSecond)).staleness().p99Millis(),
+        Double.POSITIVE_INFINITY);
+  }
+
+  /** Limits the slowest request, and reports the share of requests that waited for a failover. */
+  Verdict requireWaitsAtMost(String requests, double limitMillis) {
+    Verdict slowest =
+        Verdict.requireAtMost("slowest of " + requests, getMaxMillis(), limitMillis, "ms");
+    return new Verdict(
+        slowest.criterion(),
+        String.format(
+            Locale.ROOT,
+            "%s; %.3f%% took over %.0f ms",
+            slowest.measured(),
+            100 * result.computeShareSlowerThan(filter, FAILOVER_WAIT_MILLIS),
+            FAILOVER_WAIT_MILLIS),
+        slowest.passed());
   }
 
   /** Returns the highest {@code gauge}, or infinity if there is no sample. */

@@ -73,12 +73,8 @@ public final class HistoryChecker {
 
   private void checkReaderConflict(int index) {
     Operation operation = operations.get(index);
-    // A transfer of a primary, as after a fault's end, shows only in this error's text.
     boolean hasConflict =
-        operation.errors().stream()
-            .anyMatch(error ->
-                error.code() == Operation.Failure.CONFLICT
-                    && !error.message().contains("failed or moved"));
+        operation.errors().stream().anyMatch(error -> error.code() == Operation.Failure.CONFLICT);
     if (hasConflict && operation.isLockFree() && !failovers.overlapsFault(operation)) {
       violations.addViolation(Anomaly.READER_CONFLICT, "it only read", index);
     }

@@ -61,6 +61,10 @@ final class Round implements AutoCloseable {
     return recording.table().database() + table.substring(table.lastIndexOf('_'));
   }
 
+  SplittableRandom splitRandom() {
+    return random.split();
+  }
+
   List<Observation> getObservations() {
     return List.copyOf(observations);
   }

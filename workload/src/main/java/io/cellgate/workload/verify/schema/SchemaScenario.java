@@ -5,6 +5,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The kinds of DDL, each with the results that it must have on other routers. */
 enum SchemaScenario {
@@ -129,6 +131,33 @@ enum SchemaScenario {
                         "UPDATE $t SET state = 'void' WHERE tenant = 0 AND id = " + LAST_SEED_ID));
               });
       round.record(Subject.INDEX, build, outcome, "ok");
+    }
+  },
+
+  GLOBAL_INDEXES {
+    @Override
+    void run(Round round) throws SQLException, InterruptedException {
+      round.execute("CREATE UNIQUE INDEX unique_code ON $t (code)");
+      round.execute("CREATE INDEX by_id ON $t (id, code) GLOBAL");
+      new KeyContention(round).run();
+    }
+  },
+
+  /** The duplicates are on different shards, so only their global entries meet. */
+  GLOBAL_DUPLICATES_DURING_BUILD {
+    @Override
+    void run(Round round) throws SQLException, InterruptedException {
+      String build = "ALTER TABLE $t ADD UNIQUE built (code), ADD extra INT";
+      String insert =
+          IntStream.range(1, 9)
+              .mapToObj(tenant -> "(" + tenant + ", -1, -1)")
+              .collect(
+                  Collectors.joining(", ", "INSERT IGNORE INTO $t (tenant, id, code) VALUES ", ""));
+      String outcome = round.runDuringBuild(build, client -> client.execute(round.expand(insert)));
+      round.record(Subject.INDEX, build, outcome, "ok", "error 1062");
+      round.probeRows(
+          outcome.equals("ok") ? "[1]" : "[8]", "SELECT COUNT(*) FROM $t WHERE code + 0 = -1");
+      round.probe(outcome.equals("ok") ? "[]" : "error 1054", "SELECT extra FROM $t LIMIT 0");
     }
   },
 

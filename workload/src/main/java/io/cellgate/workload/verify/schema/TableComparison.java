@@ -9,11 +9,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Compares large results, and records only how they differ. */
 final class TableComparison {
   private static final String NO_DIFFERENCE = "no difference";
   private static final int MAX_REPORTED_ROWS = 10;
+
+  private static final int SEED_SAMPLE_INTERVAL = 32;
+
+  /** For a longer list the router may ask every shard instead of the index. */
+  private static final int VALUES_PER_LOOKUP = 8;
 
   private TableComparison() {}
 
@@ -28,6 +34,8 @@ final class TableComparison {
       String[] names = row.split(" ", 2);
       columnsByIndex.computeIfAbsent(names[0], _ -> new ArrayList<>()).add(names[1]);
     }
+    List<String> globalIndexes =
+        client.queryColumn("SHOW INDEX FROM " + table + " WHERE Comment = 'global'", "Key_name");
     List<Observation> observations = new ArrayList<>();
     client.execute("START TRANSACTION READ ONLY");
     for (Map.Entry<String, List<String>> index : columnsByIndex.entrySet()) {
@@ -45,6 +53,11 @@ final class TableComparison {
               List.of(index.getKey()),
               client.queryColumn("EXPLAIN " + indexQuery, "index").getFirst()));
       List<String> rows = client.queryRows(select + "(PRIMARY)");
+      if (globalIndexes.contains(index.getKey())) {
+        observations.add(
+            compareLookups(
+                client, select + "(" + index.getKey() + ")", index.getValue().getFirst(), rows));
+      }
       String difference =
           client.getOutcome(_ -> describeDifference(rows, client.queryRows(indexQuery)));
       observations.add(
@@ -52,6 +65,40 @@ final class TableComparison {
     }
     client.execute("COMMIT");
     return observations;
+  }
+
+  /**
+   * A scan reads the entries on the rows' shards, and only a lookup reads the global ones. {@code
+   * rows} start with the integer {@code column}. This looks up all written rows, and a sample of
+   * the seed rows.
+   */
+  private static Observation compareLookups(
+      SchemaClient client, String select, String column, List<String> rows) throws SQLException {
+    Function<String, String> readValue = row -> row.substring(0, row.indexOf(' '));
+    List<String> values =
+        rows.stream()
+            .map(readValue)
+            .filter(value -> !value.equals("null"))
+            .map(Integer::parseInt)
+            .filter(value ->
+                value < 0 || value >= Round.SEED_ROW_COUNT || value % SEED_SAMPLE_INTERVAL == 0)
+            .distinct()
+            .map(String::valueOf)
+            .toList();
+    List<String> foundRows = new ArrayList<>();
+    for (int first = 0; first < values.size(); first += VALUES_PER_LOOKUP) {
+      String list =
+          String.join(
+              ", ", values.subList(first, Math.min(first + VALUES_PER_LOOKUP, values.size())));
+      foundRows.addAll(client.queryRows("%s WHERE %s IN (%s)".formatted(select, column, list)));
+    }
+    List<String> expected =
+        rows.stream().filter(row -> values.contains(readValue.apply(row))).toList();
+    return new Observation(
+        Subject.INDEX,
+        "lookups by " + column + ": " + select,
+        List.of(NO_DIFFERENCE),
+        describeDifference(expected, foundRows));
   }
 
   static Observation compareRows(

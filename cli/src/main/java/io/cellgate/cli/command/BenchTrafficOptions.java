@@ -1,0 +1,53 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.workload.bench.TrafficOptions;
+import io.cellgate.workload.marketplace.KeySkew;
+import picocli.CommandLine.Option;
+
+/** The options of {@code bench} that spread its requests over keys, connections and threads. */
+final class BenchTrafficOptions {
+  @Option(
+      names = "--pool",
+      paramLabel = "MODE",
+      defaultValue = "shared",
+      description =
+          "shared: all classes of request use one connection pool per router. per-class: each has its own.")
+  private TrafficOptions.PoolMode poolMode;
+
+  @Option(
+      names = "--keys",
+      paramLabel = "DISTRIBUTION",
+      defaultValue = "zipf",
+      description = "How requests choose keys: zipf or uniform.")
+  private KeySkew keySkew;
+
+  @Option(
+      names = "--read-keys",
+      paramLabel = "KEYS",
+      defaultValue = "all",
+      description =
+          "With several client machines, whether each reads all keys or only those that it writes: all or owned.")
+  private TrafficOptions.ReadKeys readKeys;
+
+  @Option(
+      names = "--strong-read-share",
+      paramLabel = "X",
+      defaultValue = "0",
+      description = "The share of point reads, from 0 to 1, with read_mode = 'strong'.")
+  private double strongReadShare;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      defaultValue = "0",
+      description = "Client threads per site; 0 means one per 16,000 requests/s.")
+  private int threadCount;
+
+  KeySkew getKeySkew() {
+    return keySkew;
+  }
+
+  TrafficOptions createOptions() {
+    return new TrafficOptions(poolMode, readKeys, strongReadShare, threadCount);
+  }
+}

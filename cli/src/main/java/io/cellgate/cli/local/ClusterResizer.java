@@ -1,0 +1,250 @@
+package io.cellgate.cli.local;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.AdminRequest;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.PlacementExchange;
+import io.cellgate.server.admin.PlacementReport;
+import io.cellgate.server.admin.Polling;
+import io.cellgate.server.admin.ProcessStatus;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.Placement;
+import io.cellgate.server.config.PlacementMap;
+import io.cellgate.server.config.ProcessConfig;
+import io.cellgate.server.config.TopologyFile;
+import io.cellgate.server.placement.MovePlanner;
+import io.cellgate.server.placement.NodeHealth;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+
+/** Adds and removes the processes of a running cluster, and follows the moves. Calls block. */
+public final class ClusterResizer {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final long MIN_PRINT_INTERVAL_NANOS = SECONDS.toNanos(2);
+
+  /**
+   * What is left until the placement is the desired one.
+   *
+   * @param obstacles what the remaining moves wait for, other than their turn
+   */
+  public record Progress(
+      int runningCount,
+      int waitingCount,
+      int undeletedCount,
+      List<String> leavingIds,
+      List<String> obstacles,
+      boolean isSettled) {}
+
+  private final ClusterAdmin admin;
+
+  public ClusterResizer(ClusterAdmin admin) {
+    this.admin = admin;
+  }
+
+  /** Returns the present configuration, or throws unless a majority of the processes answers. */
+  public ClusterConfig loadPresentConfig() {
+    admin.refreshConfig();
+    Map<String, PlacementReport> reports =
+        admin.getExchange().pull(PlacementExchange.selectWitnessIds(admin.getConfig()));
+    if (!new PlacementExchange.Round(admin.getConfig(), reports).isAnsweredByMajority()) {
+      throw new CommandException(
+          "only "
+              + reports.size()
+              + " processes answered, and a change takes a majority; nothing was changed");
+    }
+    return admin.getConfig();
+  }
+
+  /**
+   * Records new {@code processes} in the topology file and in the cluster. It does not start them.
+   */
+  public void addProcesses(List<ProcessConfig> processes) {
+    for (ProcessConfig process : processes) {
+      if (admin.getConfig().isKnown(process.id())) {
+        throw new CommandException(
+            "the cluster has or had a process with the id '"
+                + process.id()
+                + "', and no id is used twice");
+      }
+    }
+    PlacementMap updates = PlacementMap.create(processes, PlacementMap.State.ACTIVE);
+    admin.getConfig().withPlacementMap(updates).validate();
+    announce(updates);
+  }
+
+  /** Starts the removal of {@code processes}, which the controller finishes. */
+  public void removeProcesses(List<ProcessConfig> processes) {
+    PlacementMap updates = PlacementMap.create(processes, PlacementMap.State.LEAVING);
+    ClusterConfig next = admin.getConfig().withPlacementMap(updates);
+    for (String site : next.getTopology().getSites()) {
+      if (next.getTopology().getTrackers(site).isEmpty()) {
+        throw new CommandException("site '" + site + "' would have no router; add another first");
+      }
+    }
+    MovePlanner planner = new MovePlanner(next, _ -> NodeHealth.AVAILABLE);
+    planner.planMoves();
+    List<String> stuckIds = planner.listStuckNodeIds();
+    if (!stuckIds.isEmpty()) {
+      throw new CommandException(
+          "the other nodes of its site cannot take the replicas of "
+              + stuckIds.getFirst()
+              + ", since a site needs two nodes; add a node first");
+    }
+    announce(updates);
+  }
+
+  private void announce(PlacementMap updates) {
+    // Witnesses are counted without new processes, which do not run yet.
+    ClusterConfig before = admin.getConfig();
+    admin.getView().merge(updates);
+    TopologyFile.write(admin.getConfig());
+    Map<String, PlacementReport> reports =
+        admin.getExchange().exchange(before.getProcessIds()).reports();
+    if (!new PlacementExchange.Round(before, reports).isStoredByMajority()) {
+      throw new CommandException(
+          "fewer than half of the processes have stored the change, which spreads once they are reachable; see 'cluster status'");
+    }
+  }
+
+  public Progress getProgress() {
+    Map<String, PlacementReport> reports =
+        admin.getExchange().pull(admin.getConfig().getProcessIds());
+    ClusterConfig config = admin.getConfig();
+    if (reports.isEmpty()) {
+      throw new CommandException("no process of the cluster answered");
+    }
+    int runningCount =
+        config.getTopology().getReplicas().size()
+            - config.getTopology().getShardCount() * Placement.REPLICA_COUNT;
+    List<String> leavingIds =
+        config.getProcessIds().stream()
+            .filter(id -> config.getState(id) == PlacementMap.State.LEAVING)
+            .toList();
+    int waitingCount =
+        new MovePlanner(config, id -> NodeHealth.fromReport(reports.get(id))).planMoves().size();
+    int undeletedCount =
+        reports.values().stream().mapToInt(report -> report.retiredReplicas().size()).sum();
+    // A node that is down gets its share only once it runs.
+    List<String> obstacles = new ArrayList<>();
+    for (ProcessConfig node : config.getNodes()) {
+      NodeHealth health = NodeHealth.fromReport(reports.get(node.id()));
+      if (health != NodeHealth.AVAILABLE && !leavingIds.contains(node.id())) {
+        obstacles.add(
+            node.id() + (health == NodeHealth.DOWN ? " is down" : " is drained or starting"));
+      }
+    }
+    if (reports.values().stream().noneMatch(report -> report.primaryShards().contains(0))) {
+      obstacles.add("shard 0 has no primary, so no controller runs");
+    }
+    reports.forEach((id, report) -> {
+      if (report.snapshots().stream()
+          .anyMatch(snapshot -> report.retiredReplicas().contains(snapshot.replica()))) {
+        obstacles.add(id + " holds a retained snapshot that is in use or being copied");
+      }
+    });
+    boolean isCurrent =
+        reports.values().stream().allMatch(report -> report.map() == null && report.isStored());
+    return new Progress(
+        runningCount,
+        waitingCount,
+        undeletedCount,
+        leavingIds,
+        obstacles,
+        isCurrent && runningCount + waitingCount + undeletedCount + leavingIds.size() == 0);
+  }
+
+  /**
+   * Asks the controller to replace the nodes that are down, and returns whether nothing is left to
+   * repair. It must be repeated, because a new controller does not inherit the request.
+   */
+  public boolean requestRepair() {
+    Map<String, PlacementReport> reports =
+        admin.getExchange().pull(admin.getConfig().getProcessIds());
+    admin.sendRequest(
+        reports.entrySet().stream()
+            .filter(report -> report.getValue().primaryShards().contains(0))
+            .map(Map.Entry::getKey)
+            .toList(),
+        new AdminRequest.Repair());
+    ClusterConfig config = admin.getConfig();
+    return config.getPlacementMap().shards().values().stream()
+            .allMatch(shard -> shard.move() == null)
+        && new MovePlanner(
+                config,
+                id ->
+                    reports.containsKey(id)
+                        ? NodeHealth.fromReport(reports.get(id))
+                        : NodeHealth.FAILED)
+            .planMoves()
+            .isEmpty();
+  }
+
+  /** Prints the progress until {@code isDone}. An interruption does not stop the moves. */
+  public void waitForMoves(Predicate<Progress> isDone, PrintWriter output) {
+    long startNanoTime = System.nanoTime();
+    long printNanoTime = startNanoTime - MIN_PRINT_INTERVAL_NANOS;
+    Set<ReplicaSpec> formerReplicas = Set.copyOf(admin.getConfig().getTopology().getReplicas());
+    String lastLine = "";
+    for (Progress progress = getProgress(); !isDone.test(progress); progress = getProgress()) {
+      String line = countMoved(formerReplicas) + " replicas moved. " + formatProgress(progress);
+      if (!line.equals(lastLine) && System.nanoTime() - printNanoTime >= MIN_PRINT_INTERVAL_NANOS) {
+        printNanoTime = System.nanoTime();
+        lastLine = line;
+        output.println(line);
+        output.flush();
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      if (Thread.currentThread().isInterrupted()) {
+        throw new CommandException("interrupted; the moves continue");
+      }
+    }
+    output.printf(
+        "Done: %d replicas moved in %d s.%n",
+        countMoved(formerReplicas),
+        Duration.ofNanos(System.nanoTime() - startNanoTime).toSeconds());
+  }
+
+  public static String formatProgress(Progress progress) {
+    return "%d are moving, %d are waiting, and %d old ones are not deleted yet."
+            .formatted(progress.runningCount(), progress.waitingCount(), progress.undeletedCount())
+        + Polling.formatProblems(progress.obstacles());
+  }
+
+  private long countMoved(Set<ReplicaSpec> formerReplicas) {
+    return admin.getConfig().getPlacementMap().shards().values().stream()
+        .flatMap(shard -> shard.voters().stream())
+        .filter(voter -> !formerReplicas.contains(voter))
+        .count();
+  }
+
+  /**
+   * Starts the added {@code processes} of a local cluster, and waits until they know the placement.
+   */
+  public void startLocally(List<ProcessConfig> processes) {
+    List<String> ids = processes.stream().map(ProcessConfig::id).toList();
+    new ProcessLauncher(admin.getConfig()).startProcesses(ids);
+    Polling.waitUntilResolved(
+        "the new processes did not start serving",
+        Duration.ofMinutes(2),
+        () -> {
+          Map<String, ProcessStatus> statuses = admin.getProcessStatuses(ids);
+          return ids.stream()
+              .map(id ->
+                  statuses.containsKey(id)
+                      ? requireNonNull(statuses.get(id)).server().problem()
+                      : id + " does not answer")
+              .filter(problem -> !problem.isEmpty())
+              .toList();
+        });
+  }
+}

@@ -1,0 +1,58 @@
+# Second reading of changed tests
+
+About 80 commits after 8202c94 changed 111 existing test and checker files. A model that wrote none of them read each edit that removed or
+weakened a check, and asked whether the test still fails for the faults that it found before.
+
+## Tests and checkers
+
+| Edit | Finding | Now |
+|---|---|---|
+| `SlowScanScenarioTest` releases its cuts instead of letting their leases expire | Lost: nothing checked that the lease of a scan's cut frees its engine reader | A new test of the expiry |
+| `SnapshotHolderIT` no longer checks an account's share of scans | The share rose from 48 to 768, and `SlowScanScenarioTest` checks it exactly. The test gained a check of the rows | Kept |
+| `SnapshotHolderIT` wipes one holder before it kills another | Needed, since there are three holders. The assertion on `drain` is the same | Kept |
+| `ResilienceScenarioTest` allows 45 ms instead of 10 with follower acknowledgements | Too wide: only one read, during a failover, took over 20 ms outside the wait for the election | Before and after the failover: 20 ms, and 10 ms for three reads in four. The default mode keeps 10 ms |
+| The same test lets reads wait for 1 s after a silent loss of site b, instead of at most 6 reads | **A real loss of availability**: 25 to 29 reads wait. It is the price of yielding read-your-writes only without a primary, and docs/resilience.md states it | Kept. A killed site keeps the old limit |
+| `RouterWritesScenarioTest` kills a primary that it used to pause | The same change. A new test requires the stronger result for the pause | Kept |
+| The simulator lets leases, proofs and strong reads be older by the undetectable part of a suspension | That part is 0 for every suspension that was simulated before, so only new faults get the exemption. It is per session, not per statement, which is slightly wider than needed | Kept |
+| Absences in locking scans at `READ COMMITTED` | Stricter: all were ignored before. Only a descending index scan beside a concurrent write is exempt from recency now | Kept |
+| `HistoryChecker` (conflicts of readers), `SessionRecord` (restarted routers), `AccountsTest`, `WriteDifferentialIT` (error 1869) | Stricter: each lost an exemption or a wait | Kept |
+| `MemoryLimitScenarioTest` bounds the mean and the maximum of the lag instead of one sample | The old test was wrong: at 8202c94 the lag also peaked at 104 ms, between its samples | Kept |
+| The simulator takes only messages with a position as evidence of a suspension | The checker was wrong: a process can learn nothing from other frames | Kept |
+| The log's freshness check exempts undetectable suspensions too | The exemption is 0 unless the wall clock is set back during the suspension, a step that the simulator used to undo | Kept |
+| `ReplicationTest` measures the node's catch-up rate after 60 MiB; `OutcomeScenarioTest` waits 200 ms before its later writes | The limits and assertions are the same, and both tests still catch their mutants | Kept |
+| `NettyNetworkTest` lost the test that nodes without a common shard ignore a replacement | Replicas now move, so any two nodes must agree on it. The refusal is still tested, and the changelog states the wider rule | Kept |
+| `SlowHostScenarioTest` runs packet loss and starvation on shared nodes only | **Less strict, and the system was not fixed.** With one replica per node, uniform loss gives a false verdict in CI's seed. The other four cases pass in it | Open. See [slow-hosts.md](slow-hosts.md) |
+| Refusals removed from `ParserTest`, `unsupported.txt`, `ExecutionTest` and `TransactionTest` | Those statements now run | Kept |
+
+## Exclusions of the differential test
+
+Each was reproduced on MySQL 8.4.2, beside a form that must give the same result.
+
+| Exclusion | MySQL | Verdict |
+|---|---|---|
+| A row comparison over a `LEFT JOIN` | `(a.n, b.s) < (7, 'a')` is 1 in the select list, and drops that row in `WHERE` | Its defect |
+| 2^64 - 1 in a mixed list | `n IN (18446744073709551615, 2.5)` is 1 for -1, and the same with `OR` is 0 | Its defect |
+| A fraction equal to a joined key | `ON b.k1 = -0.5` joins a row for which it selects `b.k1 = -0.5` as 0 | Its defect |
+| `<=>` with irregular date text | Returns a row for which it selects the other condition as 0 | Its defect |
+| A lengthening `REPLACE` | `REPLACE('aaa' in a column, 'a', 'bc')` is `bcb` with `DISTINCT` | Its defect |
+| `AVG(YEAR(d) + ?)` | 99999.9999 instead of 10002023, with `GROUP BY`, a `DISTINCT` aggregate and a sort. Right in the simpler forms | Its defect. Narrowed to grouped statements |
+| `COUNT(?)` | 0 in a grouped join with a `DISTINCT` aggregate. Right in the forms tried without one | Its defect. Narrowed to statements with such an aggregate |
+| `CAST(? AS TIME)` of `'1.005'` | 0, unlike the literal | Its defect |
+| `MD5` and `SHA1` of `GREATEST` | The digest of the other operand | Its defect |
+| Widened: an unsigned parameter of `DIV` in a filter | Error 1690 with `id + 0 = 2`, and a row with `id = 2` | Depends on the plan |
+| Widened: `AVG(ROUND(x, ?))` in groups | 13.0066666660000000 with an index, and 13.0066666666666667 without | Depends on the plan |
+| `INTERSECT` and `EXCEPT` in subqueries | `k IN (SELECT ... INTERSECT SELECT ...)` accepts a value that only the left side has | Its defect. `nested.txt` checks three such statements against rows derived from the definitions, and `queries.txt` three that MySQL gets right |
+| Seed 6 of `NestedQueryIT`, which CI leaves out | `WITH ROLLUP` over two keys and one row gives one row instead of three | Its defect |
+| Subqueries in a lateral table; a row `NOT IN` over a common table | **Not reproduced**: it is right in four simple cases | Still excluded from the generator. `queries.txt` compares those cases |
+
+## What the first whole run found
+
+| Failure | Cause |
+|---|---|
+| A resumed export had 4,114 rows instead of 4,000 | A bug. The kill fell between a file's renaming and the write of the state, and the upgrade from format version 1 deleted only recorded files. The test now always leaves such a file |
+| `SessionTokenTest`, inside Connector/J | The driver references listeners weakly, and the test's was collected |
+| `ShellIT` | It sent an emoji in `utf8mb3`, which MySQL refuses too |
+| `CompatibilityIT` | It expected error 1235 for a join across shards. It now checks the joined rows |
+
+Wrong guess: that the router's check of four-byte text only repeated the binder's. The binder never marked a literal of a prepared statement, because it got the
+connection's collation in its `utf8mb4` form. It now gets the `utf8mb3` one, and the router's copy is deleted.

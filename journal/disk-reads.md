@@ -1,0 +1,40 @@
+# Reads that miss memory
+
+**Problem.** A node read RocksDB and old log entries on its event loop. With one disk capped at 50 IOPS, 65% of its site's point reads timed out,
+and rows in memory and heartbeats waited too.
+
+A program reads recent versions, locks and in-doubt rows, which belong to the loop, so it cannot simply move to another thread.
+
+| Option | Result |
+|---|---|
+| Run the program on a thread, against a frozen view | Needs a copy of the history for each read. Chosen only for retained snapshots, which have one |
+| On a miss, warm the block cache and run again | Rejected on paper: no progress if the cache drops the block first, and quadratic for an index scan or a bulk write |
+| Treat a missed key as absent, and collect all misses in one run | Rejected on paper: a primary would take gap and insert locks for rows that exist |
+| Load into the request; for a scan or many keys, by a dry run on the engine alone | Chosen. The engine is 7 s old, so a dry run reads nearly the same keys |
+
+`ColdDataIT` reads 5,000 cold rows through an index in at most 40 loads. A dry run that ends early, as on a duplicate that was deleted since, leaves
+one key per round; a request gives up after 30 s of loads.
+
+**Loaded rows age.** An eviction can write a key to the engine and drop its version while a load is in flight. Holding evictions back would let a slow disk
+stall applying. Instead a request marks the list of evictions, and lays the later ones over its rows. Without that overlay, seed 7 fails `AtomicVisibility`.
+
+**The queue.** A read from the page cache costs less than waking a thread, so reads go in batches of about 0.5 ms. A disk serves reads and the log's syncs
+from one queue, so a read of over 20 ms halves the threads. Refusing by an estimated wait was dropped on paper, since one pause distorts the estimate; waits are counted in
+timer ticks instead. Those constants were not tuned on real disks.
+
+## Cost of a miss
+
+`perf` on one node of 2 shards, with 100 MB of table files in the page cache, 16 MiB of block cache and 32 MiB of row cache. `bench --keys uniform`
+sent 6,000 reads/s, and 48% of them missed. One run each on a busy machine, so only the shares mean anything.
+
+| Share of the node's CPU | `get` in the cache tier | `keyMayExist` after a recent miss |
+|---|---|---|
+| Finding out on the loop | 16.4%, of which 7.3% built the native exception | 12.3% |
+| The load itself, on another thread | 17.6%, of which 2.1% is `pread` in the second run | 17.9% |
+
+I expected the hand-over between threads to dominate. The largest avoidable cost was RocksJava's exception for `Incomplete`. `keyMayExist` has none, but it reports an
+error as an absent key, so those answers are confirmed by `get`. That doubles the cost of an absent key, so an engine uses it only for 8 reads after a miss.
+What remains is RocksDB's search, which a miss does twice. Skipping the first would make block cache hits queue behind misses.
+
+With `fault slow-disk --delay 50ms` on both nodes of the clients' site, for about 18 of 30 s at 2,000 reads/s and a 2 ms link, the nodes refused 965 loads. No client's read was refused or
+failed, and the point reads' p99 was 8 ms and their p99.9 182 ms.

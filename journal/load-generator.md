@@ -1,0 +1,47 @@
+# The load generator
+
+The first generator had one JDBC connection and virtual thread per client, and separate connections for each class of request. It cost 128 µs of CPU per read, as much
+as the servers, and no read ever followed a write on its connection, which hid the waits that a token causes.
+
+All figures below are single runs on a 32-core machine that other work kept at a load average of 40 to 75. They rank nothing finer than a factor of 1.5.
+
+## The client
+
+Netty event loops run a small MySQL client with one statement in flight per connection. Pipelining would share system calls between requests, but no driver does it,
+and it would make the routers look cheaper too.
+
+| Reads/s | Generator CPU per read |
+|---|---|
+| 40,000 to 45,000 | 37 to 43 µs |
+| 90,000 | 34 µs |
+
+The aim was 20 µs, and was missed here. At 40,000 reads/s, 64% of the time was in the kernel and 28% in compiled Java. `send` alone took 49%: on loopback it also delivers the packet, and wakes
+the router (18%). The mix needs about 1.25 round trips per read. The Java profile is flat, with no method above 7%, so checking every answer is not what costs.
+
+A loop whose next arrival is within 100 µs sleeps that long instead of waking for each arrival and answer. Sleeps of 0, 100 and 400 µs gave 32 and 95, 39 and 30, and
+25 and 38 µs per read at 45,000 reads/s, with the cluster starved of CPU and seconds behind. That shows no gain for the sleep by itself; it needs a quiet machine.
+
+## The pool
+
+| Choice | Why |
+|---|---|
+| Most recently used connection first | HikariCP does so. In arrival order, a connection of a large pool idles until the site cut has passed its token, which hides the wait again |
+| A point read after a write is its own class | It is 7% of point reads, and would otherwise decide their p99 |
+| Strong reads and a scenario's probes keep their own pools | The first need a session setting. The others measure whether the servers isolate shards, not whether a pool is exhausted |
+| Each site has its own threads | A lost site's TLS handshakes must not delay the survivors' requests inside the generator |
+
+The shared pool showed a new cost at once. In the second of a site or node loss, reads without a token had a p99 of 815 to 918 ms in the surviving sites (6 shards, 1,500 to 2,000 reads/s).
+
+## Any key at any router
+
+With several client machines, each used to read only the keys that it writes, so a site's routers cached a third of the keys. Now every machine reads every key. The price is that
+only the owner can check a row's staleness and upper bound. Exchanging acknowledgements between machines would need synchronized clocks and a network protocol; `--read-keys owned` keeps the full check instead.
+
+## Loading
+
+| Batches, 256 shards, 1 million buyers | Time | Server CPU |
+|---|---|---|
+| 8,000 consecutive keys, so 31 rows on each shard; 12 connections | 33 s | 252 s |
+| About 1,000 rows of one shard; 48 connections | 14 s | 159 s |
+
+The two changes were not measured apart. Another 4 million buyers took 51 s, or 157,000 rows/s, while the generator used about half a core. 60 million were not loaded.

@@ -1,0 +1,34 @@
+# Failures that only 100,000 seeds show
+
+At f946650c, 6 of 100,000 full-cluster seeds failed. A seed replays only on its commit.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 70740, 56068 | A wrong answer. A replica that follows the same primary again restarts its match index, but kept the pending closed position, and so read past entries that it had not listed | That position counts only while the match index covers it |
+| 10083 | An autocommit batch with a continuation was confirmed by a request without works, but with a commit id | Such a request does not end the transaction |
+| 28894 | A participant without locks changed links, and stayed open on the primary | A rollback on the previous link |
+| 80905 | A replica missed the release of a cut, and asked its source for 30 s | It stops when the source reports the release |
+| 53547 | 368,000 deadlock probe messages in a second, for 1,566 probes and 77 holders | See below |
+
+The first guess for the wrong answer was a repeated Append. It was wrong: within one `Follower` the match index only rises.
+
+## Probes
+
+Each option was switched on at second 57 of seed 53547, so that the run up to the overload stayed the same.
+
+| Option | Result |
+|---|---|
+| None | Fails |
+| A wait remembers 1,024 probes instead of 64 | Passes; 1,856,000 events in 119 s |
+| A probe goes to each blocker's router once | Passes; 1,616,000 events in 102 s |
+| Both | Passes; 1,658,000 events in 108 s |
+
+The code has both, with 256 probes to limit memory. That raises the load at which probes multiply, and does not bound their number.
+
+## Later runs
+
+- Of 96,666 seeds above 100,000, before the probe fix, two failed by probes. In seed 149442 a lock queue was still draining after 30 s.
+  All three pass after the fix, but it changes their schedules.
+- Seed 679 lost three replicas of a shard. The fault injector did not count a checksum error that was still on its way from a slow flush.
+- Seed 49451 still fails: a move to a slow node waits 30 s for readiness and 5 s for the handover. A readiness timeout of 20 s broke
+  `MembershipTest.learnerThatStopsAnsweringIsNotPromoted`, and was dropped.

@@ -1,0 +1,60 @@
+# Cut links, slow hosts and the pace of catch-up
+
+**Problem.** A primary stayed where it was as long as it had a quorum. With two sites cut from each other, one side could not write. A host
+with a slow disk or link kept its primaries. A rebuild at a fixed 16 MiB/s per follower filled a narrow link's queue for seconds.
+
+All three need a view of node-to-node links that Raft's messages do not give: followers never talk to each other, and a node without primaries
+measures nothing. So each node sends each peer node one report per interval, which echoes the peer's last one. That gives a round trip, a
+two-way proof of the link, and the peer's own delay, with no cost per shard. Numbers are simulated unless they say otherwise.
+
+## Reachability
+
+| Option | Result |
+|---|---|
+| "The connection is open" | Not built. It lags by 2 s, so after a site loss a follower would look better connected for that long |
+| Only a new echo proves the link | Two reports can fall between two of the peer's. After a site loss, two nodes then noticed it over 1.25 s apart, and the primary moved for nothing |
+| **A repeated echo counts if it is at most an interval old (chosen)** | No such move in `FailoverTest` or `SiteLinkScenarioTest` |
+
+When a site returns, nodes reconnect at different times, so an advantage that appears long after the loss must last 4 s instead of 1.25 s.
+A lossy peer is lost by each node at other times, so a peer that reports itself slow counts as reachable for all.
+
+## Slow hosts
+
+Absolute limits would shuffle primaries in a cluster that is overloaded everywhere, so a node compares itself with its peers. A node's
+round trips are compared with the least seen on each link, not with other links: a distant site is not a slow host.
+
+A seed with replica moves found a node that stayed slow for good: a suspension had shortened one measured round trip to zero, which became
+the base of its links. Only three samples in a row now lower the base.
+
+Packet loss was the hard case. With 20% of messages held for 200 ms, a symmetric moving average missed the host in 4.5 s with one replica
+per node, and with shared nodes it declared the host recovered once it had no primaries and so little traffic (primaries moved twice more). The
+average now falls half as fast as it rises, and a slow node judges its recovery by the mean of its links instead of the median.
+
+On real processes (6 shards, 1,000 reads/s, a busy shared machine, one run each), a node with a disk delay of 200 ms had no primary after 2.6 s.
+Every shard had saved a write 2.7 s after a cut in both directions, 3.1 s after a one-way cut, and 2.4 s after a link began to flap.
+
+That slower fall had a price which I found late: one pause of 300 ms kept the average high for over 1.6 s, and cost a node its primaries. An interval now
+counts only if it has a high sample of its own. A real node that shared one core with 16 busy loops lost its primaries to timeouts within 4.3 s, but was declared slow
+only after 7.8 s, because each late check counted for two intervals at most. Late checks in a row now count in full.
+
+Nodes with one replica at first reported every 400 ms, to save idle work, and failed a scenario in five of eight seeds. All nodes now use 200 ms. Shared nodes pass
+every scenario in ten seeds of ten. With one replica per node, disk and delay pass in all ten too, but three kinds of failure remain, so CI runs loss and starvation on shared nodes only:
+
+| Failure with one replica per node | Seeds of ten |
+|---|---|
+| A host with 20% loss still had its primary after 4.5 s | 1 |
+| One node was declared slow while all had 20% loss | 1 |
+| One further move after a starved host lost its role. In the seed that I traced, the successor lacked three entries, so the handover became an election, and failback followed | 5 |
+
+## Catch-up
+
+A window of unacknowledged bytes would bound the queue best, but acknowledgements wait for fsyncs and belong to 200 separate replicas. The pacer
+is a rate per peer node, steered by the round trip of the reports, as in LEDBAT. Snapshot chunks travel in parts of 64 KiB.
+
+| Link | Data | Minimum | Measured | Longest queue |
+|---|---|---|---|---|
+| 20 Mbit/s | 24 MiB of log | 10.1 s | 15.6 s | 262 ms |
+| 20 Mbit/s | 24 MiB snapshot | 10.1 s | 13.6 s | 283 ms |
+| 100 Mbit/s | 96 MiB snapshot | 8.1 s | 12.9 s | 125 ms |
+
+The price is the slow start: 12.5 MiB on an unlimited link took 3.8 s instead of 0.2 s. These runs had reports every 400 ms.

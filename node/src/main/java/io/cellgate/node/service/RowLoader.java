@@ -1,0 +1,114 @@
+package io.cellgate.node.service;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardView;
+import io.cellgate.node.state.Suspension;
+import io.cellgate.storage.CacheMissException;
+import io.cellgate.storage.LoadedRows;
+import io.cellgate.storage.VersionStore;
+import io.cellgate.transport.protocol.Reply;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the programs of one request, and loads what they miss in memory off the event loop. See
+ * journal/disk-reads.md.
+ */
+public final class RowLoader {
+  /** How long a read may queue for the disk if it is cheap to send it elsewhere. */
+  public static final long SHORT_WAIT_NANOS = MILLISECONDS.toNanos(40);
+
+  public static final long LONG_WAIT_NANOS = SECONDS.toNanos(2);
+
+  /** Enough for a table's guard, a unique index entry and its row. */
+  private static final int MAX_SINGLE_KEY_LOADS = 3;
+
+  private static final long MAX_TOTAL_NANOS = SECONDS.toNanos(30);
+
+  private final NodeContext context;
+
+  /** Null while another thread has them. */
+  private @Nullable LoadedRows rows;
+
+  private int loadCount;
+  private long totalNanos;
+
+  public RowLoader(NodeContext context) {
+    this.context = context;
+  }
+
+  /** Does {@link ProgramRunner#run} with the rows that were loaded. */
+  public Reply run(ShardRequest work, ShardView view) {
+    VersionStore versions = context.state().getVersions();
+    if (rows == null || !versions.useLoadedRows(rows)) {
+      rows = null;
+      return context.programs().run(work, view);
+    }
+    try {
+      return context.programs().run(work, view);
+    } finally {
+      versions.dropLoadedRows();
+    }
+  }
+
+  /** Returns whether {@link #load} would read only the key of {@code miss}. */
+  public boolean isSingleKeyLoad(Suspension.OnDisk miss) {
+    return miss.getRead() instanceof CacheMissException.Get && loadCount < MAX_SINGLE_KEY_LOADS;
+  }
+
+  /**
+   * Loads what {@code miss} lacks. For a scan, or after several keys, it first runs {@code works}
+   * on the engine's older state. That reads nearly all that they need, in one round.
+   */
+  public void load(
+      List<ShardRequest> works,
+      Suspension.OnDisk miss,
+      long maxWaitNanos,
+      Runnable onLoaded,
+      Consumer<Reply> onRefused) {
+    ReplicaScope scope = context.loop();
+    Runnable refusal = () -> onRefused.accept(createRefusal(context));
+    if (totalNanos > MAX_TOTAL_NANOS) {
+      scope.execute(refusal);
+      return;
+    }
+    LoadedRows target = rows == null ? context.state().getVersions().createLoadedRows() : rows;
+    ProgramRunner dryRunner =
+        isSingleKeyLoad(miss) ? null : context.programs().createWithEmptyCache();
+    long startNanoTime = scope.nanoTime();
+    rows = null;
+    loadCount++;
+    scope.readDisk(
+        dryRunner == null ? scope.getBudgets().pointReads() : scope.getBudgets().bulkReads(),
+        maxWaitNanos,
+        () -> {
+          if (dryRunner != null) {
+            works.forEach(work -> dryRunner.runWithoutResult(work, new DryRunView(target)));
+          }
+          target.load(miss.getRead());
+          return target;
+        },
+        loaded -> {
+          rows = loaded;
+          totalNanos += scope.nanoTime() - startNanoTime;
+          onLoaded.run();
+        },
+        refusal);
+  }
+
+  /** Frees the rows, before a wait that can be long. */
+  public void discardRows() {
+    rows = null;
+  }
+
+  public static Reply createRefusal(NodeContext context) {
+    return new Reply.Failed(
+        ClusterError.OVERLOADED,
+        "Refused: the disk of node " + context.spec().nodeId() + " is overloaded");
+  }
+}

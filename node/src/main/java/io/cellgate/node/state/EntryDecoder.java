@@ -1,0 +1,113 @@
+package io.cellgate.node.state;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.ShardConfiguration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns log entries into commands, and does so off the event loop for a large one. A primary skips
+ * the commands that it has encoded itself. See journal/large-transactions.md.
+ */
+public final class EntryDecoder {
+  /** Runs {@code work} on another thread, and then {@code callback} on the event loop. */
+  @FunctionalInterface
+  public interface BackgroundExecutor {
+    void execute(Supplier<Decoded> work, Consumer<Decoded> callback);
+  }
+
+  /**
+   * The content of an entry.
+   *
+   * @param command null for an empty entry or a configuration
+   * @param prepareRecord what the engine stores of a PREPARE, or null for any other entry
+   */
+  public record Decoded(@Nullable Command command, byte @Nullable [] prepareRecord) {}
+
+  private record AppendedCommand(EntryId entry, Command command) {}
+
+  private static final Decoded EMPTY = new Decoded(null, null);
+
+  private final long maxInlineBytes;
+  private final BackgroundExecutor executor;
+  private final Deque<AppendedCommand> appendedCommands = new ArrayDeque<>(0);
+  private Fragments fragments = new Fragments();
+  private @Nullable Command lastCommand;
+
+  public EntryDecoder(long maxInlineBytes, BackgroundExecutor executor) {
+    this.maxInlineBytes = maxInlineBytes;
+    this.executor = executor;
+  }
+
+  /** Notes that this replica has appended {@code command}, whose last entry is {@code entry}. */
+  public void recordAppend(EntryId entry, Command command) {
+    appendedCommands.addLast(new AppendedCommand(entry, command));
+  }
+
+  /** Returns the command that was decoded last, and null until there is another. */
+  public @Nullable Command pollLastCommand() {
+    Command command = lastCommand;
+    lastCommand = null;
+    return command;
+  }
+
+  void reset() {
+    fragments = new Fragments();
+    appendedCommands.clear();
+  }
+
+  /**
+   * Takes the next entry. Returns false if it is a fragment after which more must follow, and
+   * otherwise runs {@code onDecoded}, now or later.
+   */
+  boolean decodeEntry(LogEntry entry, Consumer<Decoded> onDecoded) {
+    Consumer<Decoded> callback = onDecoded.andThen(decoded -> lastCommand = decoded.command());
+    Command knownCommand = removeAppendedCommand(entry);
+    List<byte[]> payloads = fragments.add(entry.payload());
+    if (payloads == null) {
+      return false;
+    }
+    if (entry.payload().length == 0 || ShardConfiguration.isEntry(entry.payload())) {
+      callback.accept(EMPTY);
+    } else if (knownCommand != null && !(knownCommand instanceof Command.Prepare)) {
+      callback.accept(new Decoded(knownCommand, null));
+    } else if ((long) payloads.size() * payloads.getFirst().length <= maxInlineBytes) {
+      callback.accept(decodePayloads(entry.position(), payloads, knownCommand));
+    } else {
+      executor.execute(() -> decodePayloads(entry.position(), payloads, knownCommand), callback);
+    }
+    return true;
+  }
+
+  /** Another primary can have replaced an appended entry, so the whole id must match. */
+  private @Nullable Command removeAppendedCommand(LogEntry entry) {
+    while (!appendedCommands.isEmpty()
+        && (appendedCommands.getFirst().entry().index() <= entry.index()
+            || appendedCommands.getFirst().entry().term() < entry.term())) {
+      AppendedCommand appended = appendedCommands.removeFirst();
+      if (appended.entry().equals(entry.getId())) {
+        return appended.command();
+      }
+    }
+    return null;
+  }
+
+  private static Decoded decodePayloads(
+      long position, List<byte[]> payloads, @Nullable Command knownCommand) {
+    byte[] payload = Fragments.join(payloads);
+    Command command =
+        knownCommand == null ? Command.readFrom(new ByteReader(payload)) : knownCommand;
+    if (!(command instanceof Command.Prepare)) {
+      return new Decoded(command, null);
+    }
+    ByteWriter record = new ByteWriter(Long.BYTES + payload.length);
+    return new Decoded(command, record.writeLong(position).writeRaw(payload).getBuffer());
+  }
+}

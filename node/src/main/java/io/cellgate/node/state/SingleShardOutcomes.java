@@ -1,0 +1,80 @@
+package io.cellgate.node.state;
+
+import io.cellgate.core.collection.LongRowDeque;
+import io.cellgate.transport.protocol.Reply.Outcome;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's recent single-shard commits in log order. Every write adds one and few are ever found,
+ * so they have no index: a commit is above its id's position, which ends the search.
+ */
+final class SingleShardOutcomes {
+  private static final int COMMIT_POSITION = 0;
+  private static final int ID_POSITION = 1;
+  private static final int ID_NONCE = 2;
+
+  /** The output of the commits from {@code firstPosition} up to the next run. */
+  private record OutputRun(long firstPosition, byte[] output) {}
+
+  private final LongRowDeque commits = new LongRowDeque(3);
+  private final Deque<OutputRun> outputs = new ArrayDeque<>();
+  private long floor;
+
+  SingleShardOutcomes(long floor) {
+    this.floor = floor;
+  }
+
+  /** Returns a position above which no commit is missing. */
+  long getFloor() {
+    return floor;
+  }
+
+  void add(TransactionId id, long position, byte[] output) {
+    int row = commits.addLast();
+    commits.set(row, COMMIT_POSITION, position);
+    commits.set(row, ID_POSITION, id.position());
+    commits.set(row, ID_NONCE, id.nonce());
+    if (outputs.isEmpty() || !Arrays.equals(outputs.getLast().output(), output)) {
+      outputs.addLast(new OutputRun(position, output));
+    }
+  }
+
+  @Nullable Outcome find(TransactionId id) {
+    for (int row = commits.getSize() - 1; row >= 0; row--) {
+      long position = commits.get(row, COMMIT_POSITION);
+      if (position < id.position()) {
+        break;
+      }
+      if (commits.get(row, ID_NONCE) == id.nonce()
+          && commits.get(row, ID_POSITION) == id.position()) {
+        return new Outcome(Outcome.State.COMMITTED, position, getOutput(position));
+      }
+    }
+    return null;
+  }
+
+  void expireBelow(long position) {
+    while (!commits.isEmpty() && commits.get(0, COMMIT_POSITION) < position) {
+      floor = commits.get(0, COMMIT_POSITION);
+      commits.removeFirst();
+      OutputRun first = outputs.removeFirst();
+      if (!commits.isEmpty()
+          && (outputs.isEmpty()
+              || outputs.getFirst().firstPosition() > commits.get(0, COMMIT_POSITION))) {
+        outputs.addFirst(first);
+      }
+    }
+  }
+
+  private byte[] getOutput(long position) {
+    return outputs.reversed().stream()
+        .filter(run -> run.firstPosition() <= position)
+        .findFirst()
+        .orElseThrow()
+        .output();
+  }
+}

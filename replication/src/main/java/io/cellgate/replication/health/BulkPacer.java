@@ -1,0 +1,89 @@
+package io.cellgate.replication.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Paces a node's snapshots and old entries to one peer node. The rate rises until the link's round
+ * trip does, and then falls, so that heartbeats and new entries find short queues. See
+ * journal/slow-hosts.md.
+ */
+public final class BulkPacer {
+  /** A message of this size occupies a link of 20 Mbit/s for 26 ms. */
+  public static final int MAX_MESSAGE_BYTES = 64 << 10;
+
+  private static final double MIN_BYTES_PER_SECOND = 128 << 10;
+  private static final double INITIAL_BYTES_PER_SECOND = 256 << 10;
+  private static final double MAX_BYTES_PER_SECOND = 1 << 30;
+  private static final double FAST_GROWTH = 1.5;
+  private static final double SLOW_GROWTH = 1.06;
+  private static final double BACKOFF = 0.7;
+  private static final long TARGET_QUEUE_NANOS = MILLISECONDS.toNanos(50);
+  private static final long BURST_NANOS = MILLISECONDS.toNanos(20);
+
+  /** The time for which the least round trip, the last congestion and an unused rate are kept. */
+  private static final long WINDOW_NANOS = SECONDS.toNanos(5);
+
+  private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+  private long nextSendTime;
+  private long lastSendTime;
+  private long slowGrowthEnd;
+  private boolean limited;
+  private long windowEnd;
+  private long minRoundTripNanos = Long.MAX_VALUE;
+  private long previousMinRoundTripNanos = Long.MAX_VALUE;
+  private long previousQueueNanos;
+
+  public BulkPacer(long now) {
+    nextSendTime = now;
+    lastSendTime = now;
+    slowGrowthEnd = now;
+    windowEnd = now;
+  }
+
+  /** Returns how long a sender that has data must wait before it asks again, or 0. */
+  public long getWaitNanos(long now) {
+    long waitNanos = nextSendTime - now;
+    limited |= waitNanos > 0;
+    return waitNanos > 0 ? Math.max(waitNanos, BURST_NANOS / 2) : 0;
+  }
+
+  /** Counts {@code bytes} as sent. A negative value returns them. */
+  public void recordSend(long bytes, long now) {
+    if (bytes > 0) {
+      lastSendTime = now;
+    }
+    nextSendTime =
+        Math.max(nextSendTime, now - BURST_NANOS) + (long) (bytes * 1e9 / bytesPerSecond);
+  }
+
+  /** {@code loopDelayNanos} is the part of a round trip that busy event loops usually add. */
+  void recordRoundTrip(long roundTripNanos, long loopDelayNanos, long now) {
+    if (now >= windowEnd) {
+      windowEnd = now + WINDOW_NANOS;
+      previousMinRoundTripNanos = minRoundTripNanos;
+      minRoundTripNanos = Long.MAX_VALUE;
+    }
+    minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
+    long queueNanos =
+        roundTripNanos - Math.min(minRoundTripNanos, previousMinRoundTripNanos) - loopDelayNanos;
+    if (now - lastSendTime > WINDOW_NANOS) {
+      bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+    } else if (queueNanos > TARGET_QUEUE_NANOS) {
+      // One long round trip may be a pause, and a queue that already shrinks needs no lower rate.
+      if (previousQueueNanos > TARGET_QUEUE_NANOS / 2 && queueNanos > previousQueueNanos * 3 / 4) {
+        scaleRate(BACKOFF);
+        slowGrowthEnd = now + 4 * WINDOW_NANOS;
+      }
+    } else if (limited && queueNanos < TARGET_QUEUE_NANOS / 2) {
+      scaleRate(now < slowGrowthEnd ? SLOW_GROWTH : FAST_GROWTH);
+    }
+    previousQueueNanos = queueNanos;
+    limited = false;
+  }
+
+  private void scaleRate(double factor) {
+    bytesPerSecond =
+        Math.clamp(bytesPerSecond * factor, MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
+  }
+}

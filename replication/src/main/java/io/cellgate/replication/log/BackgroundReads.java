@@ -1,0 +1,61 @@
+package io.cellgate.replication.log;
+
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.replication.LogEntry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Reads a node's old log entries off the event loop, a few at a time and in order of arrival. Each
+ * {@link EntryReader} has at most one read here, which bounds the queue.
+ */
+final class BackgroundReads {
+  private static final int MAX_THREADS = 4;
+
+  private record Read(List<Extent> extents, Consumer<List<LogEntry>> callback) {}
+
+  private final EventLoop loop;
+  private final SegmentFiles files;
+  private final Deque<Read> waiting = new ArrayDeque<>();
+  private int threadCount;
+
+  BackgroundReads(EventLoop loop, SegmentFiles files) {
+    this.loop = loop;
+    this.files = files;
+  }
+
+  /** {@code callback} gets no entries if a segment of {@code extents} is deleted meanwhile. */
+  void read(List<Extent> extents, Consumer<List<LogEntry>> callback) {
+    waiting.addLast(new Read(extents, callback));
+    startNextRead();
+  }
+
+  private void startNextRead() {
+    if (threadCount < MAX_THREADS && !waiting.isEmpty()) {
+      Read read = waiting.removeFirst();
+      threadCount++;
+      loop.executeBlocking(
+          () -> readEntries(read.extents()),
+          entries -> {
+            threadCount--;
+            startNextRead();
+            read.callback().accept(entries);
+          });
+    }
+  }
+
+  private List<LogEntry> readEntries(List<Extent> extents) {
+    try {
+      return files.read(extents);
+    } catch (IOException error) {
+      if (extents.stream().anyMatch(extent -> files.isDeleted(extent.address()))) {
+        return List.of();
+      }
+      throw new UncheckedIOException("cannot read the log at " + extents.getFirst(), error);
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.cellgate.router.session;
+
+import static io.cellgate.router.session.Sql.assertFails;
+import static io.cellgate.router.session.Sql.execute;
+import static io.cellgate.router.session.Sql.queryRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.sql.catalog.TableLock;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The LOCK TABLES of a dump file, as seen from another router. */
+class TableLockTest extends SessionFixture {
+  private static final String DUMP_HEADER =
+      "SET @OLD_UNIQUE_CHECKS = 1, @OLD_FOREIGN_KEY_CHECKS = 1, unique_checks = 0, foreign_key_checks = 0";
+
+  private Connection other;
+
+  @BeforeEach
+  void startLoad() throws SQLException {
+    other = server.connect(server.startRouter(SessionLimits.DEFAULT, null));
+    execute(other, "CREATE TABLE notes (id INT PRIMARY KEY)", TOTAL);
+    execute(connection, DUMP_HEADER, "LOCK TABLES stock WRITE", "ALTER TABLE stock DISABLE KEYS");
+    execute(connection, "INSERT INTO stock VALUES (4, 40)");
+  }
+
+  @Test
+  void otherConnectionsCannotUseAPartlyLoadedTable() throws SQLException {
+    assertFails(other, TOTAL, 1027);
+    assertFails(other, INCREMENT, 1027);
+    assertFails(other, "INSERT INTO stock VALUES (9, 90)", 1027);
+    execute(other, DUMP_HEADER, "INSERT INTO notes VALUES (1)");
+    assertFails(other, "LOCK TABLES stock WRITE", 1027);
+
+    execute(connection, "INSERT INTO stock VALUES (5, 50)", "UNLOCK TABLES");
+
+    assertThat(queryRow(other, TOTAL)).isEqualTo("150");
+  }
+
+  @Test
+  void ownerUsesOnlyTheLockedTable() throws SQLException {
+    execute(connection, INCREMENT);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("101");
+    assertFails(connection, "INSERT INTO notes VALUES (1)", 1100);
+  }
+
+  @Test
+  void beginReleasesTheLock() throws SQLException {
+    execute(connection, "BEGIN");
+    assertThat(queryRow(other, TOTAL)).isEqualTo("100");
+  }
+
+  @Test
+  void disconnectReleasesTheLock() throws SQLException {
+    connection.close();
+    TestServer.waitUntil(this::isTableReadable);
+  }
+
+  @Test
+  void expiredLockIsRemovedAndItsOwnerFails() {
+    cluster.advancePosition(TableLock.LEASE.toNanos() + 1000);
+    TestServer.waitUntil(this::isTableReadable);
+    assertFails(connection, "INSERT INTO stock VALUES (5, 50)", 1100);
+  }
+
+  private boolean isTableReadable() {
+    try {
+      return queryRow(other, TOTAL).equals("100");
+    } catch (SQLException e) {
+      assertThat(e.getErrorCode()).isEqualTo(1027);
+      return false;
+    }
+  }
+}

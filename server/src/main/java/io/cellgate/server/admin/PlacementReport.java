@@ -1,0 +1,31 @@
+package io.cellgate.server.admin;
+
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.server.config.PlacementMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a process tells the controller.
+ *
+ * @param map its map, or null if that has the digest of the request
+ * @param isStored whether the map is on its disk
+ * @param acceptsReplicas false for a router, and for a node that is drained or still lacks its map
+ * @param isBusy whether the node is slow, or has just refused reads
+ * @param retiredReplicas those that have left their shards, and still have their data here
+ */
+public record PlacementReport(
+    @Nullable PlacementMap map,
+    boolean isStored,
+    boolean acceptsReplicas,
+    boolean isBusy,
+    List<Integer> primaryShards,
+    List<ReplicaSpec> retiredReplicas,
+    List<Snapshot> snapshots) {
+  /**
+   * A retained snapshot of one replica.
+   *
+   * @param isBound whether its reader, a router's session, finds it on no other replica
+   */
+  public record Snapshot(ReplicaSpec replica, long id, boolean isDurable, boolean isBound) {}
+}

@@ -1,0 +1,90 @@
+package io.cellgate.server.admin;
+
+import io.cellgate.node.NodeStatus;
+import io.cellgate.server.config.Placement;
+import io.cellgate.transport.protocol.RetainedSnapshotStatus;
+import io.cellgate.transport.protocol.SnapshotKind;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Finds what would be lost if some processes stopped now. Drained replicas may stop too. */
+public final class StopCheck {
+  private final Set<String> ids;
+
+  /** All replicas of each shard that has one on those processes. */
+  private final List<List<ClusterStatus.Replica>> shards;
+
+  private StopCheck(Set<String> ids, List<List<ClusterStatus.Replica>> shards) {
+    this.ids = ids;
+    this.shards = shards;
+  }
+
+  public static StopCheck create(Collection<String> ids, ClusterStatus status) {
+    Set<String> idSet = Set.copyOf(ids);
+    return new StopCheck(
+        idSet,
+        status.replicas().stream()
+            .filter(replica -> idSet.contains(replica.node()))
+            .map(ClusterStatus.Replica::shard)
+            .distinct()
+            .map(status::getVoters)
+            .toList());
+  }
+
+  public List<String> findProblems() {
+    return Stream.concat(findLostQuorums().stream(), findLostSnapshots().stream()).toList();
+  }
+
+  public List<String> findLostQuorums() {
+    List<String> problems = new ArrayList<>();
+    for (List<ClusterStatus.Replica> replicas : shards) {
+      long remainingCount =
+          streamRemaining(replicas)
+              .filter(replica -> replica.role() != ClusterStatus.Role.RECOVERING)
+              .count();
+      if (remainingCount < Placement.QUORUM_SIZE) {
+        problems.add(
+            "shard %d would be left with %d replicas in service, and a quorum takes %d"
+                .formatted(replicas.getFirst().shard(), remainingCount, Placement.QUORUM_SIZE));
+      }
+    }
+    return problems;
+  }
+
+  public List<String> findLostSnapshots() {
+    List<String> problems = new ArrayList<>();
+    for (List<ClusterStatus.Replica> replicas : shards) {
+      for (ClusterStatus.Replica replica : replicas) {
+        for (RetainedSnapshotStatus snapshot : getCompleteSnapshots(replica)) {
+          if (ids.contains(replica.node())
+              && streamRemaining(replicas)
+                  .flatMap(other -> getCompleteSnapshots(other).stream())
+                  .noneMatch(held -> held.id() == snapshot.id())) {
+            problems.add(
+                "%s holds cut %016x (%s), which no undrained replica of its shard has"
+                    .formatted(replica.id(), snapshot.id(), snapshot.formatOwner()));
+          }
+        }
+      }
+    }
+    return problems;
+  }
+
+  private Stream<ClusterStatus.Replica> streamRemaining(List<ClusterStatus.Replica> replicas) {
+    return replicas.stream()
+        .filter(replica ->
+            !ids.contains(replica.node()) && replica.state() != null && !replica.draining());
+  }
+
+  private static List<RetainedSnapshotStatus> getCompleteSnapshots(ClusterStatus.Replica replica) {
+    NodeStatus state = replica.state();
+    return state == null
+        ? List.of()
+        : state.retainedSnapshots().stream()
+            .filter(snapshot -> snapshot.durable() || snapshot.kind() != SnapshotKind.EXPORT)
+            .toList();
+  }
+}

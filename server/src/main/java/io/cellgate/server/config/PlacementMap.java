@@ -1,0 +1,121 @@
+package io.cellgate.server.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.ShardConfiguration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that has changed since a cluster was created. Every process stores one. Each entry only
+ * advances, so maps merge in any order, and their exchange needs no quorum. Immutable.
+ *
+ * @param processes by id, those that were added or are removed. An id is never used again
+ * @param shards by shard, the newest configuration that a primary has reported as committed
+ */
+public record PlacementMap(Map<String, Change> processes, Map<Integer, Shard> shards) {
+  public static final PlacementMap EMPTY = new PlacementMap(Map.of(), Map.of());
+
+  /** The life of a process, in order. */
+  public enum State {
+    ACTIVE,
+    LEAVING,
+    REMOVED;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public record Change(ProcessConfig process, State state) {
+    /** Within a generation this address stays, so that a process's own topology file prevails. */
+    Change merge(Change other) {
+      return new Change(
+          other.process.generation() > process.generation() ? other.process : process,
+          other.state.compareTo(state) > 0 ? other.state : state);
+    }
+  }
+
+  /**
+   * A {@link ShardConfiguration}. A forced recovery can lower the version, but raises the epoch.
+   */
+  public record Shard(
+      long recoveryEpoch,
+      long version,
+      List<ReplicaSpec> voters,
+      ShardConfiguration.@Nullable Move move) {
+    private static final long VERSIONS_PER_EPOCH = 1_000_000;
+
+    public static Shard create(long recoveryEpoch, ShardConfiguration configuration) {
+      return new Shard(
+          recoveryEpoch, configuration.version(), configuration.voters(), configuration.move());
+    }
+
+    public ShardConfiguration toConfiguration() {
+      return new ShardConfiguration(version, voters, move);
+    }
+
+    /** Orders a shard's configurations. A replica has the number of the one that added it. */
+    public long computeSerialNumber() {
+      return recoveryEpoch * VERSIONS_PER_EPOCH + version;
+    }
+
+    Shard merge(Shard other) {
+      return other.computeSerialNumber() > computeSerialNumber() ? other : this;
+    }
+  }
+
+  public PlacementMap {
+    processes = Collections.unmodifiableMap(new TreeMap<>(processes));
+    shards = Collections.unmodifiableMap(new TreeMap<>(shards));
+  }
+
+  /** Returns the map that only gives {@code state} to {@code processes}. */
+  public static PlacementMap create(Collection<ProcessConfig> processes, State state) {
+    return new PlacementMap(
+        processes.stream()
+            .collect(Collectors.toMap(ProcessConfig::id, process -> new Change(process, state))),
+        Map.of());
+  }
+
+  public PlacementMap merge(PlacementMap other) {
+    Map<String, Change> newProcesses = new TreeMap<>(processes);
+    other.processes.forEach((id, change) -> newProcesses.merge(id, change, Change::merge));
+    Map<Integer, Shard> newShards = new TreeMap<>(shards);
+    other.shards.forEach((number, shard) -> newShards.merge(number, shard, Shard::merge));
+    return new PlacementMap(newProcesses, newShards);
+  }
+
+  /** Returns the entries that would advance {@code base}. */
+  public PlacementMap subtract(PlacementMap base) {
+    PlacementMap merged = base.merge(this);
+    Map<String, Change> newProcesses = new TreeMap<>(merged.processes);
+    newProcesses.entrySet().removeAll(base.processes.entrySet());
+    Map<Integer, Shard> newShards = new TreeMap<>(merged.shards);
+    newShards.entrySet().removeAll(base.shards.entrySet());
+    return new PlacementMap(newProcesses, newShards);
+  }
+
+  /** Returns a value that two maps share if neither advances the other. */
+  public long computeDigest() {
+    CRC32C checksum = new CRC32C();
+    processes.forEach((id, change) ->
+        checksum.update(
+            (id + " " + change.state() + " " + change.process().generation() + "\n")
+                .getBytes(UTF_8)));
+    shards.forEach((number, shard) ->
+        checksum.update((number + " " + shard.computeSerialNumber() + "\n").getBytes(UTF_8)));
+    return checksum.getValue();
+  }
+}

@@ -1,0 +1,152 @@
+package io.cellgate.server.placement;
+
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.server.admin.AdminRequest;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.PlacementExchange;
+import io.cellgate.server.admin.PlacementReport;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.PlacementMap;
+import io.cellgate.server.config.ProcessConfig;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Spreads the placement map, proposes moves, and ends removals. The node with the primary of shard
+ * 0 runs it. A second one does no harm, since a shard accepts a proposal only for its present
+ * configuration. See journal/placement.md.
+ */
+public final class PlacementController {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PlacementController.class);
+  private static final int MIN_SNAPSHOT_HOLDER_COUNT = 2;
+
+  private final ClusterAdmin admin;
+
+  /** Since when each node has answered no round. A new controller starts these times again. */
+  private final Map<String, Long> downNanoTimes = new HashMap<>();
+
+  private final Set<String> failedIds = new HashSet<>();
+
+  public PlacementController(ClusterAdmin admin) {
+    this.admin = admin;
+  }
+
+  /**
+   * Runs one round, and returns whether work is in progress.
+   *
+   * @param repairsNow whether the nodes that are down count as failed, however briefly
+   */
+  public boolean runRound(boolean repairsNow) {
+    PlacementExchange.Round round = admin.getExchange().exchange(admin.getConfig().getProcessIds());
+    Map<String, PlacementReport> reports = round.reports();
+    recordDowntime(round, repairsNow);
+    if (round.isStoredByMajority()) {
+      deleteRetiredReplicas(round);
+      finishRemovals(round);
+    }
+    ClusterConfig config = admin.getConfig();
+    MoveScheduler scheduler =
+        new MoveScheduler(
+            config,
+            reports,
+            id ->
+                failedIds.contains(id)
+                    ? NodeHealth.FAILED
+                    : NodeHealth.fromReport(reports.get(id)));
+    List<PlacementMap.Shard> proposals = scheduler.chooseProposals();
+    admin.sendRequest(
+        proposals.stream().map(scheduler::getPrimaryNodeId).distinct().toList(),
+        new AdminRequest.StartMoves(proposals));
+    return scheduler.hasMoves() || !config.equals(round.sent());
+  }
+
+  private void recordDowntime(PlacementExchange.Round round, boolean repairsNow) {
+    long now = System.nanoTime();
+    for (ProcessConfig node : round.sent().getNodes()) {
+      if (round.reports().containsKey(node.id())) {
+        downNanoTimes.remove(node.id());
+        failedIds.remove(node.id());
+        continue;
+      }
+      Duration downtime =
+          Duration.ofNanos(now - downNanoTimes.computeIfAbsent(node.id(), _ -> now));
+      if ((repairsNow || downtime.compareTo(round.sent().getSettings().replaceAfter()) >= 0)
+          && failedIds.add(node.id())) {
+        LOGGER.warn(
+            "Rebuilding the replicas of {} elsewhere; it has been down for {} s",
+            node.id(),
+            downtime.toSeconds());
+      }
+    }
+  }
+
+  /**
+   * A node that later loses its disk asks a majority, so it cannot start a deleted replica again.
+   */
+  private void deleteRetiredReplicas(PlacementExchange.Round round) {
+    List<PlacementReport.Snapshot> snapshots =
+        round.reports().values().stream().flatMap(report -> report.snapshots().stream()).toList();
+    List<ReplicaSpec> deletable =
+        round.reports().values().stream()
+            .flatMap(report -> report.retiredReplicas().stream())
+            .filter(round.sent()::isRetired)
+            .filter(replica ->
+                snapshots.stream()
+                    .noneMatch(snapshot ->
+                        snapshot.replica().equals(replica)
+                            && isNeeded(snapshot, snapshots, round.sent())))
+            .toList();
+    admin.sendRequest(
+        deletable.stream().map(ReplicaSpec::nodeId).distinct().toList(),
+        new AdminRequest.DeleteReplicas(
+            deletable.stream().map(ReplicaSpec::id).collect(Collectors.toSet())));
+  }
+
+  private static boolean isNeeded(
+      PlacementReport.Snapshot snapshot, List<PlacementReport.Snapshot> all, ClusterConfig config) {
+    List<ReplicaSpec> voters = config.getShard(snapshot.replica().shard()).voters();
+    return snapshot.isBound()
+        || all.stream()
+                .filter(other ->
+                    other.id() == snapshot.id()
+                        && other.isDurable()
+                        && voters.contains(other.replica()))
+                .count()
+            < MIN_SNAPSHOT_HOLDER_COUNT;
+  }
+
+  private void finishRemovals(PlacementExchange.Round round) {
+    ClusterConfig config = admin.getConfig();
+    List<ProcessConfig> removed =
+        config.getProcesses().stream()
+            .filter(process -> round.sent().getState(process.id()) == PlacementMap.State.LEAVING)
+            .filter(process ->
+                Stream.of(round.sent(), config)
+                    .allMatch(
+                        known -> known.getTopology().getHostedReplicas(process.id()).isEmpty()))
+            .filter(process -> {
+              PlacementReport report = round.reports().get(process.id());
+              // A leaving router stops by itself. Until then, account changes must wait for it.
+              return report == null || (!process.isRouter() && report.retiredReplicas().isEmpty());
+            })
+            .toList();
+    if (!removed.isEmpty()) {
+      List<String> ids = removed.stream().map(ProcessConfig::id).toList();
+      LOGGER.info("Removed {} from the cluster", ids);
+      admin.getView().merge(PlacementMap.create(removed, PlacementMap.State.REMOVED));
+      // Later rounds leave them out.
+      admin
+          .getExchange()
+          .exchange(
+              Stream.concat(admin.getConfig().getProcessIds().stream(), ids.stream()).toList());
+    }
+  }
+}

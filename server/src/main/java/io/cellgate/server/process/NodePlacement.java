@@ -1,0 +1,153 @@
+package io.cellgate.server.process;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.node.Node;
+import io.cellgate.node.Replica;
+import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.server.admin.PlacementReport;
+import io.cellgate.server.admin.PlacementView;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.PlacementMap;
+import io.cellgate.transport.netty.NettyEventLoop;
+import io.cellgate.transport.protocol.RetainedSnapshotStatus;
+import io.cellgate.transport.protocol.SnapshotKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Executes the controller's requests on a node. Methods block, so they run off the event loop. */
+final class NodePlacement {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodePlacement.class);
+  private static final long BUSY_NANOS = SECONDS.toNanos(5);
+
+  private final NettyEventLoop loop;
+  private final Node node;
+  private final HostedReplicas hosted;
+  private final PlacementView view;
+  private final LongAdder readRefusals;
+  private long lastRefusalCount;
+  private long busyEndNanoTime = System.nanoTime();
+
+  /** What one pass over the running replicas finds. */
+  record Survey(
+      Map<Integer, PlacementMap.Shard> primaryShards,
+      List<PlacementReport.Snapshot> snapshots,
+      boolean isSlow) {}
+
+  NodePlacement(ProcessContext context, NettyEventLoop loop, Node node, HostedReplicas hosted) {
+    this.loop = loop;
+    this.node = node;
+    this.hosted = hosted;
+    this.view = context.placement().getView();
+    this.readRefusals = context.counters().getCounter("node_reads_refused_overloaded_total");
+  }
+
+  /** Returns whether this node has the primary of shard 0. */
+  boolean isController() {
+    ReplicaSpec spec = hosted.findStarted(0);
+    return spec != null
+        && loop.callAndWait(() -> {
+          Replica replica = node.getReplicas().get(spec.id());
+          return replica != null && replica.findCommittedConfiguration() != null;
+        });
+  }
+
+  /**
+   * Examines the replicas, and adds the configurations that its primaries have committed to the
+   * view.
+   */
+  Survey surveyReplicas() {
+    List<ReplicaSpec> specs = hosted.listStarted();
+    Survey survey = loop.callAndWait(() -> collectSurvey(specs));
+    ClusterConfig config = view.getConfig();
+    Map<Integer, PlacementMap.Shard> changed = new HashMap<>(survey.primaryShards());
+    changed
+        .entrySet()
+        .removeIf(shard ->
+            shard.getValue().version() == 0
+                && !config.getPlacementMap().shards().containsKey(shard.getKey()));
+    view.merge(new PlacementMap(Map.of(), changed));
+    return survey;
+  }
+
+  PlacementReport createReport(
+      Survey survey, @Nullable PlacementMap map, boolean isStored, boolean isDraining) {
+    long now = System.nanoTime();
+    long refusalCount = readRefusals.sum();
+    if (survey.isSlow() || refusalCount != lastRefusalCount) {
+      lastRefusalCount = refusalCount;
+      busyEndNanoTime = now + BUSY_NANOS;
+    }
+    return new PlacementReport(
+        map,
+        isStored,
+        isStored && !isDraining,
+        now - busyEndNanoTime < 0,
+        List.copyOf(survey.primaryShards().keySet()),
+        hosted.listStarted().stream().filter(view.getConfig()::isRetired).toList(),
+        survey.snapshots());
+  }
+
+  void startMoves(List<PlacementMap.Shard> proposals) {
+    for (PlacementMap.Shard proposal : proposals) {
+      ReplicaSpec spec = hosted.findStarted(proposal.voters().getFirst().shard());
+      if (spec != null) {
+        loop.execute(() -> startMove(spec, proposal));
+      }
+    }
+  }
+
+  void permitDeletion(Set<String> ids) {
+    hosted.permitDeletion(ids);
+  }
+
+  private void startMove(ReplicaSpec spec, PlacementMap.Shard proposal) {
+    Replica replica = node.getReplicas().get(spec.id());
+    if (replica != null
+        && replica.findCommittedConfiguration() != null
+        && replica.getRecoveryEpoch() == proposal.recoveryEpoch()) {
+      String refusal = replica.changeConfiguration(proposal.toConfiguration());
+      if (refusal != null) {
+        LOGGER.debug("Shard {} refused a move: {}", spec.shard(), refusal);
+      }
+    }
+  }
+
+  private Survey collectSurvey(List<ReplicaSpec> specs) {
+    Map<Integer, PlacementMap.Shard> primaryShards = new HashMap<>();
+    List<PlacementReport.Snapshot> snapshots = new ArrayList<>();
+    for (ReplicaSpec spec : specs) {
+      Replica replica = node.getReplicas().get(spec.id());
+      if (replica == null) {
+        continue;
+      }
+      ShardConfiguration configuration = replica.findCommittedConfiguration();
+      if (configuration != null) {
+        primaryShards.put(
+            spec.shard(), PlacementMap.Shard.create(replica.getRecoveryEpoch(), configuration));
+      }
+      for (RetainedSnapshotStatus status : replica.getRetainedSnapshots()) {
+        snapshots.add(
+            new PlacementReport.Snapshot(
+                spec,
+                status.id(),
+                status.durable(),
+                status.kind() == SnapshotKind.SCAN || status.kind() == SnapshotKind.TRANSACTION));
+      }
+    }
+    // Slowness is the node's, so any one replica tells it.
+    boolean isSlow =
+        node.getReplicas().values().stream()
+            .limit(1)
+            .anyMatch(replica -> !replica.getStatus().replication().slowness().isEmpty());
+    return new Survey(primaryShards, snapshots, isSlow);
+  }
+}

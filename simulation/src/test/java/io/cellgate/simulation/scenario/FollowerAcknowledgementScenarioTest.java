@@ -1,0 +1,128 @@
+package io.cellgate.simulation.scenario;
+
+import static io.cellgate.simulation.scenario.ScriptedTransaction.COMMITTED;
+import static io.cellgate.simulation.workload.CounterProgram.Action.INCREMENT;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.IsolationLevel;
+import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.workload.Row;
+import io.cellgate.simulation.workload.SessionPlan.Mode;
+import io.cellgate.simulation.workload.SessionRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commits that a router learns of from a follower in its site. A round trip takes 40 ms. */
+final class FollowerAcknowledgementScenarioTest extends Scenario {
+  private static final int ONE_ROUND_TRIP_MILLIS = 52;
+
+  @BeforeEach
+  void enableFollowerAcknowledgements() {
+    cluster
+        .getGateways()
+        .forEach(gateway -> gateway.cluster().getCommitSubscriptions().setEnabled(true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c"})
+  void singleShardWriteTakesOneRoundTrip(String site) {
+    for (int round = 0; round < 20; round++) {
+      SessionRecord write = run(site, planWrite(round % 2 == 0 ? X : Y));
+
+      assertThat(write.getError()).isNull();
+      assertThat(getDurationMillis(write)).isLessThanOrEqualTo(ONE_ROUND_TRIP_MILLIS);
+    }
+  }
+
+  @Test
+  void crossShardCommitTakesOneRoundTrip() {
+    ScriptedTransaction transaction =
+        new ScriptedTransaction(
+            simulation, getRouter("c").findGateway(), IsolationLevel.REPEATABLE_READ);
+    assertThat(transaction.run(INCREMENT, 0, 0, 1)).isEqualTo("0");
+    transaction.startCommit();
+    runForMillis(ONE_ROUND_TRIP_MILLIS);
+
+    assertThat(transaction.findResult()).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void subscriptionIsRenewedAfterTheFollowersRestart() {
+    run("c", planWrite(X));
+    getNode(0, 4).crash();
+    assertThat(run("c", planWrite(X)).getError()).isNull();
+    heal();
+    runForMillis(5000);
+
+    assertThat(getDurationMillis(run("c", planWrite(X))))
+        .isLessThanOrEqualTo(ONE_ROUND_TRIP_MILLIS);
+  }
+
+  /**
+   * The reader's router has not heard of the write's position, and the primary not of its commit.
+   */
+  @ParameterizedTest
+  @EnumSource(names = {"AUTOCOMMIT", "COMMIT", "STRONG_CUT"})
+  void readSeesAWriteThatItsPrimaryDoesNotKnowToBeCommitted(Mode mode) {
+    run("c", planWrite(X));
+    runForMillis(100);
+    Machine primary = getNode(0, 0).getMachine();
+    Machine reader = getRouter("b").getMachine();
+    addFault(
+        cluster
+            .getNetwork()
+            .partition((from, to) ->
+                to.equals(primary) && !from.getSite().equals("a") && !isRouter(from)));
+    Cancellable readerPartition = cluster.getNetwork().partition((_, to) -> to.equals(reader));
+    getNode(0, 0).advanceClock(MILLISECONDS.toNanos(300));
+    assertThat(run("c", planWrite(X)).getError()).isNull();
+    SessionRecord read = start("b", planRead(mode, X));
+    runForMillis(1);
+    readerPartition.cancel();
+    runForMillis(100);
+    heal();
+    simulation.waitForSessions();
+
+    assertThat(countSeenWrites(read)).containsExactly(2);
+  }
+
+  /** A follower in the primary's site learns of a commit only a round trip after the append. */
+  @Test
+  void readWaitsOnlyForUncommittedEntriesThatWriteItsKey() {
+    Row writtenRow = new Row(0, 1);
+    start("a", planWrite(writtenRow));
+    runForMillis(10);
+    SessionRecord otherRead = start("a", planRead(Mode.STRONG_CUT, X));
+    SessionRecord writtenRead = run("a", planRead(Mode.STRONG_CUT, writtenRow));
+
+    assertThat(countSeenWrites(otherRead)).containsExactly(0);
+    assertThat(getDurationMillis(otherRead)).isLessThan(10);
+    assertThat(countSeenWrites(writtenRead)).containsExactly(1);
+  }
+
+  /** The next primary starts a lease above the last commit, and so could write below this cut. */
+  @Test
+  void readDoesNotPassUncommittedEntriesThatAreALeaseAhead() {
+    addFault(
+        cluster
+            .getNetwork()
+            .partition((from, to) -> from.getSite().equals("a") != to.getSite().equals("a")));
+    runForMillis(1050);
+    long clockPosition =
+        getRouter("a").findGateway().cluster().getMonitor().getClock().getPosition();
+    long token = clockPosition - MILLISECONDS.toNanos(200);
+    SessionRecord read = start("a", planRead(Mode.CUT, X).withToken(token));
+    runForMillis(200);
+
+    assertThat(read.isFinished()).isFalse();
+  }
+
+  private boolean isRouter(Machine machine) {
+    return cluster.getRouters().stream().anyMatch(router -> router.getMachine().equals(machine));
+  }
+}

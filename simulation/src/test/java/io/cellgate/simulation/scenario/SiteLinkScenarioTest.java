@@ -1,0 +1,69 @@
+package io.cellgate.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.simulation.cluster.HostedReplica;
+import io.cellgate.simulation.cluster.Member;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Two sites are cut from each other, and both reach the third. */
+final class SiteLinkScenarioTest extends PrimaryPlacementScenario {
+  private Cancellable blockTraffic(String fromSite, String toSite) {
+    return cluster
+        .getNetwork()
+        .partition((from, to) -> from.getSite().equals(fromSite) && to.getSite().equals(toSite));
+  }
+
+  private void assertPrimariesAreIn(String site) {
+    assertThat(findPrimaries()).allMatch(primary -> primary.getMachine().getSite().equals(site));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, b, c, true", "a, b, c, false", "c, b, a, false"})
+  void primariesMoveToTheThirdSiteAndReturn(
+      String fromSite, String toSite, String thirdSite, boolean bothDirections) {
+    List<HostedReplica> preferred = findPrimaries();
+    addFault(blockTraffic(fromSite, toSite));
+    if (bothDirections) {
+      addFault(blockTraffic(toSite, fromSite));
+    }
+    writeForMillis(4500);
+
+    assertPrimariesAreIn(thirdSite);
+    assertSettled(500);
+    heal();
+    runForMillis(35_000);
+    assertThat(findPrimaries()).isEqualTo(preferred);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 1000", "4000, 8000"})
+  void primariesSettleWhileALinkFlaps(int downMillis, int upMillis) {
+    long electionCount = 0;
+    for (int millis = 0; millis < 60_000; millis += downMillis + upMillis) {
+      Cancellable partition = blockTraffic("a", "b");
+      runForMillis(downMillis);
+      partition.cancel();
+      runForMillis(upMillis);
+      if (millis > 6000) {
+        assertPrimariesAreIn("c");
+        assertThat(countElections()).isEqualTo(electionCount);
+      }
+      electionCount = countElections();
+    }
+  }
+
+  @Test
+  void lostSiteMovesOnlyItsOwnPrimary() {
+    List<HostedReplica> preferred = findPrimaries();
+    cluster.getMembers("b").forEach(Member::losePower);
+    runForMillis(10_000);
+
+    assertThat(cluster.findPrimary(0)).isEqualTo(preferred.get(0));
+    assertThat(cluster.findPrimary(2)).isEqualTo(preferred.get(2));
+  }
+}

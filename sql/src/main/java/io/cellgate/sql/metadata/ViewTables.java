@@ -1,0 +1,74 @@
+package io.cellgate.sql.metadata;
+
+import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.Database;
+import io.cellgate.sql.catalog.View;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Collation;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What SHOW and information_schema say about views. */
+final class ViewTables {
+  private static final int TABLES_COLUMN_COUNT = 21;
+
+  private ViewTables() {}
+
+  /** Returns a row of information_schema.TABLES, most of whose columns are NULL for a view. */
+  static @Nullable Object[] createTableRow(TableDefinition shape) {
+    @Nullable Object[] row =
+        Arrays.copyOf(
+            new Object[] {SchemaTables.CATALOG_NAME, shape.database(), shape.name(), "VIEW"},
+            TABLES_COLUMN_COUNT);
+    row[TABLES_COLUMN_COUNT - 1] = "VIEW";
+    return row;
+  }
+
+  static MetadataTable describeViews(Catalog catalog) {
+    MetadataTable result =
+        new MetadataTable(
+            """
+            TABLE_CATALOG TABLE_SCHEMA TABLE_NAME VIEW_DEFINITION CHECK_OPTION IS_UPDATABLE DEFINER SECURITY_TYPE
+            CHARACTER_SET_CLIENT COLLATION_CONNECTION
+            """);
+    for (Database database : catalog.getDatabases()) {
+      for (View view : catalog.getViews(database.name())) {
+        Collation collation = view.shape().collation();
+        result.addRow(
+            SchemaTables.CATALOG_NAME,
+            database.name(),
+            view.shape().name(),
+            view.queryText(),
+            "NONE",
+            "NO",
+            view.definer() + "@%",
+            "DEFINER",
+            Collation.DEFAULT.getCharacterSet(),
+            collation.getName());
+      }
+    }
+    return result;
+  }
+
+  /** Dump programs cut this text at "ALGORITHM" and "DEFINER", so it has MySQL's layout. */
+  static MetadataTable describeDefinition(View view) {
+    String columnList =
+        view.getColumnNames().stream()
+            .map(CreateStatements::quoteIdentifier)
+            .collect(Collectors.joining(",", " (", ")"));
+    Collation collation = view.shape().collation();
+    return MetadataTable.ofRow(
+        List.of("View", "Create View", "character_set_client", "collation_connection"),
+        view.shape().name(),
+        "CREATE ALGORITHM=UNDEFINED DEFINER=%s@`%%` SQL SECURITY DEFINER VIEW %s%s AS %s"
+            .formatted(
+                CreateStatements.quoteIdentifier(view.definer()),
+                CreateStatements.quoteIdentifier(view.shape().name()),
+                view.hasColumnList() ? columnList : "",
+                view.queryText()),
+        Collation.DEFAULT.getCharacterSet(),
+        collation.getName());
+  }
+}

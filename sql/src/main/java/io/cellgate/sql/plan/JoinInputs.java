@@ -1,0 +1,152 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.sql.ast.TableSource;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Call;
+import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.operator.ConstantRows;
+import io.cellgate.sql.operator.Distinct;
+import io.cellgate.sql.program.SortKey;
+import io.cellgate.sql.type.TypeKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Divides a {@link JoinGroup} into the inputs of the router's joins, and the conditions between
+ * them.
+ */
+final class JoinInputs {
+  final List<JoinInput> inputs = new ArrayList<>();
+  final List<BoundExpression> conjuncts;
+
+  /** The slots of all inputs, and of the rows to which they are joined. */
+  final BitSet varyingSlots;
+
+  private final TreePlanner tree;
+  private final SlotTable slots;
+
+  JoinInputs(JoinGroup group, BitSet startSlots, BitSet requiredSlots, TreePlanner tree) {
+    this.tree = tree;
+    slots = tree.slots;
+    conjuncts = new ArrayList<>(group.filters);
+    varyingSlots = SlotSets.unite(group.getSlots(), startSlots);
+    List<JoinGroup.Member> others = new ArrayList<>();
+    List<ShardJoin> joins = ShardJoin.partitionMembers(group, varyingSlots, slots, true, others);
+    joins.forEach(this::addShardJoin);
+    BitSet readSlots = SlotSets.unite(requiredSlots, group.findReadSlots(slots));
+    others.forEach(member -> addMember(member, readSlots));
+    for (BoundExpression conjunct : List.copyOf(conjuncts)) {
+      if (inputs.size() < Long.SIZE - 1 && slots.findSlots(conjunct).intersects(group.getSlots())) {
+        addSemiJoin(conjunct);
+      }
+    }
+  }
+
+  private void addShardJoin(ShardJoin join) {
+    BitSet joinSlots = join.getSlots();
+    Predicate<BoundExpression> isLocal =
+        conjunct -> ShardJoin.isEvaluable(conjunct, joinSlots, varyingSlots, slots);
+    conjuncts.stream().filter(isLocal).forEach(join.filters()::add);
+    conjuncts.removeIf(isLocal);
+    for (BoundExpression conjunct : conjuncts) {
+      BoundExpression implied =
+          Disjunctions.findImpliedCondition(
+              conjunct, isLocal.and(term -> slots.findSubqueries(term).isEmpty()));
+      if (implied != null) {
+        join.filters().add(implied);
+      }
+    }
+    inputs.add(
+        new JoinInput(
+            new JoinInput.OnShards(join),
+            joinSlots,
+            SlotSets.subtract(slots.findSlots(join.getConditions()), joinSlots),
+            tree.estimates.estimateRows(join),
+            tree.estimates.estimateScanCost(join)));
+  }
+
+  private void addMember(JoinGroup.Member member, BitSet readSlots) {
+    switch (member) {
+      case JoinGroup.Outer(JoinGroup group) ->
+          inputs.add(
+              new JoinInput(
+                  new JoinInput.OuterJoined(group),
+                  group.getSlots(),
+                  group.findOuterSlots(slots),
+                  1,
+                  0));
+      case JoinGroup.Inline(BoundTable table, TableSource.Inline source) -> {
+        var node =
+            new ConstantRows(SlotSets.toArray(table.getSlots()), InlineTables.toValues(source));
+        addRouterInput(
+            new PlannedRows(node, table.getSlots(), source.rows().size()),
+            table.getSlots(),
+            new BitSet());
+      }
+      case JoinGroup.Derived derived -> addDerived(derived, readSlots);
+      case JoinGroup.Stored _ ->
+          throw new IllegalArgumentException("a stored table is in a shard join");
+    }
+  }
+
+  private void addDerived(JoinGroup.Derived derived, BitSet readSlots) {
+    BoundTable table = derived.table();
+    conjuncts.forEach(conjunct -> ConditionPushdown.pushCondition(conjunct, derived));
+    int[] targetSlots = SlotSets.toArray(SlotSets.intersect(table.getSlots(), readSlots));
+    List<BoundExpression> values =
+        Arrays.stream(targetSlots)
+            .mapToObj(slot -> derived.values().get(slot - table.firstSlot()))
+            .toList();
+    BitSet outerSlots = derived.query().outerSlots();
+    PlannedRows rows =
+        tree.planRepeated(
+            outerSlots.intersects(varyingSlots),
+            () -> tree.planInto(derived.query(), values, targetSlots));
+    addRouterInput(rows, table.getSlots(), outerSlots);
+  }
+
+  /**
+   * Turns an uncorrelated IN into a join with the subquery's distinct rows, which can then come
+   * first.
+   */
+  private void addSemiJoin(BoundExpression conjunct) {
+    List<BoundSubquery> subqueries =
+        conjunct instanceof ColumnSlot ? slots.findSubqueries(conjunct) : List.of();
+    List<Call> equalities =
+        subqueries.isEmpty() ? List.of() : subqueries.getFirst().findMembershipEqualities(slots);
+    if (equalities.isEmpty()) {
+      return;
+    }
+    BoundSubquery subquery = subqueries.getFirst();
+    BoundQuery query = subquery.query();
+    // Distinct rounds a quotient to its scale, and a comparison does not.
+    if (query.outputs().stream()
+        .anyMatch(output ->
+            output.type().kind() == TypeKind.DECIMAL && slots.findColumn(output) == null)) {
+      return;
+    }
+    PlannedRows rows = tree.planInto(query, query.outputs(), subquery.outputSlots());
+    List<SortKey> keys = TreePlanner.toKeys(Expressions.getJoinKeys(equalities, 1).expressions());
+    addRouterInput(
+        rows.withNode(new Distinct(rows.node(), keys, subquery.outputSlots())),
+        rows.slots(),
+        new BitSet());
+    varyingSlots.or(rows.slots());
+    conjuncts.remove(conjunct);
+    tree.recordJoinedSubquery(subquery);
+    conjuncts.addAll(equalities);
+  }
+
+  private void addRouterInput(PlannedRows rows, BitSet inputSlots, BitSet outerSlots) {
+    inputs.add(
+        new JoinInput(
+            new JoinInput.InRouter(rows.node()),
+            inputSlots,
+            outerSlots,
+            rows.rowCount(),
+            rows.rowCount()));
+  }
+}

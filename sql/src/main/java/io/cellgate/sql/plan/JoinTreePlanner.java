@@ -1,0 +1,267 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Call;
+import io.cellgate.sql.expression.Operator;
+import io.cellgate.sql.operator.BufferedRows;
+import io.cellgate.sql.operator.HashJoin;
+import io.cellgate.sql.operator.LateralJoin;
+import io.cellgate.sql.operator.LookupJoin;
+import io.cellgate.sql.operator.OuterJoin;
+import io.cellgate.sql.operator.PlanNode;
+import io.cellgate.sql.operator.Sort;
+import io.cellgate.sql.program.SortKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans the operators that join the inputs of a {@link JoinGroup}, one input at a time. */
+final class JoinTreePlanner {
+  /** About how many rows of a join a LIMIT takes. */
+  private static final double LIMIT_ROW_COUNT = 100;
+
+  private final @Nullable PlannedRows start;
+  private final BitSet requiredSlots;
+  private final TreePlanner tree;
+  private final SlotTable slots;
+  private final JoinInputs join;
+
+  /** Those that no operator applies yet. */
+  private final List<BoundExpression> conjuncts;
+
+  private final Deque<JoinOrder.Step> steps = new ArrayDeque<>();
+  private boolean keepsOrder;
+
+  /** If {@code start} is not null, its rows are the first input, which the group can read. */
+  JoinTreePlanner(
+      JoinGroup group, @Nullable PlannedRows start, BitSet requiredSlots, TreePlanner tree) {
+    this.start = start;
+    this.requiredSlots = requiredSlots;
+    this.tree = tree;
+    slots = tree.slots;
+    join = new JoinInputs(group, start == null ? new BitSet() : start.slots(), requiredSlots, tree);
+    conjuncts = join.conjuncts;
+    keepsOrder = start != null && start.isSorted();
+  }
+
+  /** If only the first rows by {@code limitOrder} are needed, the result may have that order. */
+  PlannedRows planJoin(List<SortKey> limitOrder) {
+    JoinOrder order = new JoinOrder(join, tree);
+    PlannedRows rows = start;
+    if (rows == null) {
+      rows = planFirstInput(order, limitOrder);
+    } else {
+      steps.addAll(order.chooseOrderAfter(0, rows.rowCount()));
+    }
+    rows = applyConjuncts(rows);
+    while (!steps.isEmpty()) {
+      JoinOrder.Step step = steps.remove();
+      PlanNode node =
+          step.input().source() instanceof JoinInput.OuterJoined outer
+              ? joinOuter(rows, outer.group())
+              : joinInner(rows, step);
+      rows =
+          applyConjuncts(
+              new PlannedRows(
+                  node,
+                  SlotSets.unite(rows.slots(), step.input().slots()),
+                  step.rowCount(),
+                  keepsOrder));
+    }
+    return rows;
+  }
+
+  private PlannedRows planFirstInput(JoinOrder order, List<SortKey> limitOrder) {
+    List<JoinOrder.Step> cheapest = order.chooseOrder();
+    for (int index = 0; index < join.inputs.size() && !limitOrder.isEmpty(); index++) {
+      JoinInput input = join.inputs.get(index);
+      if (input.source() instanceof JoinInput.OnShards(ShardJoin shards)
+          && limitOrder.stream()
+              .allMatch(key ->
+                  ShardJoin.isEvaluable(
+                      key.expression(), input.slots(), join.varyingSlots, slots))) {
+        PlannedRows sorted =
+            planSortedInput(
+                shards, order.chooseOrderFrom(index), limitOrder, JoinOrder.sumCosts(cheapest));
+        if (sorted != null) {
+          return sorted;
+        }
+      }
+    }
+    steps.addAll(cheapest);
+    JoinOrder.Step first = steps.remove();
+    return new PlannedRows(
+        planInput(first.input(), findReadSlots()), first.input().slots(), first.rowCount());
+  }
+
+  /**
+   * Returns null, and chooses no steps, unless they cost less than {@code maxCost} up to the limit.
+   */
+  private @Nullable PlannedRows planSortedInput(
+      ShardJoin shards, List<JoinOrder.Step> candidate, List<SortKey> limitOrder, double maxCost) {
+    steps.addAll(candidate.subList(1, candidate.size()));
+    PlannedRows rows =
+        new ExchangePlanner(shards, tree)
+            .planRows(
+                ShardQuery.ofRows(shards.findColumns(findReadSlots()), limitOrder, false),
+                List.of(),
+                true);
+    double fraction = Math.min(1, LIMIT_ROW_COUNT / candidate.getLast().rowCount());
+    double cost =
+        fraction * JoinOrder.sumCosts(candidate)
+            + (rows.isSorted() ? 0 : (1 - fraction) * candidate.getFirst().cost());
+    if (cost > maxCost) {
+      steps.clear();
+      return null;
+    }
+    keepsOrder = true;
+    PlanNode node =
+        rows.isSorted()
+            ? rows.node()
+            : new Sort(rows.node(), limitOrder, rows.findLiveSlots(findReadSlots()), List.of());
+    return new PlannedRows(node, rows.slots(), rows.rowCount(), true);
+  }
+
+  private PlanNode planInput(JoinInput input, BitSet readSlots) {
+    if (input.source() instanceof JoinInput.OnShards(ShardJoin shards)) {
+      ShardQuery rows = ShardQuery.ofRows(shards.findColumns(readSlots), List.of(), false);
+      return new ExchangePlanner(shards, tree).planRows(rows, List.of(), false).node();
+    }
+    return ((JoinInput.InRouter) input.source()).node();
+  }
+
+  /**
+   * A subquery that depends on the rows is expensive, so it waits until all joins have removed
+   * theirs.
+   */
+  private PlannedRows applyConjuncts(PlannedRows rows) {
+    List<BoundExpression> ready =
+        conjuncts.stream()
+            .filter(conjunct ->
+                steps.isEmpty()
+                    || ShardJoin.isEvaluable(conjunct, rows.slots(), join.varyingSlots, slots))
+            .toList();
+    conjuncts.removeAll(ready);
+    return tree.addFilters(rows, ready, findReadSlots());
+  }
+
+  /** Returns the slots that the remaining steps and conjuncts, and the caller, read. */
+  private BitSet findReadSlots() {
+    BitSet read = SlotSets.unite(requiredSlots, slots.findSlots(conjuncts));
+    steps.forEach(step -> read.or(step.input().outerSlots()));
+    return read;
+  }
+
+  private PlanNode joinOuter(PlannedRows rows, JoinGroup group) {
+    BitSet readSlots = findReadSlots();
+    int indexSlot = slots.allocateSlot();
+    int[] outerSlots = rows.findLiveSlots(SlotSets.unite(readSlots, group.findOuterSlots(slots)));
+    var batch = new BufferedRows(slots.allocateSlot(), SlotSets.append(outerSlots, indexSlot));
+    PlannedRows batchRows =
+        new PlannedRows(batch, SlotSets.of(batch.slots()), rows.rowCount(), keepsOrder);
+    BitSet matchSlots = SlotSets.unite(readSlots, SlotSets.of(indexSlot));
+    PlannedRows matches =
+        tree.planRepeated(
+            true,
+            () -> new JoinTreePlanner(group, batchRows, matchSlots, tree).planJoin(List.of()));
+    int[] innerSlots = SlotSets.toArray(SlotSets.intersect(group.getSlots(), readSlots));
+    return new OuterJoin(
+        rows.node(), batch, matches.node(), innerSlots, new Object[innerSlots.length], keepsOrder);
+  }
+
+  private PlanNode joinInner(PlannedRows rows, JoinOrder.Step step) {
+    JoinInput input = step.input();
+    if (input.outerSlots().intersects(rows.slots())) {
+      return new LateralJoin(rows.node(), planInput(input, findReadSlots()));
+    }
+    BitSet fetchedSlots = findReadSlots();
+    List<Call> equalities = takeEqualities(rows.slots(), input.slots());
+    BitSet keptSlots = findReadSlots();
+    var left =
+        new HashJoin.Side(
+            rows.node(), Expressions.getJoinKeys(equalities, 0), rows.findLiveSlots(keptSlots));
+    var right =
+        new HashJoin.Side(
+            planInput(input, fetchedSlots),
+            Expressions.getJoinKeys(equalities, 1),
+            SlotSets.toArray(SlotSets.intersect(input.slots(), keptSlots)));
+    HashJoin fullJoin =
+        new HashJoin(
+            left,
+            right,
+            tree.isRepeated() ? SlotSets.toArray(input.outerSlots()) : null,
+            keepsOrder);
+    // The estimate of a batch or of the rows up to a limit says little, and lookups adapt.
+    boolean seeks = start != null || keepsOrder || rows.rowCount() < 2 * step.maxKeyCount();
+    PlanNode lookupJoin =
+        seeks ? planLookupJoin(rows, step, fullJoin, equalities, fetchedSlots) : null;
+    if (lookupJoin != null) {
+      return lookupJoin;
+    }
+    boolean buildsLeft = !tree.isRepeated() && !keepsOrder && rows.rowCount() < input.rowCount();
+    return buildsLeft ? new HashJoin(right, left, null, false) : fullJoin;
+  }
+
+  private @Nullable PlanNode planLookupJoin(
+      PlannedRows rows,
+      JoinOrder.Step step,
+      HashJoin fullJoin,
+      List<Call> equalities,
+      BitSet fetchedSlots) {
+    BoundColumn keyColumn = step.lookupKey() == null ? null : slots.findColumn(step.lookupKey());
+    if (keyColumn == null
+        || !(step.input().source() instanceof JoinInput.OnShards(ShardJoin shards))) {
+      return null;
+    }
+    int keySlot = slots.allocateSlot();
+    ExchangePlanner.Lookup lookup =
+        new ExchangePlanner(shards, tree)
+            .planLookup(shards.findColumns(fetchedSlots), keyColumn.table(), equalities, keySlot);
+    if (lookup == null) {
+      return null;
+    }
+    var batch = new BufferedRows(slots.allocateSlot(), rows.findLiveSlots(fetchedSlots));
+    var batchSide = new HashJoin.Side(batch, fullJoin.probe().keys(), fullJoin.probe().slots());
+    var lookupSide =
+        new HashJoin.Side(lookup.exchange(), fullJoin.build().keys(), fullJoin.build().slots());
+    // Reading all rows would also lock them all.
+    boolean alwaysSeeks = lookup.exchange().query().program().locking();
+    return new LookupJoin(
+        fullJoin,
+        keepsOrder
+            ? new HashJoin(batchSide, lookupSide, null, true)
+            : new HashJoin(lookupSide, batchSide, null, false),
+        batch,
+        Expressions.getJoinKeys(lookup.equalities(), 0),
+        keySlot,
+        alwaysSeeks ? Long.MAX_VALUE : (long) step.maxKeyCount());
+  }
+
+  /** Removes the equalities between the two sides, and returns them with the left operand first. */
+  private List<Call> takeEqualities(BitSet leftSlots, BitSet rightSlots) {
+    List<Call> equalities = new ArrayList<>();
+    conjuncts.removeIf(conjunct -> {
+      if (!Expressions.isHashableEquality(conjunct)) {
+        return false;
+      }
+      for (List<BoundExpression> operands :
+          List.of(conjunct.getOperands(), conjunct.getOperands().reversed())) {
+        if (readsOnly(operands.getFirst(), leftSlots)
+            && readsOnly(operands.getLast(), rightSlots)) {
+          return equalities.add(new Call(Operator.EQUAL, conjunct.type(), operands));
+        }
+      }
+      return false;
+    });
+    return equalities;
+  }
+
+  private boolean readsOnly(BoundExpression operand, BitSet sideSlots) {
+    return SlotSets.containsAll(sideSlots, slots.findSlots(operand))
+        && !operand.isConstant()
+        && slots.findSubqueries(operand).isEmpty();
+  }
+}

@@ -1,0 +1,167 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.Select;
+import io.cellgate.sql.ast.TableSource;
+import io.cellgate.sql.expression.Aggregate;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.operator.Rollup;
+import io.cellgate.sql.program.SortKey;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeKind;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One SELECT, without set operations, after binding. */
+final class QueryBlock implements BoundQuery {
+  final JoinGroup group;
+  final List<BoundExpression> groupKeys;
+  final List<Aggregate> aggregates;
+  final int[] aggregateSlots;
+  final @Nullable Rollup rollup;
+  final @Nullable BoundExpression having;
+  final List<WindowBinder.BoundWindow> windows;
+  final boolean distinct;
+  final List<SortKey> sortKeys;
+  final @Nullable BoundExpression limit;
+  final @Nullable BoundExpression offset;
+
+  private final SlotTable slots;
+  private final boolean hasTables;
+  private final List<BoundExpression> outputs;
+  private final List<ResultColumn> columns;
+  private final BitSet outerSlots;
+
+  /** {@code outerSlots} is filled while this constructor binds names. */
+  QueryBlock(Select select, QueryContext context, BitSet outerSlots) {
+    this.outerSlots = outerSlots;
+    slots = context.slots();
+    hasTables = select.from() != null;
+    distinct = select.distinct();
+    FromBinder from = new FromBinder(select.from(), select.where(), select.lock(), context);
+    group = from.getGroup();
+    SelectList.checkItemCount(Math.max(select.groupBy().size(), select.orderBy().size()));
+    SelectList selectList = new SelectList(select, from, context);
+    AggregateBinder aggregateBinder = selectList.getAggregateBinder();
+    boolean hasRollup = select.extensions().rollup();
+    List<BoundExpression> keys = select.groupBy().stream().map(selectList::bindGroupKey).toList();
+    groupKeys = hasRollup ? keys : keys.stream().distinct().toList();
+    BoundExpression boundHaving =
+        select.having() == null ? null : selectList.bindHaving(select.having(), groupKeys);
+    aggregates = aggregateBinder.getAggregates();
+    boolean isAggregated = isGrouped();
+    List<SortKey> boundKeys = select.orderBy().stream().map(selectList::bindOrderItem).toList();
+    if (isGrouped() && !isAggregated) {
+      throw select.from() instanceof TableSource.SetOperation
+          ? SqlError.AGGREGATE_IN_UNION_ORDER.toException(
+              "ORDER BY contains an aggregate function and applies to a UNION, EXCEPT or INTERSECT")
+          : SqlError.AGGREGATE_ONLY_IN_ORDER_BY.toException(
+              "ORDER BY contains an aggregate function and applies to the result of a non-aggregated query");
+    }
+    aggregateSlots = aggregateBinder.getSlots();
+    windows = selectList.getWindows();
+    RollupBinder rollupBinder = new RollupBinder(hasRollup ? groupKeys : List.of(), slots);
+    rollup = rollupBinder.createRollup(aggregateBinder.getGroupingCalls(), !windows.isEmpty());
+    outputs = selectList.getOutputs().stream().map(rollupBinder::replaceKeys).toList();
+    having = boundHaving == null ? null : rollupBinder.replaceKeys(boundHaving);
+    sortKeys = boundKeys.stream().map(key -> key.mapExpression(rollupBinder::replaceKeys)).toList();
+    columns = selectList.describeColumns(isGrouped() && (groupKeys.isEmpty() || hasRollup));
+    // Tables of information_schema declare no keys, from which other columns could follow.
+    boolean checksGrouping =
+        context.binder().requiresFullGroupBy()
+            && group.members.stream().noneMatch(JoinGroup.Inline.class::isInstance);
+    if (isGrouped() && checksGrouping) {
+      new GroupingCheck(this, slots)
+          .checkClauses(
+              selectList.getOutputs(), boundKeys.stream().map(SortKey::expression).toList());
+    }
+    checkComparedValues(context.binder().requiresFullGroupBy());
+    limit = context.binder().bindRowCount(select.limit());
+    offset = context.binder().bindRowCount(select.offset());
+  }
+
+  @Override
+  public List<BoundExpression> outputs() {
+    return outputs;
+  }
+
+  @Override
+  public List<ResultColumn> columns() {
+    return columns;
+  }
+
+  @Override
+  public BitSet outerSlots() {
+    return outerSlots;
+  }
+
+  boolean isGrouped() {
+    return !groupKeys.isEmpty() || !aggregates.isEmpty();
+  }
+
+  /** Returns whether this only filters and projects a join, as a merged view does. */
+  boolean isMergeable() {
+    return hasTables
+        && !isGrouped()
+        && having == null
+        && windows.isEmpty()
+        && !distinct
+        && sortKeys.isEmpty()
+        && limit == null
+        && outputs.stream().allMatch(output -> slots.findSubqueries(output).isEmpty());
+  }
+
+  /** Returns whether one execution can serve many rows of an enclosing query. */
+  boolean isBatchable() {
+    return hasTables && limit == null && windows.isEmpty() && rollup == null;
+  }
+
+  List<BoundExpression> getSortExpressions() {
+    return sortKeys.stream().map(SortKey::expression).toList();
+  }
+
+  List<BoundExpression> getWindowExpressions() {
+    return windows.stream().flatMap(WindowBinder.BoundWindow::getExpressions).toList();
+  }
+
+  /** Returns LIMIT and OFFSET, as far as they are given. */
+  List<BoundExpression> getRowLimit() {
+    return Stream.concat(Stream.ofNullable(limit), Stream.ofNullable(offset)).toList();
+  }
+
+  /** JSON is stored as text, whose order and equality are not those of JSON values. */
+  static void requireComparable(SqlType type) {
+    if (type.kind() == TypeKind.JSON) {
+      throw SqlError.unsupported("ORDER BY, GROUP BY and DISTINCT on JSON values");
+    }
+  }
+
+  private void checkComparedValues(boolean requiresFullGroupBy) {
+    groupKeys.forEach(key -> requireComparable(key.type()));
+    sortKeys.forEach(key -> requireComparable(key.expression().type()));
+    if (distinct) {
+      outputs.forEach(output -> requireComparable(output.type()));
+      sortKeys.forEach(key -> requireComputableFromOutputs(key.expression(), requiresFullGroupBy));
+    }
+  }
+
+  private void requireComputableFromOutputs(
+      BoundExpression expression, boolean requiresFullGroupBy) {
+    if (outputs.contains(expression)) {
+      return;
+    }
+    if (expression instanceof ColumnSlot) {
+      String cause = "DISTINCT with ORDER BY on a value that is not in the select list";
+      throw requiresFullGroupBy && slots.findColumn(expression) != null
+          ? SqlError.ORDER_NOT_IN_DISTINCT.toException(
+              cause + " is incompatible with sql_mode=only_full_group_by")
+          : SqlError.unsupported(cause);
+    }
+    expression
+        .getOperands()
+        .forEach(operand -> requireComputableFromOutputs(operand, requiresFullGroupBy));
+  }
+}

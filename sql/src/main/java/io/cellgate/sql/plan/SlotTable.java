@@ -1,0 +1,177 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.Locking;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.TableSource;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.program.GuardedTable;
+import io.cellgate.sql.schema.IndexDefinition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The slots of one SELECT and of all its nested queries: their columns and computed values. */
+final class SlotTable {
+  private static final int MAX_TABLE_COUNT = 1024;
+
+  private final Map<Integer, BoundColumn> columns = new HashMap<>();
+  private final Map<Integer, BoundSubquery> subqueries = new LinkedHashMap<>();
+  private final Map<Integer, Locking> lockingByFirstSlot = new HashMap<>();
+  private final NavigableMap<byte[], byte[]> inlineRows = new TreeMap<>(KeyRange.KEY_ORDER);
+  private final BitSet outerJoinedSlots = new BitSet();
+  private final BitSet unavailableSlots = new BitSet();
+  private final Deque<OpenQuery> openQueries = new ArrayDeque<>();
+  private final Set<String> openViews = new HashSet<>();
+  private final List<SubqueryTable> subqueryTables = new ArrayList<>();
+  private final Set<BoundExpression> mergedColumns = new HashSet<>();
+  private int slotCount;
+  private int tableCount;
+
+  private record OpenQuery(int firstSlot, BitSet outerSlots) {}
+
+  int getSlotCount() {
+    return slotCount;
+  }
+
+  int allocateSlot() {
+    return slotCount++;
+  }
+
+  int[] allocateSlots(int count) {
+    return IntStream.generate(this::allocateSlot).limit(count).toArray();
+  }
+
+  /** Allocates slots for a table's columns. See {@link BoundTable} for the parameters. */
+  BoundTable addTable(
+      String alias,
+      GuardedTable table,
+      List<IndexDefinition> indexes,
+      List<BoundExpression> mergedColumns) {
+    if (++tableCount > MAX_TABLE_COUNT) {
+      throw SqlError.unsupported("more than " + MAX_TABLE_COUNT + " tables in one statement");
+    }
+    BoundTable bound = new BoundTable(alias, table, slotCount, false, indexes, mergedColumns);
+    this.mergedColumns.addAll(mergedColumns);
+    bound.getColumns().forEach(column -> columns.put(allocateSlot(), column));
+    return bound;
+  }
+
+  GuardedTable storeInlineTable(TableSource.Inline inline) {
+    return InlineTables.storeTable(inline, tableCount, inlineRows);
+  }
+
+  NavigableMap<byte[], byte[]> getInlineRows() {
+    return inlineRows;
+  }
+
+  /** Returns null unless {@code expression} is a column of a table. */
+  @Nullable BoundColumn findColumn(BoundExpression expression) {
+    return expression instanceof ColumnSlot column ? columns.get(column.slot()) : null;
+  }
+
+  boolean isMergedColumn(BoundExpression expression) {
+    return mergedColumns.contains(expression);
+  }
+
+  /** Notes that an outer join can make the slots from {@code firstSlot} to the last one NULL. */
+  void markOuterJoined(int firstSlot) {
+    outerJoinedSlots.set(firstSlot, slotCount);
+  }
+
+  boolean isNullable(BoundColumn column) {
+    return column.getDefinition().nullable() || outerJoinedSlots.get(column.getSlot());
+  }
+
+  /** Makes a plan that reads {@code slot} fail with error 1235. */
+  void markUnavailable(int slot) {
+    unavailableSlots.set(slot);
+  }
+
+  void addLocking(BoundTable table, Locking locking) {
+    lockingByFirstSlot.put(table.firstSlot(), locking);
+  }
+
+  @Nullable Locking findLocking(BoundTable table) {
+    return lockingByFirstSlot.get(table.firstSlot());
+  }
+
+  void addSubquery(BoundSubquery subquery) {
+    subqueries.put(subquery.slot(), subquery);
+  }
+
+  Collection<BoundSubquery> getSubqueries() {
+    return subqueries.values();
+  }
+
+  /** Returns the subqueries whose results {@code expression} reads. */
+  List<BoundSubquery> findSubqueries(BoundExpression expression) {
+    return subqueries.isEmpty()
+        ? List.of()
+        : Expressions.findColumnSlots(Stream.of(expression))
+            .flatMap(slot -> Stream.ofNullable(subqueries.get(slot)))
+            .toList();
+  }
+
+  /** Returns the slots that must be set to evaluate {@code expression} and its subqueries. */
+  BitSet findSlots(BoundExpression expression) {
+    return findSlots(List.of(expression));
+  }
+
+  BitSet findSlots(List<BoundExpression> expressions) {
+    BitSet slots = new BitSet();
+    Expressions.findColumnSlots(expressions.stream())
+        .forEach(slot -> {
+          BoundSubquery subquery = subqueries.get(slot);
+          if (subquery == null) {
+            slots.set(slot);
+          } else {
+            slots.or(subquery.outerSlots());
+          }
+        });
+    if (slots.intersects(unavailableSlots)) {
+      throw SqlError.unsupported("information_schema.TABLES.AUTO_INCREMENT in a nested query");
+    }
+    return slots;
+  }
+
+  /** Returns the mutable list of the tables that a write may not also change. */
+  List<SubqueryTable> getSubqueryTables() {
+    return subqueryTables;
+  }
+
+  /** Returns the mutable set of the views whose queries are being bound. */
+  Set<String> getOpenViews() {
+    return openViews;
+  }
+
+  /** Starts to bind a query. The result collects the earlier slots that the query reads. */
+  BitSet openQuery() {
+    OpenQuery query = new OpenQuery(slotCount, new BitSet());
+    openQueries.push(query);
+    return query.outerSlots;
+  }
+
+  void closeQuery() {
+    openQueries.pop();
+  }
+
+  void recordOuterReference(BoundExpression expression) {
+    BitSet slots = findSlots(expression);
+    openQueries.forEach(query -> query.outerSlots.or(slots.get(0, query.firstSlot)));
+  }
+}

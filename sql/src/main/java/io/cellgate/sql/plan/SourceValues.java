@@ -1,0 +1,101 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.Select;
+import io.cellgate.sql.ast.TableSource;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The subqueries, and the columns of other tables, that the assignments of a write read. The
+ * write's {@link WriteSource} selects them, so the assignments need only slots.
+ */
+final class SourceValues {
+  private final QueryContext context;
+  private final NameScope scope;
+  private final List<Select.Item> items = new ArrayList<>();
+  private final List<Target> targets = new ArrayList<>();
+
+  private record Target(long tableId, String alias, String verb) {}
+
+  /** It binds {@code from} only to resolve names and types. */
+  SourceValues(@Nullable TableSource from, QueryContext context) {
+    this.context = context;
+    scope = new FromBinder(from, null, Select.Lock.NONE, context).getScope();
+  }
+
+  NameScope getScope() {
+    return scope;
+  }
+
+  List<Select.Item> getItems() {
+    return items;
+  }
+
+  /** Makes a subquery that reads {@code table} an error, as it is in MySQL. */
+  void addTarget(TableDefinition table, String alias, String verb) {
+    targets.add(new Target(table.id(), alias, verb));
+    checkTargetsNotRead();
+  }
+
+  /** The SELECT of an INSERT may read {@code table}, unlike the subqueries that are bound later. */
+  void addInsertTarget(TableDefinition table) {
+    context.slots().getSubqueryTables().clear();
+    addTarget(table, table.name(), "INSERT");
+  }
+
+  /** Adds {@code node} to the selected values, the first of which is in {@code firstSlot}. */
+  ColumnSlot addValue(Expression node, int firstSlot) {
+    SqlType type = bindInSource(node, "field list", (_, _) -> {}).type();
+    items.add(new Select.Output(node, "", false));
+    return new ColumnSlot(firstSlot + items.size() - 1, type);
+  }
+
+  /**
+   * Checks {@code root}, and passes each of its columns and subqueries with the slots that it
+   * reads.
+   */
+  void visitValue(Expression root, String clause, BiConsumer<Expression, BitSet> visitor) {
+    bindInSource(root, clause, visitor);
+  }
+
+  private BoundExpression bindInSource(
+      Expression root, String clause, BiConsumer<Expression, BitSet> visitor) {
+    NameResolver resolver = context.createResolver(scope, clause);
+    return context
+        .binder()
+        .bind(
+            root,
+            node -> {
+              BoundExpression resolved = resolver.resolve(node);
+              if (resolved != null) {
+                checkTargetsNotRead();
+                visitor.accept(node, context.slots().findSlots(resolved));
+              }
+              return resolved;
+            });
+  }
+
+  private void checkTargetsNotRead() {
+    for (SubqueryTable table : context.slots().getSubqueryTables()) {
+      for (Target target : targets) {
+        if (target.tableId == table.tableId()) {
+          throw table.viewName() == null
+              ? SqlError.TARGET_TABLE_IN_SUBQUERY.toException(
+                  "You can't specify target table '" + target.alias + "' for update in FROM clause")
+              : SqlError.VIEW_READS_TARGET_TABLE.toException(
+                  "The definition of table '%s' prevents operation %s on table '%s'."
+                      .formatted(table.viewName(), target.verb, target.alias));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package io.cellgate.sql.plan;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.Select;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.operator.Subquery;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeKind;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Binds an expression whose operand is a subquery, to the slot of its result. */
+final class SubqueryBinder {
+  private final QueryContext context;
+  private final NameResolver clauseResolver;
+
+  /** {@code context} is that of the subquery. */
+  SubqueryBinder(QueryContext context, NameResolver clauseResolver) {
+    this.context = context;
+    this.clauseResolver = clauseResolver;
+  }
+
+  static boolean hasSubquery(Expression node) {
+    return switch (node) {
+      case Expression.Subquery _, Expression.Exists _, Expression.Quantified _ -> true;
+      case Expression.Binary(var _, Expression.Row _, Expression.Subquery _) -> true;
+      case Expression.Binary(var _, Expression.Subquery _, Expression.Row _) -> true;
+      default -> false;
+    };
+  }
+
+  BoundExpression bindNode(Expression node) {
+    return switch (node) {
+      case Expression.Subquery(Select select) -> bindScalar(select);
+      case Expression.Exists(Select select) ->
+          addSubquery(
+              Subquery.Kind.EXISTS,
+              bindQuery(select),
+              Constant.of(1L),
+              new int[0],
+              SqlType.TRUTH_VALUE);
+      case Expression.Quantified any -> {
+        if (any.select().limit() != null) {
+          throw SqlError.unsupported(
+              "LIMIT in an IN, ALL, ANY or SOME subquery, as MySQL does not");
+        }
+        if (any.operand() instanceof Expression.Row
+            && any.operator() != Expression.BinaryOperator.EQUAL) {
+          throw createColumnCountError(1);
+        }
+        yield bindComparison(
+            Subquery.Kind.ANY,
+            any.select(),
+            row -> new Expression.Binary(any.operator(), any.operand(), row));
+      }
+      case Expression.Binary(var operator, var left, Expression.Subquery(Select select)) ->
+          bindComparison(
+              Subquery.Kind.SCALAR, select, row -> new Expression.Binary(operator, left, row));
+      case Expression.Binary(var operator, Expression.Subquery(Select select), var right) ->
+          bindComparison(
+              Subquery.Kind.SCALAR, select, row -> new Expression.Binary(operator, row, right));
+      default -> throw new IllegalArgumentException("not a subquery: " + node);
+    };
+  }
+
+  private BoundExpression bindScalar(Select select) {
+    BoundQuery query = bindQuery(select);
+    if (query.outputs().size() != 1) {
+      throw createColumnCountError(1);
+    }
+    SqlType type = query.columns().getFirst().type();
+    int[] outputSlots = context.slots().allocateSlots(1);
+    return addSubquery(
+        Subquery.Kind.SCALAR,
+        query,
+        new ColumnSlot(outputSlots[0], type),
+        outputSlots,
+        type.kind() == TypeKind.ENUM ? SqlType.ofString(type.collation()) : type);
+  }
+
+  private BoundExpression bindComparison(
+      Subquery.Kind kind, Select select, UnaryOperator<Expression> compareWithRow) {
+    BoundQuery query = bindQuery(select);
+    int[] outputSlots = context.slots().allocateSlots(query.outputs().size());
+    Placeholders placeholders = new Placeholders(clauseResolver);
+    List<Expression> row = new ArrayList<>();
+    for (int index = 0; index < outputSlots.length; index++) {
+      row.add(
+          placeholders.add(new ColumnSlot(outputSlots[index], query.columns().get(index).type())));
+    }
+    Expression comparison =
+        compareWithRow.apply(row.size() == 1 ? row.getFirst() : new Expression.Row(row));
+    return addSubquery(
+        kind,
+        query,
+        context.binder().bind(comparison, placeholders),
+        outputSlots,
+        SqlType.TRUTH_VALUE);
+  }
+
+  private BoundQuery bindQuery(Select select) {
+    return QueryBinder.bindQuery(select, context);
+  }
+
+  private BoundExpression addSubquery(
+      Subquery.Kind kind,
+      BoundQuery query,
+      BoundExpression value,
+      int[] outputSlots,
+      SqlType type) {
+    SlotTable slots = context.slots();
+    BitSet outerSlots =
+        SlotSets.subtract(
+            SlotSets.unite(query.outerSlots(), slots.findSlots(value)), SlotSets.of(outputSlots));
+    int slot = slots.allocateSlot();
+    slots.addSubquery(new BoundSubquery(slot, kind, query, value, outputSlots, outerSlots));
+    return new ColumnSlot(slot, type);
+  }
+
+  private static DatabaseException createColumnCountError(int expectedCount) {
+    return SqlError.OPERAND_COLUMN_COUNT.toException(
+        "Operand should contain " + expectedCount + " column(s)");
+  }
+}

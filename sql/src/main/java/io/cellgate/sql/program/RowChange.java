@@ -1,0 +1,55 @@
+package io.cellgate.sql.program;
+
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.Warnings;
+import io.cellgate.sql.expression.ConstantFolding;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Row;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Updates rows that the router has locked and read, or deletes them if {@code update} is null. */
+public record RowChange(TableDefinition table, @Nullable RowUpdate update) {
+  /**
+   * A row to change.
+   *
+   * @param number what messages call it
+   * @param values its columns, and then the other values that {@code update} reads
+   */
+  public record SourceRow(long number, @Nullable Object[] values) {}
+
+  /** Returns this change for many rows of one execution. */
+  public RowChange foldConstants(@Nullable Object[] parameters) {
+    return update == null
+        ? this
+        : new RowChange(
+            table, update.mapExpressions(value -> ConstantFolding.fold(value, parameters)));
+  }
+
+  /** Outputs a {@link WriteResult}, and returns whether the commit must wait for it. */
+  public boolean writeRows(
+      ShardSet shards, List<SourceRow> rows, @Nullable Object[] parameters, ByteWriter output) {
+    TableWriter writer = new TableWriter(table, shards);
+    int columnCount = table.columns().size();
+    List<Long> unclaimedIds = new ArrayList<>(0);
+    long changedCount = 0;
+    for (SourceRow row : rows) {
+      Warnings.setRowNumber(row.number());
+      if (update == null) {
+        writer.deleteRow(Row.of(row.values()));
+        changedCount++;
+      } else if (writer.applyUpdate(
+          update,
+          Arrays.copyOf(row.values(), columnCount),
+          slot -> row.values()[columnCount + slot],
+          parameters,
+          unclaimedIds)) {
+        changedCount++;
+      }
+    }
+    new WriteResult(changedCount, rows.size(), unclaimedIds).writeTo(output);
+    return !unclaimedIds.isEmpty();
+  }
+}

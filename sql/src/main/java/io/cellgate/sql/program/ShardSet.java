@@ -1,0 +1,16 @@
+package io.cellgate.sql.program;
+
+import io.cellgate.sql.schema.ShardHash;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Row;
+
+/** The shards that a {@link TableWriter} can reach: one on a node, and all in a router. */
+public interface ShardSet {
+  boolean hasAllShards();
+
+  EntryStore getStore(long shardHash);
+
+  default EntryStore getRowStore(TableDefinition table, Row row) {
+    return getStore(ShardHash.computeHash(table, row));
+  }
+}

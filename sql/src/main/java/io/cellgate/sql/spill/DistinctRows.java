@@ -1,0 +1,83 @@
+package io.cellgate.sql.spill;
+
+import io.cellgate.sql.execution.RowSource;
+import io.cellgate.sql.program.EncodedRow;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the first row of each distinct key. Once its keys no longer fit in memory, it defers rows
+ * with other keys, and removes their duplicates by sorting.
+ */
+public final class DistinctRows {
+  private static final int KEY_OVERHEAD_BYTES = 112;
+
+  private final QueryMemory memory;
+  private final Set<ByteBuffer> keys = new HashSet<>();
+  private long retainedBytes;
+
+  /** Has the two keys of each row swapped, so that it sorts by the distinct key. */
+  private @Nullable ExternalSorter deferredRows;
+
+  private @Nullable ExternalSorter resultRows;
+
+  public DistinctRows(QueryMemory memory) {
+    this.memory = memory;
+  }
+
+  /** Returns true if {@code row} is a result now, and false if it is a duplicate or deferred. */
+  public boolean offerRow(EncodedRow row) {
+    ByteBuffer key = ByteBuffer.wrap(row.distinctKey());
+    if (deferredRows == null && memory.shouldWriteRun(retainedBytes)) {
+      deferredRows = new ExternalSorter(Long.MAX_VALUE, memory);
+    }
+    if (deferredRows != null) {
+      if (!keys.contains(key)) {
+        deferredRows.addRow(swapKeys(row));
+      }
+      return false;
+    }
+    if (!keys.add(key)) {
+      return false;
+    }
+    retainedBytes += KEY_OVERHEAD_BYTES + row.distinctKey().length;
+    memory.addBytes((long) KEY_OVERHEAD_BYTES + row.distinctKey().length);
+    return true;
+  }
+
+  /** Ends the input, and returns the deferred results in sort key order, or null for none. */
+  public @Nullable RowSource finish() {
+    releaseMemory();
+    if (deferredRows == null) {
+      return null;
+    }
+    resultRows = new ExternalSorter(Long.MAX_VALUE, memory);
+    RowSource sorted = deferredRows.finish();
+    byte[] previousKey = null;
+    for (EncodedRow row = sorted.pollRow(); row != null; row = sorted.pollRow()) {
+      if (!Arrays.equals(row.sortKey(), previousKey)) {
+        previousKey = row.sortKey();
+        resultRows.addRow(swapKeys(row));
+      }
+    }
+    deferredRows.releaseMemory();
+    return resultRows.finish();
+  }
+
+  public void releaseMemory() {
+    keys.clear();
+    memory.addBytes(-retainedBytes);
+    retainedBytes = 0;
+    if (resultRows != null) {
+      resultRows.releaseMemory();
+    }
+  }
+
+  private static EncodedRow swapKeys(EncodedRow row) {
+    return new EncodedRow(
+        row.distinctKey(), row.sortKey(), row.buffer(), row.offset(), row.length());
+  }
+}

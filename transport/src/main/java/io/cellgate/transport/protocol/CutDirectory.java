@@ -1,0 +1,69 @@
+package io.cellgate.transport.protocol;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Resolves the names of cuts from what some replicas have listed. A replica that was unreachable
+ * can still hold a cut that has ended, or an earlier one with the same name.
+ */
+public record CutDirectory(Collection<Reply.SnapshotList> lists) {
+  public static final String NAME_RULE = "1 to 64 letters, digits, '_', '.', ':' or '-'";
+  private static final Pattern NAME = Pattern.compile("[\\w.:-]{1,64}");
+
+  public static boolean isValidName(String name) {
+    return NAME.matcher(name).matches();
+  }
+
+  public Optional<RetainedSnapshotStatus> findCut(String name) {
+    return getLiveCuts()
+        .filter(cut -> cut.hasName(name) && cut.durable())
+        .max(Comparator.comparingLong(RetainedSnapshotStatus::id));
+  }
+
+  /** Returns the cut {@code name}, or throws an error that says why there is none. */
+  public RetainedSnapshotStatus getCut(String name) {
+    return findCut(name).orElseThrow(() -> createMissingError(name));
+  }
+
+  /** Returns each replica's status of each cut, of any kind, that has not ended. */
+  public Stream<RetainedSnapshotStatus> getLiveCuts() {
+    Set<Long> endedIds =
+        getEndedCuts().filter(EndedCut::isFinal).map(EndedCut::id).collect(Collectors.toSet());
+    return lists.stream()
+        .flatMap(list -> list.cuts().stream())
+        .filter(cut -> !endedIds.contains(cut.id()));
+  }
+
+  /** Returns why the cut {@code id} has ended, if a replica remembers that. */
+  public Optional<String> findEndReason(long id) {
+    return getEndedCuts()
+        .filter(cut -> cut.id() == id)
+        .max(Comparator.comparing(EndedCut::isFinal))
+        .map(EndedCut::reason);
+  }
+
+  public DatabaseException createMissingError(String name) {
+    String cause =
+        getEndedCuts()
+            .filter(cut -> cut.name().equals(name))
+            .max(Comparator.comparingLong(EndedCut::id).thenComparing(EndedCut::isFinal))
+            .map(cut -> "Cut '%s' is gone: " + cut.reason())
+            .orElse(
+                lists.isEmpty()
+                    ? "Cut '%s' is unavailable: no replica is reachable"
+                    : "Unknown cut '%s': no reachable replica holds it; see 'cellgate cuts list'");
+    return ClusterError.SNAPSHOT_UNAVAILABLE.toException(cause.replace("%s", name));
+  }
+
+  private Stream<EndedCut> getEndedCuts() {
+    return lists.stream().flatMap(list -> list.endedCuts().stream());
+  }
+}

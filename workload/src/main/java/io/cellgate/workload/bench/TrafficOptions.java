@@ -1,0 +1,43 @@
+package io.cellgate.workload.bench;
+
+/**
+ * How the clients spread their requests.
+ *
+ * @param strongReadShare the share of point reads that use {@code read_mode = 'strong'}
+ * @param threadCount the event loops of each client site, or 0 to derive them from the rate
+ */
+public record TrafficOptions(
+    PoolMode poolMode, ReadKeys readKeys, double strongReadShare, int threadCount) {
+  public static final TrafficOptions DEFAULT =
+      new TrafficOptions(PoolMode.SHARED, ReadKeys.ALL, 0, 0);
+
+  private static final int MAX_THREAD_COUNT = 256;
+
+  /** Whether the classes of the mix share their connections to a router. */
+  public enum PoolMode {
+    SHARED,
+    PER_CLASS;
+
+    @Override
+    public String toString() {
+      return this == SHARED ? "shared" : "per-class";
+    }
+  }
+
+  /** Whether a client machine also reads the keys that other machines write. */
+  public enum ReadKeys {
+    ALL,
+    OWNED
+  }
+
+  public TrafficOptions {
+    BenchmarkOptions.requireArgument(
+        strongReadShare >= 0 && strongReadShare <= 1,
+        "the strong read share must be from 0 to 1",
+        strongReadShare);
+    BenchmarkOptions.requireArgument(
+        threadCount >= 0 && threadCount <= MAX_THREAD_COUNT,
+        "the thread count must be from 0 to " + MAX_THREAD_COUNT,
+        threadCount);
+  }
+}
