@@ -46,6 +46,11 @@ final class CommandDispatcher {
     int command = reader.readByte();
     isStatementCommand = command == QUERY || command == STMT_EXECUTE || command == STMT_FETCH;
     responses.beginCommand(command == STMT_EXECUTE || command == STMT_FETCH);
+    DatabaseException refusal = handler.findCommandRefusal(command == PING);
+    if (refusal != null) {
+      connection.closeWithError(refusal);
+      return;
+    }
     switch (command) {
       case QUERY -> handler.executeQuery(payload, 1);
       case STMT_EXECUTE -> executeStatement(reader);

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The session behind one connection, called on the connection's event loop, one command at a time.
@@ -29,6 +30,7 @@ public interface CommandHandler {
   /** Called before each command, with the time since the end of the previous one. */
   default void recordThinkTime(long thinkTimeNanos) {}
 
+<<<<<<< HEAD
   /** Returns the owner that a {@link SharedBudget} charges for this connection's memory. */
   long getBudgetOwner();
 
@@ -37,6 +39,13 @@ public interface CommandHandler {
 
   /** Called when a command has its whole response, before the next one starts. */
   default void finishCommand() {}
+||||||| 8202c94b
+=======
+  /** Returns an error that closes the connection in place of the next command, or null. */
+  default @Nullable DatabaseException findCommandRefusal(boolean isPing) {
+    return null;
+  }
+>>>>>>> patch
 
   /** Runs the statements in {@code payload} from {@code offset}. The handler may keep the array. */
   void executeQuery(byte[] payload, int offset);

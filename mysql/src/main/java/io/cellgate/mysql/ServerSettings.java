@@ -1,6 +1,11 @@
 package io.cellgate.mysql;
 
+<<<<<<< HEAD
 import io.cellgate.core.runtime.SharedBudget;
+||||||| 8202c94b
+=======
+import io.netty.channel.EventLoopGroup;
+>>>>>>> patch
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +22,28 @@ import org.jspecify.annotations.Nullable;
  */
 public record ServerSettings(
     String serverVersion,
-    @Nullable SslContext tls,
+    @Nullable Tls tls,
     boolean requireTls,
     int maxPacketBytes,
     int maxPreparedStatements,
     Duration loginTimeout,
     Duration writeTimeout,
+<<<<<<< HEAD
     SharedBudget memoryBudget,
     SharedBudget outputBudget,
     SharedBudget bufferBudget,
     CursorStorage cursorStorage) {}
+||||||| 8202c94b
+    MemoryBudget memoryBudget,
+    CursorStorage cursorStorage) {}
+=======
+    MemoryBudget memoryBudget,
+    CursorStorage cursorStorage) {
+  /**
+   * How a server offers TLS.
+   *
+   * @param handshakeLoops of the same transport as the connections' loops
+   */
+  public record Tls(SslContext context, EventLoopGroup handshakeLoops) {}
+}
+>>>>>>> patch

@@ -15,6 +15,13 @@ import io.cellgate.storage.Engine;
 import io.cellgate.storage.Eviction;
 import io.cellgate.storage.VersionStore;
 import java.io.UncheckedIOException;
+<<<<<<< HEAD
+||||||| 8202c94b
+import java.util.function.LongSupplier;
+=======
+import java.util.Optional;
+import java.util.stream.LongStream;
+>>>>>>> patch
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,8 +54,13 @@ final class EngineWriter {
   private final StateTransfer transfer;
   private final SliceQueue queue;
   private final MemoryBudget.Account unflushedLog;
+<<<<<<< HEAD
   private final MemoryBudget.Account backlogMemory;
   private final MemoryBudget.Account fragmentMemory;
+||||||| 8202c94b
+=======
+  private final HistoryLeases historyLeases;
+>>>>>>> patch
   private long evictionTarget;
   private boolean evicting;
   private boolean flushing;
@@ -65,6 +77,7 @@ final class EngineWriter {
     this.retainedSnapshots = retainedSnapshots;
     this.context = context;
     this.engine = engine;
+    this.historyLeases = new HistoryLeases(context.loop());
     this.unflushedLog = context.loop().openAccount(context.loop().getBudgets().unflushedLog());
     this.backlogMemory = context.loop().openAccount(context.loop().getBudgets().evictionBacklog());
     this.fragmentMemory = context.loop().openAccount(context.loop().getBudgets().fragments());
@@ -105,7 +118,13 @@ final class EngineWriter {
                 || context.historyMemory().isBudgetExceeded(MAX_HISTORY_FACTOR, 0)));
   }
 
-  /** Evicts the history that no read needs, sparing the snapshots that {@code primary} has open. */
+  void retainHistory(long snapshot) {
+    historyLeases.add(snapshot);
+  }
+
+  /**
+   * Evicts the history that no read needs, sparing leased snapshots and those of {@code primary}.
+   */
   void evictHistory(@Nullable PrimaryTerm primary) {
     NodeLimits limits = context.limits();
     VersionStore versions = context.state().getVersions();
@@ -115,10 +134,14 @@ final class EngineWriter {
     if (versions.getMemoryBytes() < context.historyMemory().getLimitBytes(0.75)) {
       evictionTarget = Math.min(evictionTarget, retainedSnapshots.getEvictionLimit());
     }
-    if (primary != null && hasSpareMemory) {
+    if (hasSpareMemory) {
       long lowestPinned =
           Math.max(versions.getFloorPosition(), closedPosition - limits.maxPinnedHistoryNanos());
-      evictionTarget = Math.min(evictionTarget, primary.findOldestSnapshot(lowestPinned));
+      LongStream openSnapshots = primary == null ? LongStream.empty() : primary.getOpenSnapshots();
+      evictionTarget =
+          LongStream.concat(openSnapshots, historyLeases.getSnapshots())
+              .filter(snapshot -> snapshot >= lowestPinned)
+              .reduce(evictionTarget, Math::min);
     }
     // Without versions, an eviction only advances the engine's last entry.
     long stepNanos =
@@ -152,13 +175,13 @@ final class EngineWriter {
       return false;
     }
     if (eviction.getMemoryBytes() <= Math.min(MAX_INLINE_BYTES, context.limits().maxEntryBytes())) {
-      versions.finishEviction(eviction, eviction.tryWrite());
+      versions.finishEviction(eviction, retainedSnapshots.tryEvict(eviction));
       return versions.releaseStored();
     }
     context
         .loop()
         .executeBlocking(
-            eviction::tryWrite,
+            () -> retainedSnapshots.tryEvict(eviction),
             written -> {
               versions.finishEviction(eviction, written);
               if (written && !evicting) {
@@ -213,7 +236,6 @@ final class EngineWriter {
   private void startFlush(Cancellable permit) {
     lastFlushNanoTime = context.loop().nanoTime();
     unflushedLog.setUsedBytes(0);
-    EntryId stored = ShardState.readStoredEntry(engine);
     context
         .loop()
         .executeBlocking(
@@ -221,19 +243,19 @@ final class EngineWriter {
             flushed -> {
               flushing = false;
               permit.cancel();
-              if (flushed) {
-                context.log().compactThrough(stored);
-              }
+              flushed.ifPresent(context.log()::compactThrough);
             });
   }
 
-  private boolean tryFlush() {
+  /** Returns an entry through which the engine is now durable, or nothing if the flush failed. */
+  private Optional<EntryId> tryFlush() {
     try {
+      EntryId stored = ShardState.readStoredEntry(engine);
       engine.flush();
-      return true;
+      return Optional.of(stored);
     } catch (UncheckedIOException e) {
       LOGGER.warn("The engine flush failed; the log is kept until one succeeds", e);
-      return false;
+      return Optional.empty();
     }
   }
 }

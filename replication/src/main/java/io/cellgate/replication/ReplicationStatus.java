@@ -7,6 +7,7 @@ package io.cellgate.replication;
  * @param emptyDisk whether the replica started on an empty disk, and has not been verified since
  * @param lastTerm the term of the entry {@code lastIndex}
  * @param problem why this replica or its shard cannot make progress; empty if nothing is wrong
+ * @param slowness why this replica's node leads no shard; empty unless it is slow
  */
 public record ReplicationStatus(
     long term,
@@ -17,4 +18,5 @@ public record ReplicationStatus(
     long committedIndex,
     long lastTerm,
     long lastIndex,
-    String problem) {}
+    String problem,
+    String slowness) {}

@@ -198,7 +198,15 @@ final class RocksCheckpoints implements AutoCloseable {
     private volatile boolean hasUnlistedTables;
 
     RocksCheckpoint(Path path, byte[] description, Options options) {
-      super(new RocksDatabase(path, options, disposalExecutor, handles), description);
+      super(
+          new RocksDatabase(
+              path,
+              options,
+              disposalExecutor,
+              handles,
+              resources.getDiskDelay(),
+              /* scansFillCache= */ false),
+          description);
       this.path = path;
       openCheckpoints.add(this);
     }

@@ -12,7 +12,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
+<<<<<<< HEAD
 import org.rocksdb.LiveFileMetaData;
+||||||| 8202c94b
+=======
+import org.rocksdb.Holder;
+>>>>>>> patch
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.Range;
@@ -32,9 +37,15 @@ import org.slf4j.LoggerFactory;
  * One generation of a {@link RocksEngine}. It is reference-counted, because snapshots, cursors and
  * a flush can outlive its replacement, and a call on a closed handle would crash the JVM.
  */
+<<<<<<< HEAD
 final class RocksDatabase implements KeyValueReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksDatabase.class);
 
+||||||| 8202c94b
+final class RocksDatabase implements KeyValueReader {
+=======
+final class RocksDatabase implements TieredReader {
+>>>>>>> patch
   private final Path path;
   private final Options options;
   private final RocksDB database;
@@ -44,11 +55,20 @@ final class RocksDatabase implements KeyValueReader {
   private final WriteOptions nonBlockingWrite =
       new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final DiskDelay diskDelay;
+  private final RocksReader reader;
   private volatile boolean obsolete;
   private volatile Runnable onClosed = () -> {};
 
   /** Opens the database with one reference, and takes ownership of {@code options}. */
-  RocksDatabase(Path path, Options options, Executor disposalExecutor, OpenHandles handles) {
+  RocksDatabase(
+      Path path,
+      Options options,
+      Executor disposalExecutor,
+      OpenHandles handles,
+      DiskDelay diskDelay,
+      boolean scansFillCache) {
+    this.diskDelay = diskDelay;
     this.handles = handles;
     this.path = path;
     this.options = options;
@@ -61,6 +81,7 @@ final class RocksDatabase implements KeyValueReader {
       options.close();
       throw translate(e);
     }
+<<<<<<< HEAD
     try {
       requireTableFiles();
     } catch (RuntimeException e) {
@@ -84,29 +105,74 @@ final class RocksDatabase implements KeyValueReader {
     } catch (RocksDBException e) {
       throw translate(e);
     }
+||||||| 8202c94b
+=======
+    this.reader = new RocksReader(this, null, scansFillCache);
+>>>>>>> patch
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
+    return reader.get(key);
+  }
+
+  @Override
+  public Cursor scan(KeyRange range, boolean descending) {
+    return reader.scan(range, descending);
+  }
+
+  @Override
+  public KeyValueReader getMemoryTier() {
+    return reader.getMemoryTier();
+  }
+
+  DiskDelay getDiskDelay() {
+    return diskDelay;
+  }
+
+  byte @Nullable [] get(ReadOptions readOptions, byte[] key) {
     try {
-      return database.get(key);
+      return database.get(readOptions, key);
     } catch (RocksDBException e) {
+<<<<<<< HEAD
       throw translate(e);
+||||||| 8202c94b
+      throw translateReadError(e);
+=======
+      throw isIncomplete(e)
+          ? new CacheMissException(new CacheMissException.Get(key))
+          : translateReadError(e);
+>>>>>>> patch
     }
   }
 
-  /** Returns a cursor that owns {@code readOptions} and holds a reference. */
-  Cursor scan(ReadOptions readOptions, KeyRange range, boolean descending) {
-    retain();
-    Cursor cursor = new RocksCursor(this, readOptions, range, descending);
-    handles.addHandle(cursor, cursor::close);
-    return cursor;
+  /**
+   * Reports a miss without the native exception of {@link #get}, which costs as much as the search.
+   * Returns null if only {@code get} can tell: RocksDB reports an error here as an absent key, and
+   * some misses as an empty value.
+   */
+  byte @Nullable [] probeMemory(ReadOptions readOptions, byte[] key) {
+    Holder<byte[]> holder = new Holder<>();
+    if (!database.keyMayExist(readOptions, key, holder)) {
+      return null;
+    }
+    byte[] value = holder.getValue();
+    if (value == null) {
+      throw new CacheMissException(new CacheMissException.Get(key));
+    }
+    return value.length == 0 ? null : value;
   }
 
-  /** Adds no block to the cache. */
-  @Override
-  public Cursor scan(KeyRange range, boolean descending) {
-    return scan(new ReadOptions().setFillCache(false), range, descending);
+  static boolean isIncomplete(RocksDBException error) {
+    return error.getStatus() != null && error.getStatus().getCode() == Status.Code.Incomplete;
+  }
+
+  /** Returns a cursor that owns {@code readOptions} and holds a reference. */
+  Cursor scan(ReadOptions readOptions, KeyRange range, boolean descending, DiskDelay delay) {
+    retain();
+    Cursor cursor = new RocksCursor(this, readOptions, range, descending, delay);
+    handles.addHandle(cursor, cursor::close);
+    return cursor;
   }
 
   int countLiveTables() {
@@ -184,6 +250,7 @@ final class RocksDatabase implements KeyValueReader {
   }
 
   void flush() {
+    diskDelay.delayOperation();
     try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
       database.flush(flushOptions);
     } catch (RocksDBException e) {
@@ -203,12 +270,13 @@ final class RocksDatabase implements KeyValueReader {
   Engine.Snapshot createSnapshot() {
     retain();
     org.rocksdb.Snapshot snapshot = database.getSnapshot();
-    ReadOptions readOptions = new ReadOptions().setSnapshot(snapshot);
+    RocksReader snapshotReader = new RocksReader(this, snapshot, /* scansFillCache= */ false);
     Engine.Snapshot handle =
         new Engine.Snapshot() {
           private boolean closed;
 
           @Override
+<<<<<<< HEAD
           public synchronized byte @Nullable [] get(byte[] key) {
             requireOpen();
             try {
@@ -216,29 +284,37 @@ final class RocksDatabase implements KeyValueReader {
             } catch (RocksDBException e) {
               throw translate(e);
             }
+||||||| 8202c94b
+          public synchronized byte @Nullable [] get(byte[] key) {
+            requireOpen();
+            try {
+              return database.get(readOptions, key);
+            } catch (RocksDBException e) {
+              throw translateReadError(e);
+            }
+=======
+          public byte @Nullable [] get(byte[] key) {
+            return snapshotReader.get(key);
+>>>>>>> patch
           }
 
           @Override
-          public synchronized Cursor scan(KeyRange range, boolean descending) {
-            requireOpen();
-            // Snapshots serve bulk scans, which must not evict the blocks of point reads.
-            return RocksDatabase.this.scan(
-                new ReadOptions().setSnapshot(snapshot).setFillCache(false), range, descending);
+          public Cursor scan(KeyRange range, boolean descending) {
+            return snapshotReader.scan(range, descending);
+          }
+
+          @Override
+          public KeyValueReader getMemoryTier() {
+            return snapshotReader.getMemoryTier();
           }
 
           @Override
           public synchronized void close() {
             if (!closed) {
               closed = true;
-              readOptions.close();
+              snapshotReader.close();
               database.releaseSnapshot(snapshot);
               releaseHandle(this);
-            }
-          }
-
-          private void requireOpen() {
-            if (closed) {
-              throw new IllegalStateException("The snapshot of " + path + " is closed");
             }
           }
         };
@@ -276,6 +352,7 @@ final class RocksDatabase implements KeyValueReader {
   }
 
   private void closeDatabase() {
+    reader.close();
     database.close();
     blockingWrite.close();
     nonBlockingWrite.close();

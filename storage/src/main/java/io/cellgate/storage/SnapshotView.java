@@ -2,7 +2,12 @@ package io.cellgate.storage;
 
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+<<<<<<< HEAD
 import java.util.HashMap;
+||||||| 8202c94b
+=======
+import io.cellgate.core.shard.KeyValueReader;
+>>>>>>> patch
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -49,14 +54,17 @@ public final class SnapshotView implements Engine.Snapshot {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    Write write = overlay.findWrite(key);
-    return write == null ? base.get(key) : write.value();
+    return new OverlayReader(base, overlay).get(key);
   }
 
   @Override
   public Cursor scan(KeyRange range, boolean descending) {
-    return MergeCursor.merge(
-        base.scan(range, descending), overlay.selectWrites(range, descending), descending);
+    return new OverlayReader(base, overlay).scan(range, descending);
+  }
+
+  @Override
+  public KeyValueReader getMemoryTier() {
+    return new OverlayReader(base.getMemoryTier(), overlay);
   }
 
   @Override

@@ -13,7 +13,14 @@ import io.cellgate.server.config.Placement;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+<<<<<<< HEAD
 import java.util.concurrent.atomic.AtomicReference;
+||||||| 8202c94b
+import java.util.Set;
+=======
+import java.util.Objects;
+import java.util.Set;
+>>>>>>> patch
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,11 +77,17 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
           ClusterAdmin.formatErrors(
               admin.sendRequest(
                   nodeIds,
+<<<<<<< HEAD
                   new AdminRequest.AcceptDataLoss(
                       plans.stream()
                           .collect(
                               Collectors.toMap(
                                   RecoveryPlan::shard, plan -> plan.findNewestLast(position))))));
+||||||| 8202c94b
+              admin.sendRequest(nodeIds, new AdminRequest.AcceptDataLoss(Set.copyOf(shards))));
+=======
+                  new AdminRequest.AcceptDataLoss(Set.copyOf(shards), findHighestClock(status))));
+>>>>>>> patch
       if (!errors.isEmpty()) {
         throw new CommandException(
             "some nodes did not answer, but the recovery can still start within a minute:"
@@ -147,12 +160,28 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
 
   private static long findHighestClock(ClusterStatus status) {
     return status.replicas().stream()
+<<<<<<< HEAD
         .flatMap(replica -> Stream.ofNullable(replica.state()))
+        .mapToLong(state -> state.closedPosition() + state.lagNanos())
+        .max()
+        .orElseThrow();
+||||||| 8202c94b
+  private static List<ClusterStatus.Replica> getRunningReplicas(int shard, ClusterStatus status) {
+    return status.getReplicas(shard).stream().filter(replica -> replica.state() != null).toList();
+=======
+        .map(ClusterStatus.Replica::state)
+        .filter(Objects::nonNull)
         .mapToLong(state -> state.closedPosition() + state.lagNanos())
         .max()
         .orElseThrow();
   }
 
+  private static List<ClusterStatus.Replica> getRunningReplicas(int shard, ClusterStatus status) {
+    return status.getReplicas(shard).stream().filter(replica -> replica.state() != null).toList();
+>>>>>>> patch
+  }
+
+<<<<<<< HEAD
   /** Only the operator knows which of two histories is the right one. */
   private static void requireSingleHistory(List<RecoveryPlan> plans, PrintWriter output) {
     List<RecoveryPlan> conflicts =
@@ -202,6 +231,14 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
 
   private static void requireRunningQuorum(RecoveryPlan plan) {
     int runningCount = plan.running().size();
+||||||| 8202c94b
+  private static void requireRunningQuorum(int shard, ClusterStatus status) {
+    int runningCount = getRunningReplicas(shard, status).size();
+=======
+  private static void requireRunningQuorum(int shard, ClusterStatus status) {
+    long runningCount =
+        status.getVoters(shard).stream().filter(replica -> replica.state() != null).count();
+>>>>>>> patch
     if (runningCount < Placement.QUORUM_SIZE) {
       throw new CommandException(
           "only %d replicas of shard %d are running, and recovery takes %d; start more nodes, with empty data directories if need be, or use 'cluster replace-node'"

@@ -12,7 +12,6 @@ import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.PrepareBudget;
 import io.cellgate.node.state.Command;
-import io.cellgate.node.state.Fragments;
 import io.cellgate.node.state.Intent;
 import io.cellgate.node.state.IntentIndex;
 import io.cellgate.node.state.ShardState;
@@ -24,8 +23,8 @@ import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
-import java.util.Arrays;
-import java.util.Comparator;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -49,29 +48,65 @@ final class CommitParticipant {
    */
   private static final long CLOSE_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
+<<<<<<< HEAD
   /** No forced recovery ends this soon after a PREPARE that it discards. */
   private static final long MIN_RECOVERY_NANOS = SECONDS.toNanos(5);
 
   static final String CHANGED_TABLE_REASON = "a table definition changed during the transaction";
+||||||| 8202c94b
+=======
+  /** The same for PREPAREs in other sites, which follow by half of the usual round trip. */
+  private static final long REMOTE_CLOSE_DELAY_NANOS = MILLISECONDS.toNanos(25);
+>>>>>>> patch
 
   /** Work that waits for the entry {@code index} to be applied. */
-  private record Continuation(long index, long sequence, Runnable onApplied, Runnable onDeposed) {}
+  private record Continuation(long index, long sequence, Runnable onApplied, Runnable onDeposed)
+      implements Comparable<Continuation> {
+    @Override
+    public int compareTo(Continuation other) {
+      int order = Long.compare(index, other.index);
+      return order != 0 ? order : Long.compare(sequence, other.sequence);
+    }
+  }
 
+  /**
+   * An entry that is appended and not applied.
+   *
+   * @param recordId the transaction whose commit, PREPARE or fence it is, if any
+   * @param intent its writes, if any, which take {@code byteCount}
+   */
+  private record UnappliedEntry(
+      long index, @Nullable TransactionId recordId, @Nullable Intent intent, long byteCount) {}
+
+<<<<<<< HEAD
   /**
    * An appended PREPARE with no appended RESOLVE. It holds its locks. {@code writes} is null if
    * their values are not in memory.
    */
   private record Unresolved(
       LockOwner owner, @Nullable List<Write> writes, long position, Cancellable reservation) {}
+||||||| 8202c94b
+  /** An appended PREPARE with no appended RESOLVE. It holds its locks. */
+  private record Unresolved(LockOwner owner, List<Write> writes, long position) {}
+=======
+  /** An appended PREPARE with no appended RESOLVE. It holds its locks. */
+  private record Unresolved(LockOwner owner, Command.WriteSet writeSet, long position) {}
+>>>>>>> patch
 
   private final NodeContext context;
   private final ShardState state;
   private final LockTable locks;
+<<<<<<< HEAD
   private final PrepareBudget prepareBudget;
+||||||| 8202c94b
+=======
+  private final CommitEncoder encoder;
+>>>>>>> patch
   private final IntentIndex unapplied = new IntentIndex();
   private final Map<TransactionId, Long> unappliedIndexes = new HashMap<>();
   private final Map<TransactionId, Unresolved> unresolved = new HashMap<>();
 
+<<<<<<< HEAD
   /** Those of {@link #unresolved} that have an appended seal. */
   private final Set<TransactionId> sealedIds = new HashSet<>();
 
@@ -79,6 +114,17 @@ final class CommitParticipant {
       new PriorityQueue<>(
           Comparator.comparingLong(Continuation::index).thenComparingLong(Continuation::sequence));
   private final PendingReplies pendingReplies;
+||||||| 8202c94b
+  private final PriorityQueue<Continuation> continuations =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Continuation::index).thenComparingLong(Continuation::sequence));
+=======
+  /** Those of {@link #unresolved} that have an appended fence. */
+  private final Set<TransactionId> withdrawnIds = new HashSet<>();
+
+  private final PriorityQueue<Continuation> continuations = new PriorityQueue<>();
+  private final Deque<UnappliedEntry> unappliedEntries = new ArrayDeque<>();
+>>>>>>> patch
   private final LongAdder singleShardCommits;
   private final LongAdder prepares;
   private long lastSequence;
@@ -95,8 +141,13 @@ final class CommitParticipant {
     this.context = context;
     this.state = context.state();
     this.locks = locks;
+<<<<<<< HEAD
     this.prepareBudget = context.loop().getBudgets().ownPrepares();
     this.pendingReplies = new PendingReplies(context.loop());
+||||||| 8202c94b
+=======
+    this.encoder = new CommitEncoder(context);
+>>>>>>> patch
     this.appendedWatermark = state.getOutcomes().getWatermark();
     this.singleShardCommits = context.counters().getCounter("node_single_shard_commits_total");
     this.prepares = context.counters().getCounter("node_prepares_total");
@@ -107,18 +158,33 @@ final class CommitParticipant {
       writes.forEach(write -> locks.grant(write.key(), LockMode.EXCLUSIVE, owner));
       command.lockedKeys().forEach(key -> locks.grant(key, LockMode.EXCLUSIVE, owner));
       command.rangeLocks().forEach(lock -> locks.grant(lock, owner));
+<<<<<<< HEAD
       addUnresolved(command, prepared.hasValues(), owner, prepared.intent().getPosition());
       if (state.isSealed(command.id())) {
         sealedIds.add(command.id());
+||||||| 8202c94b
+      addUnresolved(command.id(), owner, writes, prepared.intent().getPosition());
+=======
+      addUnresolved(command.id(), owner, command.writeSet(), prepared.intent().getPosition());
+      if (state.isWithdrawn(command.id())) {
+        withdrawnIds.add(command.id());
+>>>>>>> patch
       }
     }
     this.releasePosition = state.getClosedPosition();
   }
 
   private void addUnresolved(
+<<<<<<< HEAD
       Command.Prepare prepare, boolean hasValues, LockOwner owner, long position) {
     List<Write> writes = hasValues ? prepare.writeSet().writes() : null;
+||||||| 8202c94b
+  private void addUnresolved(TransactionId id, LockOwner owner, List<Write> writes, long position) {
+=======
+      TransactionId id, LockOwner owner, Command.WriteSet writeSet, long position) {
+>>>>>>> patch
     owner.connection = null;
+<<<<<<< HEAD
     owner.prepare =
         writes == null
             ? Intent.createUnreadable(position)
@@ -129,6 +195,13 @@ final class CommitParticipant {
             .holdReservation(
                 prepareBudget.reserve(prepare.id(), prepare.getMemoryBytes(), position));
     unresolved.put(prepare.id(), new Unresolved(owner, writes, position, reservation));
+||||||| 8202c94b
+    owner.prepare = new Intent(writes, position, Intent.UNDECIDED, 0);
+    unresolved.put(id, new Unresolved(owner, writes, position));
+=======
+    owner.prepare = new Intent(writeSet.writes(), position, Intent.UNDECIDED, 0);
+    unresolved.put(id, new Unresolved(owner, writeSet, position));
+>>>>>>> patch
   }
 
   long getReleasePosition() {
@@ -140,12 +213,24 @@ final class CommitParticipant {
   }
 
   long getUnappliedBytes() {
-    return unappliedBytes;
+    return unappliedBytes + encoder.getTransactionBytes();
+  }
+
+  boolean isEncoding() {
+    return encoder.getTransactionBytes() > 0;
   }
 
   /** The next primary starts above this bound, and this one appends above its clock. */
   boolean canServeSnapshot(long snapshot) {
     return snapshot <= getMaxSnapshot();
+  }
+
+  /**
+   * Returns a position at or above the record of every acknowledged write. The commit position
+   * would be too low: a router can learn of a commit from a follower before this primary does.
+   */
+  long getAcknowledgedLimit() {
+    return context.log().getLastAppended().position();
   }
 
   long getMaxSnapshot() {
@@ -175,23 +260,39 @@ final class CommitParticipant {
       TransactionId id,
       List<Integer> participants,
       byte[] output) {
+    encoder.encodeCommit(
+        transaction,
+        id,
+        participants,
+        output,
+        encoded -> appendCommit(call, transaction, id, encoded));
+  }
+
+  private void appendCommit(
+      Call call, OpenTransaction transaction, TransactionId id, CommitEncoder.Encoded encoded) {
+    if (deposed) {
+      call.reply(new Reply.Unavailable(false));
+      return;
+    }
     String abortReason = findAbortReason(transaction, id);
     if (abortReason != null) {
       locks.releaseAll(transaction.owner);
       call.reply(createRollback(abortReason));
       return;
     }
-    Command.WriteSet writeSet = transaction.getWriteSet();
-    if (participants.size() == 1) {
-      LogEntry entry = appendRecord(id, new Command.Commit(id, writeSet, output));
+    Command.WriteSet writeSet = encoded.writeSet();
+    LogEntry entry = appendRecord(id, encoded.payloads());
+    state.getDecoder().recordAppend(entry.getId(), encoded.command());
+    if (encoded.command() instanceof Command.Commit) {
       addUnapplied(
           entry,
           new Intent(writeSet.writes(), entry.position(), entry.position(), entry.index()),
-          writeSet.writes());
+          writeSet);
       releasePosition = entry.position();
       locks.releaseAll(transaction.owner);
       singleShardCommits.increment();
     } else {
+<<<<<<< HEAD
       Command.Prepare prepare = transaction.createPrepare(id, writeSet, participants, locks);
       DatabaseException refusal =
           prepareBudget.findRefusal(id, prepare.getMemoryBytes(), context.clock().getPosition());
@@ -201,15 +302,30 @@ final class CommitParticipant {
         return;
       }
       LogEntry entry = appendRecord(id, prepare);
+||||||| 8202c94b
+      LogEntry entry =
+          appendRecord(id, transaction.createPrepare(id, writeSet, participants, locks));
+=======
+>>>>>>> patch
       addUnapplied(
           entry,
           new Intent(writeSet.writes(), entry.position(), Intent.UNDECIDED, entry.index()),
+<<<<<<< HEAD
           writeSet.writes());
       addUnresolved(prepare, /* hasValues= */ true, transaction.owner, entry.position());
+||||||| 8202c94b
+          writeSet.writes());
+      addUnresolved(id, transaction.owner, writeSet.writes(), entry.position());
+=======
+          writeSet);
+      addUnresolved(id, transaction.owner, writeSet, entry.position());
+>>>>>>> patch
       prepares.increment();
       context.loop().schedule(CLOSE_DELAY_NANOS, this::requestRecentClosedPosition);
+      context.loop().schedule(REMOTE_CLOSE_DELAY_NANOS, this::requestRecentClosedPosition);
       whenApplied(entry.index(), this::requestRecentClosedPosition, () -> {});
     }
+<<<<<<< HEAD
     replyWithOutcome(call, id, collectKeyHashes(transaction));
   }
 
@@ -218,6 +334,22 @@ final class CommitParticipant {
     int maxCount = context.limits().keyLists().maxTransactionKeys();
     transaction.writes.keySet().forEach(key -> transaction.unreportedKeys.add(key, maxCount));
     return transaction.unreportedKeys.removeAll();
+||||||| 8202c94b
+    replyWithOutcome(call, id, computeKeyHashes(writeSet));
+  }
+
+  /** Returns what the router remembers of a write, so that its later reads see it. */
+  private static int @Nullable [] computeKeyHashes(Command.WriteSet writeSet) {
+    List<Write> writes = writeSet.writes();
+    if (writes.size() > Outcome.MAX_KEY_HASHES) {
+      return null;
+    }
+    int[] keyHashes = new int[writes.size()];
+    Arrays.setAll(keyHashes, index -> ByteKey.computeHash(writes.get(index).key()));
+    return keyHashes;
+=======
+    replyWithOutcome(call, id, writeSet.computeKeyHashes());
+>>>>>>> patch
   }
 
   /**
@@ -248,6 +380,7 @@ final class CommitParticipant {
   boolean hasChangedGuard(OpenTransaction transaction) {
     for (Map.Entry<ByteKey, byte[]> guard : transaction.guards.entrySet()) {
       byte[] key = guard.getKey().bytes();
+<<<<<<< HEAD
       IntentIndex.Entry last = unapplied.findLastWrite(key);
       if (last == null) {
         last = state.getInDoubt().findLastWrite(key);
@@ -256,6 +389,19 @@ final class CommitParticipant {
           last == null ? state.getVersions().get(key, Long.MAX_VALUE) : last.write().value();
       if (!Arrays.equals(value, guard.getValue())) {
         return true;
+||||||| 8202c94b
+      if (unapplied.findBlocking(key, Long.MAX_VALUE) != null
+          || state.getInDoubt().findBlocking(key, Long.MAX_VALUE) != null
+          || !Arrays.equals(state.getVersions().get(key, Long.MAX_VALUE), guard.getValue())) {
+        return "a table definition changed during the transaction";
+=======
+      if (unapplied.findBlocking(key, Long.MAX_VALUE) != null
+          || state.getInDoubt().findBlocking(key, Long.MAX_VALUE) != null
+          || !state
+              .getVersions()
+              .hasKeptValue(key, guard.getValue(), transaction.guardSnapshot, Long.MAX_VALUE)) {
+        return "a table definition changed during the transaction";
+>>>>>>> patch
       }
     }
     return false;
@@ -285,13 +431,44 @@ final class CommitParticipant {
     return sealedIds.contains(id);
   }
 
+  /**
+   * Applies a router's decision, unless its votes may be older than a forced recovery: that of
+   * another participant, which made this shard withdraw its vote, or that of this shard, which
+   * raised the watermark. {@link InDoubtRecovery} then decides.
+   */
+  void resolveForRouter(Request.Resolve request) {
+    TransactionId id = request.commitId();
+    if (deposed || encoder.tryDefer(id, () -> resolveForRouter(request))) {
+      return;
+    }
+    if (!isWithdrawn(id) && id.position() >= appendedWatermark) {
+      resolve(id, request.commitPosition());
+    }
+  }
+
+  /** Logs a fence after the PREPARE of {@code id}, unless it has a RESOLVE. Idempotent. */
+  void withdrawVote(TransactionId id) {
+    if (isUnresolved(id) && withdrawnIds.add(id)) {
+      appendFence(id);
+    }
+  }
+
+  boolean isWithdrawn(TransactionId id) {
+    return withdrawnIds.contains(id);
+  }
+
   /** Appends the RESOLVE of a decided transaction and passes its locks on. Idempotent. */
   void resolve(TransactionId id, long commitPosition) {
     Unresolved transaction = unresolved.remove(id);
     if (transaction == null) {
       return;
     }
+<<<<<<< HEAD
     sealedIds.remove(id);
+||||||| 8202c94b
+=======
+    withdrawnIds.remove(id);
+>>>>>>> patch
     // The next writer of these rows must land above their commit position.
     context.clock().observe(commitPosition);
     LogEntry entry = context.log().append(new Command.Resolve(id, commitPosition).encode());
@@ -305,7 +482,19 @@ final class CommitParticipant {
     }
     if (commitPosition != Request.Resolve.ABORTED) {
       // The outcome is already final, so no reader depends on this entry.
+<<<<<<< HEAD
       addUnapplied(entry, new Intent(writes, transaction.position(), commitPosition, 0), writes);
+||||||| 8202c94b
+      addUnapplied(
+          entry,
+          new Intent(transaction.writes(), transaction.position(), commitPosition, 0),
+          transaction.writes());
+=======
+      addUnapplied(
+          entry,
+          new Intent(transaction.writeSet().writes(), transaction.position(), commitPosition, 0),
+          transaction.writeSet());
+>>>>>>> patch
     }
     releaseLocks(transaction, commitPosition);
   }
@@ -318,13 +507,28 @@ final class CommitParticipant {
 
   void queryStatus(Call call, Request.GetTransactionStatus request) {
     TransactionId id = request.commitId();
+    if (deposed) {
+      call.reply(new Reply.Unavailable(false));
+      return;
+    }
+    if (encoder.tryDefer(id, () -> queryStatus(call, request))) {
+      return;
+    }
     if (!hasRecord(id) && !state.getOutcomes().mayBeExpired(id, request.crossShard())) {
+<<<<<<< HEAD
       if (request.crossShard() && mayPrecedeRecovery(id)) {
         awaitRecord(id, expireOutcomes(new Command.ExpireOutcomes(id.position() + 1, List.of())));
       } else {
         appendRecord(id, new Command.Fence(id));
         context.counters().getCounter("node_fences_total").increment();
       }
+||||||| 8202c94b
+      appendRecord(id, new Command.Fence(id));
+      context.counters().getCounter("node_fences_total").increment();
+=======
+      appendFence(id);
+      context.counters().getCounter("node_fences_total").increment();
+>>>>>>> patch
     }
     replyWithOutcome(call, id);
   }
@@ -400,6 +604,17 @@ final class CommitParticipant {
 
   /** Must be called after each applied entry. */
   void onApplied() {
+    while (!unappliedEntries.isEmpty()
+        && unappliedEntries.getFirst().index() <= state.getApplied().index()) {
+      UnappliedEntry entry = unappliedEntries.removeFirst();
+      if (entry.recordId() != null) {
+        unappliedIndexes.remove(entry.recordId(), entry.index());
+      }
+      if (entry.intent() != null) {
+        unapplied.remove(entry.intent());
+        unappliedBytes -= entry.byteCount();
+      }
+    }
     while (!continuations.isEmpty()
         && continuations.element().index() <= state.getApplied().index()) {
       continuations.remove().onApplied().run();
@@ -418,14 +633,28 @@ final class CommitParticipant {
     }
   }
 
-  private LogEntry appendRecord(TransactionId id, Command command) {
-    List<byte[]> payloads = Fragments.split(command, context.limits().maxEntryBytes());
-    payloads.subList(0, payloads.size() - 1).forEach(context.log()::append);
+  private void appendFence(TransactionId id) {
+    appendRecord(id, List.of(new Command.Fence(id).encode()));
+  }
+
+  private LogEntry appendRecord(TransactionId id, List<byte[]> payloads) {
+    for (int index = 0; index < payloads.size() - 1; index++) {
+      context.log().append(payloads.get(index));
+    }
     LogEntry entry = context.log().append(payloads.getLast());
+<<<<<<< HEAD
     awaitRecord(id, entry.index());
+||||||| 8202c94b
+    unappliedIndexes.put(id, entry.index());
+    whenApplied(entry.index(), () -> unappliedIndexes.remove(id), () -> {});
+=======
+    unappliedIndexes.put(id, entry.index());
+    unappliedEntries.addLast(new UnappliedEntry(entry.index(), id, null, 0));
+>>>>>>> patch
     return entry;
   }
 
+<<<<<<< HEAD
   /** Delays the answers about {@code id} until the entry {@code index} is applied. */
   private void awaitRecord(TransactionId id, long index) {
     unappliedIndexes.put(id, index);
@@ -434,14 +663,15 @@ final class CommitParticipant {
 
   private void addUnapplied(LogEntry entry, Intent intent, List<Write> writes) {
     long byteCount = Write.sumMemoryBytes(writes);
+||||||| 8202c94b
+  private void addUnapplied(LogEntry entry, Intent intent, List<Write> writes) {
+    long byteCount = Write.sumMemoryBytes(writes);
+=======
+  private void addUnapplied(LogEntry entry, Intent intent, Command.WriteSet writeSet) {
+    long byteCount = writeSet.memoryBytes();
+>>>>>>> patch
     unapplied.add(intent);
     unappliedBytes += byteCount;
-    whenApplied(
-        entry.index(),
-        () -> {
-          unapplied.remove(intent);
-          unappliedBytes -= byteCount;
-        },
-        () -> {});
+    unappliedEntries.addLast(new UnappliedEntry(entry.index(), null, intent, byteCount));
   }
 }

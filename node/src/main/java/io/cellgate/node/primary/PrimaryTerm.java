@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,12 @@ public final class PrimaryTerm {
   private final ResolveReports resolveReports;
   private final OutcomeCollector outcomeCollector;
   private final TransferGate transferGate;
+<<<<<<< HEAD
   private final HistoryLeases historyLeases;
+||||||| 8202c94b
+  private final HistoryLeases historyLeases;
+=======
+>>>>>>> patch
   private final DeadlockDetector deadlockDetector;
   private final Map<TransactionKey, OpenTransaction> transactions = new LinkedHashMap<>();
 
@@ -62,8 +68,14 @@ public final class PrimaryTerm {
 
   private long largeResultExpiryNanoTime;
 
+<<<<<<< HEAD
   public PrimaryTerm(
       NodeContext context, Topology topology, Network network, RequestMemory requestMemory) {
+||||||| 8202c94b
+  public PrimaryTerm(NodeContext context, Topology topology, Network network) {
+=======
+  public PrimaryTerm(NodeContext context, Supplier<Topology> topology, Network network) {
+>>>>>>> patch
     this.context = context;
     this.requestMemory = requestMemory;
     this.largeResultExpiryNanoTime = context.loop().nanoTime();
@@ -72,11 +84,16 @@ public final class PrimaryTerm {
     this.smallAdmission = new WriteAdmission(context, commits, /* isBulk= */ false);
     this.bulkAdmission = new WriteAdmission(context, commits, /* isBulk= */ true);
     this.recovery = new InDoubtRecovery(context, topology, network, commits);
+<<<<<<< HEAD
     this.historyLeases = new HistoryLeases(context.loop());
+||||||| 8202c94b
+    this.historyLeases = new HistoryLeases(context.loop());
+=======
+>>>>>>> patch
     this.deadlockDetector = new DeadlockDetector(context, this);
     this.resolveReports = new ResolveReports(context, topology, network);
     this.outcomeCollector =
-        new OutcomeCollector(context, topology.getShardCount(), commits, resolveReports);
+        new OutcomeCollector(context, topology.get().getShardCount(), commits, resolveReports);
     this.transferGate = new TransferGate(context);
   }
 
@@ -87,6 +104,15 @@ public final class PrimaryTerm {
           new DirectPrepare(context, this, requestMemory, call, prepare).runPagesFrom(0);
       case Request.Commit commit -> commit(call, commit);
       case Request.Resolve resolve -> commits.resolveForRouter(resolve);
+<<<<<<< HEAD
+||||||| 8202c94b
+      case Request.Resolve resolve -> commits.resolve(resolve.commitId(), resolve.commitPosition());
+=======
+      case Request.WithdrawVote(TransactionId id) -> {
+        commits.withdrawVote(id);
+        commits.queryStatus(call, new Request.GetTransactionStatus(id, true));
+      }
+>>>>>>> patch
       case Request.GetTransactionStatus queryStatus -> commits.queryStatus(call, queryStatus);
       case Request.SealVote(TransactionId id) -> {
         commits.sealVote(id);
@@ -108,6 +134,8 @@ public final class PrimaryTerm {
           transaction.running.cancel();
         }
       }
+      case Request.ReserveRow reserve ->
+          new RowReservation(context.loop(), locks, call, reserve).start();
       case Request.UnlockRanges unlock -> {
         OpenTransaction transaction = findTransaction(call, unlock.owner());
         if (transaction != null) {
@@ -115,10 +143,16 @@ public final class PrimaryTerm {
         }
         call.reply(new Reply.Released());
       }
-      case Request.RetainHistory retain -> historyLeases.add(retain.snapshot());
       case Request.DeadlockProbe probe -> {
         OpenTransaction holder = findTransaction(call, probe.holder());
+<<<<<<< HEAD
         if (holder != null && holder.running != null) {
+||||||| 8202c94b
+        if (holder != null && holder.running != null) {
+          holder.running.sendProbe(probe.initiator(), probe.hopCount());
+=======
+        if (holder != null) {
+>>>>>>> patch
           deadlockDetector.followEdges(holder, probe);
         }
       }
@@ -151,7 +185,13 @@ public final class PrimaryTerm {
               call.connection(),
               request.owner(),
               request.snapshot(),
-              context.log().getCommitted().position());
+              commits.getAcknowledgedLimit());
+      if (request.earlierReads() instanceof Request.EarlierReads(int firstBatch, long position)) {
+        // Their keys are unknown here, so the snapshot can move only past an unchanged shard.
+        transaction.snapshot = position;
+        transaction.setStatement(request.statement(), transaction.uncertaintyLimit);
+        transaction.addRead(firstBatch, KeyRange.ALL_KEYS);
+      }
       transactions.put(new TransactionKey(call.connection(), request.owner()), transaction);
       context.transactionGrowth().recordGrowth(EMPTY_TRANSACTION_BYTES);
     }
@@ -213,7 +253,7 @@ public final class PrimaryTerm {
 
   /** Holds new transactions back, and returns whether the role may now move to another replica. */
   public boolean prepareTransfer() {
-    return transferGate.close() || transactions.isEmpty();
+    return transferGate.close() || (transactions.isEmpty() && !commits.isEncoding());
   }
 
   public void onDeposed() {
@@ -228,7 +268,6 @@ public final class PrimaryTerm {
     commits.failOverdueCalls();
     outcomeCollector.collectOutcomes();
     resolveReports.requestMissingReport();
-    abortLargestTransactions(getTransactionBytes() - 2 * context.limits().maxTransactionBytes());
   }
 
   /** Returns the memory of the open transactions. */
@@ -288,6 +327,7 @@ public final class PrimaryTerm {
             .thenComparing(transaction -> transaction.owner.id));
     while (excessBytes > 0 && !bySize.isEmpty()) {
       OpenTransaction largest = bySize.removeLast();
+<<<<<<< HEAD
       excessBytes -= largest.getRetainedBytes();
       excessBytes -= transactions.size() > UNCHARGED_TRANSACTIONS ? EMPTY_TRANSACTION_BYTES : 0;
       abort(
@@ -296,9 +336,22 @@ public final class PrimaryTerm {
               ClusterError.OVERLOADED,
               "Rolled back: open transactions exceed the memory of shard "
                   + context.spec().shard()));
+||||||| 8202c94b
+      excessBytes -= largest.getMemoryBytes();
+      abort(
+          largest,
+          new Reply.Failed(
+              ClusterError.OVERLOADED,
+              "Rolled back: open transactions exceed the memory of shard "
+                  + context.spec().shard()));
+=======
+      excessBytes -= largest.getMemoryBytes();
+      abortForMemory(largest);
+>>>>>>> patch
     }
   }
 
+<<<<<<< HEAD
   /**
    * Returns the lowest snapshot of an open transaction that is at or above {@code lowestPosition}.
    */
@@ -310,6 +363,30 @@ public final class PrimaryTerm {
         .filter(snapshot -> snapshot >= lowestPosition)
         .min()
         .orElse(Long.MAX_VALUE);
+||||||| 8202c94b
+  /**
+   * Returns the lowest snapshot of an open transaction that is at or above {@code lowestPosition}.
+   */
+  public long findOldestSnapshot(long lowestPosition) {
+    return LongStream.concat(
+            transactions.values().stream().mapToLong(transaction -> transaction.snapshot),
+            historyLeases.getSnapshots())
+        .filter(snapshot -> snapshot >= lowestPosition)
+        .min()
+        .orElse(Long.MAX_VALUE);
+=======
+  void abortForMemory(OpenTransaction transaction) {
+    abort(
+        transaction,
+        new Reply.Failed(
+            ClusterError.OVERLOADED,
+            "Rolled back: open transactions exceed the memory of the node of shard "
+                + context.spec().shard()));
+  }
+
+  public LongStream getOpenSnapshots() {
+    return transactions.values().stream().mapToLong(transaction -> transaction.snapshot);
+>>>>>>> patch
   }
 
   public int getOpenTransactionCount() {
@@ -375,6 +452,17 @@ public final class PrimaryTerm {
     return commits;
   }
 
+  DeadlockDetector getDeadlockDetector() {
+    return deadlockDetector;
+  }
+
+  /** Returns the open transaction of {@code owner}, or null if it has prepared or ended. */
+  @Nullable OpenTransaction findTransaction(LockOwner owner) {
+    return owner.connection == null
+        ? null
+        : transactions.get(new TransactionKey(owner.connection, owner.id));
+  }
+
   private void abortAll(Predicate<OpenTransaction> filter, Reply reply) {
     transactions.values().stream()
         .filter(filter)
@@ -388,6 +476,7 @@ public final class PrimaryTerm {
 
   private void removeTransaction(OpenTransaction transaction) {
     transactions.remove(new TransactionKey(transaction.connection, transaction.owner.id));
+    context.loop().getBudgets().bulkTransactions().remove(transaction);
   }
 
   private void failAsLost(Call call, TransactionId owner) {

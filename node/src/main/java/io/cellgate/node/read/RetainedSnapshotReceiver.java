@@ -150,7 +150,12 @@ final class RetainedSnapshotReceiver {
       return new RetainedSnapshotStatus(
           getId(),
           offer.position(),
+<<<<<<< HEAD
           offer.recoveryEpoch(),
+||||||| 8202c94b
+=======
+          offer.logIndex(),
+>>>>>>> patch
           offer.terms().kind(),
           offer.terms().owner(),
           false,
@@ -172,12 +177,14 @@ final class RetainedSnapshotReceiver {
 
     private void checkSize() {
       RetentionOptions terms = offer.terms();
+      long otherBytes = cuts.getOtherReplicasBytes();
       callSource(
           new Request.MeasureSnapshot(getId(), RetainedSnapshot.DATA_KEYS),
           Reply.Size.class,
           size ->
               runStep(
-                  () -> requireSpace(terms, size.byteCount(), engine.getFreeDiskBytes()),
+                  () ->
+                      requireSpace(terms, size.byteCount(), engine.getFreeDiskBytes() - otherBytes),
                   () -> requestChunk(true)),
           this::checkSize);
     }
@@ -203,6 +210,8 @@ final class RetainedSnapshotReceiver {
           reply -> {
             if (replyType.isInstance(reply)) {
               nextStep.accept(replyType.cast(reply));
+            } else if (RetainedSnapshots.isReleaseReply(reply)) {
+              endTransfer();
             } else {
               context.loop().schedule(RETRY_DELAY_NANOS, retry);
             }

@@ -3,6 +3,7 @@ package io.cellgate.node.read;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
@@ -12,19 +13,28 @@ import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
+<<<<<<< HEAD
+||||||| 8202c94b
+=======
+import io.cellgate.storage.Eviction;
+>>>>>>> patch
 import io.cellgate.storage.HistoryView;
 import io.cellgate.storage.SnapshotView;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.EndedCut;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +42,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +62,8 @@ public final class RetainedSnapshots {
   /** Long enough for a router's first renewal and for the flush that follows it. */
   private static final long CHECKPOINT_WINDOW_NANOS = SECONDS.toNanos(10);
 
-  private static final long DISK_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final String LEASE_EXPIRED = "its lease expired";
+  private static final int MAX_ENDED_CUTS = 16;
   private static final int MAX_REMEMBERED_RELEASES = 256;
 
   /** The part of a kind's quota that one account may take. An application often has only one. */
@@ -68,14 +80,29 @@ public final class RetainedSnapshots {
   /** Replicated cuts that were released. A holder that missed the release still offers them. */
   private final LinkedHashSet<Long> releasedIds = new LinkedHashSet<>();
 
+  /** The background tasks that use each view. It is closed only after the last of them. */
+  private final Map<Engine.Snapshot, Integer> taskCountsByView = new HashMap<>();
+
+  private final Deque<EndedCut> endedCuts = new ArrayDeque<>();
+  private final ChangedKeys changedKeys;
+  private final SnapshotDiskBudget diskBudget;
   private final MemoryBudget.Account overlayMemory;
   private boolean creatingCheckpoint;
+<<<<<<< HEAD
   private boolean checkingDisk;
   private long lastDiskCheckNanoTime;
 
   /** The applied epoch with which all cuts have been compared, or -1. */
   private long recoveryEpoch = -1;
 
+||||||| 8202c94b
+  private boolean checkingDisk;
+  private long lastDiskCheckNanoTime;
+  private long recoveryEpoch;
+=======
+
+  private long recoveryEpoch;
+>>>>>>> patch
   private VersionStore historySource;
 
   public RetainedSnapshots(NodeContext context, Engine engine) {
@@ -83,13 +110,37 @@ public final class RetainedSnapshots {
     this.engine = engine;
     this.historySource = context.state().getVersions();
     this.overlayMemory = context.loop().openAccount(context.loop().getBudgets().snapshotOverlays());
+<<<<<<< HEAD
     this.lastDiskCheckNanoTime = context.loop().nanoTime();
+||||||| 8202c94b
+    this.lastDiskCheckNanoTime = context.loop().nanoTime();
+    this.recoveryEpoch = RecoveryEpoch.fromTerm(ShardState.readStoredEntry(engine).term());
+=======
+    this.changedKeys = new ChangedKeys(engine);
+    this.diskBudget = new SnapshotDiskBudget(context, engine);
+    this.recoveryEpoch = RecoveryEpoch.fromTerm(ShardState.readStoredEntry(engine).term());
+>>>>>>> patch
     for (Checkpoint checkpoint : engine.getStoredCheckpoints()) {
       RetainedSnapshot cut = RetainedSnapshot.restore(checkpoint, context.loop().nanoTime());
       if (cut == null || cuts.putIfAbsent(cut.getId(), cut) != null) {
         checkpoint.close();
       }
     }
+    trackNamedCuts();
+  }
+
+  /** Runs {@link Eviction#tryWrite}, and records its keys for the named cuts. Thread-safe. */
+  public boolean tryEvict(Eviction eviction) {
+    return eviction.tryWrite(
+        (writes, ranges) -> changedKeys.tryWrite(writes, ranges, eviction::findNewestPositions));
+  }
+
+  long getOtherReplicasBytes() {
+    return diskBudget.getOtherReplicasBytes();
+  }
+
+  List<EndedCut> getEndedCuts() {
+    return List.copyOf(endedCuts);
   }
 
   List<RetainedSnapshotStatus> getStatuses() {
@@ -111,6 +162,7 @@ public final class RetainedSnapshots {
 
   /**
    * Returns how far the next eviction may go toward {@code position}. It stops at the cut of each
+<<<<<<< HEAD
    * slow scan, where a snapshot of the engine then replaces the history.
    */
   public long prepareEviction(long position) {
@@ -123,6 +175,22 @@ public final class RetainedSnapshots {
           limit = Math.min(limit, cut.position);
         } else {
           cut.view = versions.retainEvicted(cut.position);
+||||||| 8202c94b
+=======
+   * slow scan, so that a snapshot of the engine can take the history's place.
+   */
+  public long prepareEviction(long position) {
+    releaseInvalidCuts();
+    VersionStore versions = context.state().getVersions();
+    long limit = position;
+    for (RetainedSnapshot cut : cuts.values()) {
+      if (cut.position < position && cut.view instanceof HistoryView view) {
+        if (versions.hasChangeThrough(cut.position)) {
+          limit = Math.min(limit, cut.position);
+        } else {
+          cut.view = view.detach();
+          cut.evictedBytesAtDetach = versions.getEvictedBytes();
+>>>>>>> patch
         }
       }
     }
@@ -133,18 +201,15 @@ public final class RetainedSnapshots {
   void runMaintenance() {
     releaseInvalidCuts();
     overlayMemory.setUsedBytes(sumOverlayBytes(cuts.values()));
+    diskBudget.checkIfDue(cuts.values(), historySource.getEvictedBytes(), this::release);
     if (cuts.isEmpty()) {
       return;
     }
     long now = context.loop().nanoTime();
     for (RetainedSnapshot cut : List.copyOf(cuts.values())) {
-      if (now - cut.expiryNanoTime >= 0) {
-        release(cut, "its lease expired");
+      if (cut.isExpired(now, context.clock().getPosition())) {
+        release(cut, LEASE_EXPIRED);
       }
-    }
-    if (!checkingDisk && now - lastDiskCheckNanoTime >= DISK_CHECK_INTERVAL_NANOS) {
-      lastDiskCheckNanoTime = now;
-      checkDiskUsage();
     }
   }
 
@@ -162,6 +227,7 @@ public final class RetainedSnapshots {
     if (cut == null) {
       VersionStore versions = context.state().getVersions();
       long position = request.options().position();
+      boolean isScan = request.terms().kind() == SnapshotKind.SCAN && !request.durable();
       long now = context.loop().nanoTime();
       boolean isScan = request.terms().kind() == SnapshotKind.SCAN && !request.durable();
       cut =
@@ -169,12 +235,26 @@ public final class RetainedSnapshots {
               request.terms(),
               position,
               versions.findLogIndex(position),
+<<<<<<< HEAD
               getAppliedEpoch(),
               isScan ? new HistoryView(versions, position) : versions.retain(position),
+||||||| 8202c94b
+              versions.retain(position),
+=======
+              isScan
+                  ? new HistoryView(versions, position, context.state().getApplied().index())
+                  : versions.retain(position),
+>>>>>>> patch
               now);
       cut.checkpointDeadlineNanoTime = isScan ? now : now + CHECKPOINT_WINDOW_NANOS;
+<<<<<<< HEAD
       cut.startWrittenBytes = context.state().getWrittenBytes();
+||||||| 8202c94b
+      cut.checkpointDeadlineNanoTime = now + CHECKPOINT_WINDOW_NANOS;
+=======
+>>>>>>> patch
       cuts.put(cut.getId(), cut);
+      trackNamedCuts();
     }
     if (request.durable() && !cut.isDurable()) {
       cut.waitingCalls.add(call);
@@ -187,10 +267,7 @@ public final class RetainedSnapshots {
   void renew(Request.RenewSnapshot request) {
     RetainedSnapshot cut = cuts.get(request.snapshotId());
     if (request.replicated() && request.leaseNanos() == 0) {
-      releasedIds.add(request.snapshotId());
-      if (releasedIds.size() > MAX_REMEMBERED_RELEASES) {
-        releasedIds.removeFirst();
-      }
+      rememberRelease(request.snapshotId());
     }
     if (cut != null && request.leaseNanos() == 0) {
       release(cut, RELEASED_BY_OWNER);
@@ -201,10 +278,83 @@ public final class RetainedSnapshots {
     }
   }
 
+<<<<<<< HEAD
   /** Takes ownership of {@code cut}, a copy that is not from before {@link #getAppliedEpoch}. */
+||||||| 8202c94b
+  /** Takes ownership of {@code cut}, which was received from another holder. */
+=======
+  private void rememberRelease(long snapshotId) {
+    releasedIds.add(snapshotId);
+    if (releasedIds.size() > MAX_REMEMBERED_RELEASES) {
+      releasedIds.removeFirst();
+    }
+  }
+
+  /**
+   * Brings the named cuts in line with a peer's {@code list}. Nobody renews them, so a replica that
+   * has restarted learns here whether each still exists, and what is left of its lease.
+   */
+  void reconcileNamedCuts(Reply.SnapshotList list) {
+    for (EndedCut ended : list.endedCuts()) {
+      RetainedSnapshot cut = cuts.get(ended.id());
+      if (cut != null && ended.isFinal()) {
+        release(cut, ended.reason());
+      }
+    }
+    for (RetainedSnapshotStatus status : list.cuts()) {
+      RetainedSnapshot cut = cuts.get(status.id());
+      if (cut != null && cut.isNamed() && status.durable()) {
+        long now = context.loop().nanoTime();
+        cut.expiryNanoTime = now + Math.min(cut.expiryNanoTime - now, status.remainingLeaseNanos());
+        cut.replicated = true;
+      }
+    }
+  }
+
+  /**
+   * Starts to offer the named cuts that no peer has listed as ended. The last holder of a cut has
+   * no peer that could confirm it after a restart.
+   */
+  void replicateNamedCuts() {
+    for (RetainedSnapshot cut : cuts.values()) {
+      cut.replicated |= cut.isNamed() && cut.isDurable();
+    }
+  }
+
+  /** Returns the cuts for which this replica must watch its peers. */
+  List<RetainedSnapshot> getMonitoredCuts() {
+    return cuts.isEmpty()
+        ? List.of()
+        : cuts.values().stream()
+            .filter(cut -> (cut.replicated || cut.isNamed()) && cut.isDurable())
+            .toList();
+  }
+
+  private void trackNamedCuts() {
+    changedKeys.setCuts(
+        cuts.values().stream()
+            .filter(RetainedSnapshot::isNamed)
+            .collect(Collectors.toMap(RetainedSnapshot::getId, cut -> cut.position)));
+  }
+
+  private void endNamedCut(RetainedSnapshot cut, String reason) {
+    boolean isFinal = reason.equals(RELEASED_BY_OWNER) || reason.equals(LEASE_EXPIRED);
+    endedCuts.addLast(new EndedCut(cut.getId(), cut.terms.owner(), reason, isFinal));
+    if (endedCuts.size() > MAX_ENDED_CUTS) {
+      endedCuts.removeFirst();
+    }
+    if (isFinal) {
+      rememberRelease(cut.getId());
+    }
+    trackNamedCuts();
+  }
+
+  /** Takes ownership of {@code cut}, which was received from another holder. */
+>>>>>>> patch
   void addCut(RetainedSnapshot cut) {
     releaseInvalidCuts();
     cuts.put(cut.getId(), cut);
+    trackNamedCuts();
   }
 
   boolean hasCut(long snapshotId) {
@@ -244,7 +394,7 @@ public final class RetainedSnapshots {
    * {@code cut} open until it has ended.
    */
   <T> void runScan(RetainedSnapshot cut, Callable<T> work, Consumer<T> callback) {
-    cut.taskCount++;
+    Runnable releaseView = retainView(cut);
     ReplicaScope scope = context.loop();
     scope.acquirePermit(
         scope.getBudgets().snapshotScans(),
@@ -253,27 +403,40 @@ public final class RetainedSnapshots {
                 work,
                 result -> {
                   permit.cancel();
-                  cut.taskCount--;
-                  closeIfUnused(cut);
+                  releaseView.run();
                   callback.accept(result);
                 }));
   }
 
+  /** Keeps the present view of {@code cut} open until the result is run. */
+  Runnable retainView(RetainedSnapshot cut) {
+    Engine.Snapshot view = cut.view;
+    taskCountsByView.merge(view, 1, Integer::sum);
+    return () -> {
+      taskCountsByView.computeIfPresent(view, (_, count) -> count == 1 ? null : count - 1);
+      closeIfUnused(cut, view);
+    };
+  }
+
   void release(RetainedSnapshot cut, String reason) {
     if (cuts.remove(cut.getId(), cut)) {
+      if (cut.isNamed()) {
+        endNamedCut(cut, reason);
+      }
       releaseReasons.put(cut.getId(), reason);
       if (releaseReasons.size() > MAX_REMEMBERED_RELEASES) {
         releaseReasons.pollFirstEntry();
       }
       cut.waitingCalls.forEach(call -> failCall(call, reason));
       cut.waitingCalls.clear();
-      closeIfUnused(cut);
+      closeIfUnused(cut, cut.view);
     }
   }
 
   private void releaseInvalidCuts() {
     if (!historySource.equals(context.state().getVersions())) {
       historySource = context.state().getVersions();
+<<<<<<< HEAD
       cuts.values().stream()
           .filter(cut -> cut.view instanceof HistoryView)
           .toList()
@@ -292,6 +455,20 @@ public final class RetainedSnapshots {
    */
   private void releaseAfterForcedRecovery() {
     long appliedEpoch = getAppliedEpoch();
+||||||| 8202c94b
+  /** A cut from before a forced recovery can contain writes that the recovery has discarded. */
+  private void releaseAfterForcedRecovery() {
+    long appliedEpoch = RecoveryEpoch.fromTerm(context.state().getApplied().term());
+=======
+      for (RetainedSnapshot cut : List.copyOf(cuts.values())) {
+        if (cut.view instanceof HistoryView) {
+          release(cut, "the replica's state was replaced");
+        }
+      }
+    }
+    // A cut from before a forced recovery can contain writes that the recovery has discarded.
+    long appliedEpoch = RecoveryEpoch.fromTerm(context.state().getApplied().term());
+>>>>>>> patch
     if (appliedEpoch != recoveryEpoch) {
       recoveryEpoch = appliedEpoch;
       cuts.values().stream()
@@ -305,9 +482,9 @@ public final class RetainedSnapshots {
     return cut.equals(cuts.get(cut.getId()));
   }
 
-  private void closeIfUnused(RetainedSnapshot cut) {
-    if (cut.taskCount == 0 && !isHeld(cut)) {
-      cut.view.close();
+  private void closeIfUnused(RetainedSnapshot cut, Engine.Snapshot view) {
+    if (!taskCountsByView.containsKey(view) && !(isHeld(cut) && view.equals(cut.view))) {
+      view.close();
     }
   }
 
@@ -317,10 +494,26 @@ public final class RetainedSnapshots {
         "Replica " + context.spec().id() + " does not hold the retained snapshot: " + reason);
   }
 
+  /** Returns whether {@code reply} is from {@link #failCall}, for a cut that its owner released. */
+  static boolean isReleaseReply(Reply reply) {
+    return reply instanceof Reply.Failed(DatabaseException error)
+        && error.hasCode(ClusterError.SNAPSHOT_UNAVAILABLE)
+        && String.valueOf(error.getMessage()).endsWith(RELEASED_BY_OWNER);
+  }
+
   /** Names the snapshots whose quota leaves no room for one with {@code terms}; else null. */
   @Nullable String findExceededQuota(RetentionOptions terms) {
     List<RetainedSnapshot> ofKind =
         cuts.values().stream().filter(cut -> cut.terms.kind() == terms.kind()).toList();
+<<<<<<< HEAD
+||||||| 8202c94b
+    if (exceedsShare(ofKind, 1)) {
+=======
+    // Of two commands that create one name at once, only one gets two sites of every shard.
+    if (ofKind.stream().anyMatch(cut -> cut.isNamed() && cut.terms.owner().equals(terms.owner()))) {
+      return "cuts with the name '" + terms.owner() + "'";
+    }
+>>>>>>> patch
     if (exceedsShare(terms.kind(), ofKind, 1)) {
       return terms.kind().getPluralName();
     }
@@ -351,7 +544,9 @@ public final class RetainedSnapshots {
     cut.checkpointRequested |=
         !cut.waitingCalls.isEmpty()
             || context.loop().nanoTime() - cut.checkpointDeadlineNanoTime < 0;
-    createNextCheckpoint();
+    if (cut.checkpointRequested) {
+      createNextCheckpoint();
+    }
   }
 
   private void createNextCheckpoint() {
@@ -386,10 +581,22 @@ public final class RetainedSnapshots {
     }
     Checkpoint checkpoint = null;
     try {
+      if (cut.isNamed()) {
+        changedKeys.recordStart(cut.getId());
+      }
       checkpoint = engine.createCheckpoint();
       if (ShardState.readStoredEntry(checkpoint).position() <= cut.position) {
         checkpoint.addWrites(overlay);
+<<<<<<< HEAD
         cut.completeCheckpoint(checkpoint);
+||||||| 8202c94b
+        checkpoint.complete(cut.encodeDescription());
+=======
+        if (cut.isNamed()) {
+          checkpoint.addWrites(ChangedKeys.createOverlayRecords(overlay));
+        }
+        checkpoint.complete(cut.encodeDescription());
+>>>>>>> patch
         return Optional.of(checkpoint);
       }
     } catch (UncheckedIOException | EngineCorruptedException e) {
@@ -405,11 +612,17 @@ public final class RetainedSnapshots {
     cut.checkpointRequested = false;
     cut.checkpointDeadlineNanoTime = context.loop().nanoTime();
     if (checkpoint.isPresent() && isHeld(cut)) {
-      // Only checkpoints are read in the background, so nothing else uses the old view.
-      cut.view.close();
+      Engine.Snapshot oldView = cut.view;
       cut.view = checkpoint.get();
+<<<<<<< HEAD
       cut.waitingCalls.forEach(
           call -> call.reply(new Reply.Reached(cut.logIndex, cut.recoveryEpoch)));
+||||||| 8202c94b
+      cut.waitingCalls.forEach(call -> call.reply(new Reply.Reached(cut.logIndex)));
+=======
+      closeIfUnused(cut, oldView);
+      cut.waitingCalls.forEach(call -> call.reply(new Reply.Reached(cut.logIndex)));
+>>>>>>> patch
       cut.waitingCalls.clear();
     } else {
       checkpoint.ifPresent(Checkpoint::close);
@@ -420,6 +633,7 @@ public final class RetainedSnapshots {
       }
     }
   }
+<<<<<<< HEAD
 
   private record DiskUsage(List<Long> retainedBytes, long freeBytes) {}
 
@@ -472,4 +686,57 @@ public final class RetainedSnapshots {
     LOGGER.warn("Releasing the retained snapshot of {}: {}", cut.terms.owner(), reason);
     release(cut, reason);
   }
+||||||| 8202c94b
+
+  private record DiskUsage(List<Long> retainedBytes, long freeBytes) {}
+
+  private void checkDiskUsage() {
+    List<RetainedSnapshot> durableCuts =
+        cuts.values().stream().filter(RetainedSnapshot::isDurable).toList();
+    if (durableCuts.isEmpty()) {
+      return;
+    }
+    List<Checkpoint> checkpoints = durableCuts.stream().map(cut -> (Checkpoint) cut.view).toList();
+    checkingDisk = true;
+    context
+        .loop()
+        .executeBlocking(
+            () -> measureDiskUsage(checkpoints),
+            usage -> {
+              checkingDisk = false;
+              usage.ifPresent(measured -> enforceDiskBudgets(durableCuts, measured));
+            });
+  }
+
+  private Optional<DiskUsage> measureDiskUsage(List<Checkpoint> checkpoints) {
+    try {
+      return Optional.of(
+          new DiskUsage(
+              checkpoints.stream().map(Checkpoint::getRetainedBytes).toList(),
+              engine.getFreeDiskBytes()));
+    } catch (UncheckedIOException e) {
+      LOGGER.warn("The disk usage of the retained snapshots could not be measured", e);
+      return Optional.empty();
+    }
+  }
+
+  private void enforceDiskBudgets(List<RetainedSnapshot> measuredCuts, DiskUsage usage) {
+    for (int index = 0; index < measuredCuts.size(); index++) {
+      RetainedSnapshot cut = measuredCuts.get(index);
+      cut.retainedBytes = usage.retainedBytes().get(index);
+      String limit =
+          RetainedSnapshot.findExceededLimit(cut.terms, cut.retainedBytes, usage.freeBytes());
+      if (limit != null) {
+        releaseForSpace(cut, limit);
+      }
+    }
+  }
+
+  private void releaseForSpace(RetainedSnapshot cut, String limit) {
+    String reason = "it retained " + cut.retainedBytes + " bytes, more than " + limit;
+    LOGGER.warn("Releasing the retained snapshot of {}: {}", cut.terms.owner(), reason);
+    release(cut, reason);
+  }
+=======
+>>>>>>> patch
 }

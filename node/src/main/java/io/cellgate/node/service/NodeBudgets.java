@@ -1,5 +1,7 @@
 package io.cellgate.node.service;
 
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.replication.consensus.RateLimiter;
 
 /**
@@ -18,9 +20,12 @@ import io.cellgate.replication.consensus.RateLimiter;
  * @param recentLoggedOutcomes those of them that are not overdue for collection
  * @param probeVisits the transactions that recent deadlock probes have visited
  * @param snapshotOverlays the versions that retained snapshots keep in memory
+ * @param snapshotFiles the disk space that retained snapshots take, whose limit is the free space
  * @param unflushedLog applied entries that a restart would replay; above it, engines are flushed
  * @param blockingTasks threads for the replicas' disk work. The log's writer is not among them, so
  *     that it never waits for one
+ * @param pointReads reads of single keys that miss memory
+ * @param bulkReads other reads that miss memory, apart so that they delay no point read
  * @param stateImports replicas that receive their shard's whole state
  * @param wideProbeSteps deadlock probes that pass from one waiter to many holders
  * @param permittedProbeSteps those of them that got a permit and have not used it
@@ -42,8 +47,12 @@ public record NodeBudgets(
     MemoryBudget recentLoggedOutcomes,
     MemoryBudget probeVisits,
     MemoryBudget snapshotOverlays,
+    MemoryBudget snapshotFiles,
     MemoryBudget unflushedLog,
+    BulkTransactions bulkTransactions,
     ConcurrencyLimit blockingTasks,
+    DiskQueue pointReads,
+    DiskQueue bulkReads,
     ConcurrencyLimit flushes,
     ConcurrencyLimit snapshotScans,
     ConcurrencyLimit snapshotCopies,
@@ -57,6 +66,9 @@ public record NodeBudgets(
   private static final long MAX_UNFLUSHED_LOG_BYTES = 256 << 20;
   private static final long MIN_SMALL_OBJECT_BYTES = 1 << 20;
   private static final int MAX_BLOCKING_TASKS = 24;
+  private static final int MAX_POINT_READ_THREADS = 32;
+  private static final int MAX_BULK_READ_THREADS = 8;
+  private static final int MAX_QUEUED_DISK_READS = 8192;
   private static final int MAX_FLUSHES = 2;
   private static final int MAX_SNAPSHOT_SCANS = 8;
   private static final int MAX_SNAPSHOT_COPIES = 8;
@@ -64,6 +76,7 @@ public record NodeBudgets(
   private static final long WIDE_PROBE_EDGES_PER_SECOND = 25_000;
   private static final long STATE_SEND_BYTES_PER_SECOND = 64 << 20;
 
+<<<<<<< HEAD
   /** Over twice the visits that wide steps can make in the 2 s for which they are kept. */
   private static final long MIN_PROBE_VISIT_BYTES = 32 << 20;
 
@@ -77,6 +90,15 @@ public record NodeBudgets(
   public static NodeBudgets create(long memoryBytes, long nanoTime) {
     MemoryBudget preparedWrites = new MemoryBudget(memoryBytes + memoryBytes / 4);
     long outcomeBytes = Math.max(memoryBytes, MIN_SMALL_OBJECT_BYTES);
+||||||| 8202c94b
+  /** Returns budgets of which each one for memory has {@code memoryBytes}. */
+  public static NodeBudgets create(long memoryBytes, long nanoTime) {
+=======
+  /** Returns budgets of which each one for memory has {@code memoryBytes}. */
+  public static NodeBudgets create(
+      long memoryBytes, int maxWaitingReads, EventLoop loop, Counters counters) {
+    int queueCapacity = Math.min(maxWaitingReads, MAX_QUEUED_DISK_READS);
+>>>>>>> patch
     return new NodeBudgets(
         new MemoryBudget(memoryBytes),
         new MemoryBudget(memoryBytes / 2),
@@ -90,17 +112,27 @@ public record NodeBudgets(
         new MemoryBudget(outcomeBytes),
         new MemoryBudget(Math.max(memoryBytes / 4, MIN_PROBE_VISIT_BYTES)),
         new MemoryBudget(memoryBytes),
+        new MemoryBudget(Long.MAX_VALUE),
         new MemoryBudget(MAX_UNFLUSHED_LOG_BYTES),
+        new BulkTransactions(memoryBytes / 4),
         new ConcurrencyLimit(MAX_BLOCKING_TASKS),
+        new DiskQueue(loop, MAX_POINT_READ_THREADS, queueCapacity, counters),
+        new DiskQueue(loop, MAX_BULK_READ_THREADS, queueCapacity, counters),
         new ConcurrencyLimit(MAX_FLUSHES),
         new ConcurrencyLimit(MAX_SNAPSHOT_SCANS),
         new ConcurrencyLimit(MAX_SNAPSHOT_COPIES),
         new ConcurrencyLimit(MAX_STATE_IMPORTS),
+<<<<<<< HEAD
         new ConcurrencyLimit(1),
         new RecentKeySet(MAX_PERMITTED_PROBE_STEPS),
         new RateLimiter(WIDE_PROBE_EDGES_PER_SECOND, nanoTime),
         new ConcurrencyLimit(1),
         new RateLimiter(memoryBytes / MEDIUM_WRITE_FILL_SECONDS, nanoTime),
         new RateLimiter(STATE_SEND_BYTES_PER_SECOND, nanoTime));
+||||||| 8202c94b
+        new RateLimiter(STATE_SEND_BYTES_PER_SECOND, nanoTime));
+=======
+        new RateLimiter(STATE_SEND_BYTES_PER_SECOND, loop.nanoTime()));
+>>>>>>> patch
   }
 }

@@ -1,6 +1,7 @@
 package io.cellgate.node.state;
 
 import io.cellgate.core.shard.LockMode;
+import io.cellgate.storage.CacheMissException;
 
 /** Unwinds a program that must wait. The node runs it again from the start, holding no thread. */
 @SuppressWarnings("serial") // Never serialized.
@@ -53,6 +54,7 @@ public abstract sealed class Suspension extends RuntimeException {
     }
   }
 
+<<<<<<< HEAD
   /** More writes would exceed the memory for recent versions, or the log's unapplied bytes. */
   public static final class OnMemory extends Suspension {
     private final boolean isBulk;
@@ -65,4 +67,24 @@ public abstract sealed class Suspension extends RuntimeException {
       return isBulk;
     }
   }
+||||||| 8202c94b
+  /** More writes would exceed the memory for recent versions. */
+  public static final class OnMemory extends Suspension {}
+=======
+  /** The program read data that is not in memory. */
+  public static final class OnDisk extends Suspension {
+    private final CacheMissException.Read read;
+
+    public OnDisk(CacheMissException.Read read) {
+      this.read = read;
+    }
+
+    public CacheMissException.Read getRead() {
+      return read;
+    }
+  }
+
+  /** More writes would exceed the memory for recent versions. */
+  public static final class OnMemory extends Suspension {}
+>>>>>>> patch
 }

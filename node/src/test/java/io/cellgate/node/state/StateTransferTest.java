@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.service.MemoryBudget;
@@ -51,7 +52,13 @@ class StateTransferTest {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final MemoryEngine engine = new MemoryEngine();
   private final ShardState state =
+<<<<<<< HEAD
       new ShardState(engine, new RowCache(0), new MemoryBudget(1 << 30).openAccount());
+||||||| 8202c94b
+  private final ShardState state = new ShardState(engine, new RowCache(0));
+=======
+      new ShardState(engine, new RowCache(0), new EntryDecoder(Long.MAX_VALUE, (_, _) -> {}));
+>>>>>>> patch
 
   @Test
   void anEvictionOfTheOldStateDoesNotReachTheInstalledOne() {
@@ -63,7 +70,10 @@ class StateTransferTest {
     AtomicBoolean installed = new AtomicBoolean();
 
     new StateTransfer(
-            new ReplicaScope(new QueueLoop(), NodeBudgets.create(0, 0), _ -> {}),
+            new ReplicaScope(
+                new QueueLoop(),
+                NodeBudgets.create(0, 1, new QueueLoop(), new Counters()),
+                _ -> {}),
             engine,
             state,
             () -> {})

@@ -1,32 +1,48 @@
 package io.cellgate.router.cluster;
 
+<<<<<<< HEAD
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+||||||| 8202c94b
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+=======
+>>>>>>> patch
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
+import io.cellgate.core.shard.NamedCut;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.router.cache.ReadCache;
 import io.cellgate.router.cache.ResultStore;
+import io.cellgate.router.commit.CommitSubscriptions;
 import io.cellgate.router.commit.DirectCommits;
 import io.cellgate.router.commit.OpenTransactions;
 import io.cellgate.router.commit.OutcomeLookup;
 import io.cellgate.router.commit.PrimaryTransaction;
 import io.cellgate.router.routing.ClusterMonitor;
+import io.cellgate.router.routing.NodeLatency;
+import io.cellgate.router.routing.ReadMetrics.RefusalCause;
 import io.cellgate.router.routing.RecentWrites;
+<<<<<<< HEAD
 import io.cellgate.router.routing.ShardRoute;
 import io.cellgate.transport.MalformedMessageException;
+||||||| 8202c94b
+import io.cellgate.router.routing.ShardRoute;
+=======
+>>>>>>> patch
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +64,7 @@ public final class ClusterClient implements Cluster {
           "router_unknown_outcomes_total");
 
   /**
+<<<<<<< HEAD
    * How long a starting router waits for a complete strong cut. After that, even with clock drift,
    * the staleness bound covers every write from before its start.
    */
@@ -55,6 +72,23 @@ public final class ClusterClient implements Cluster {
       MAX_STALENESS_NANOS + MILLISECONDS.toNanos(200);
 
   private static final long FAILOVER_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+||||||| 8202c94b
+  /** How long a starting router holds its reads back for a strong cut. */
+  private static final long START_ROUND_TIMEOUT_NANOS = SECONDS.toNanos(2);
+=======
+   * After this, with 5% for clock drift, the staleness bound covers what the router acknowledged
+   * before it started. Its start round then need not be complete.
+   */
+  private static final long START_ROUND_TIMEOUT_NANOS = MAX_STALENESS_NANOS * 105 / 100;
+
+  private static final Map<Integer, RefusalCause> CAUSE_BY_ERROR_CODE =
+      Map.of(
+          ClusterError.NOT_FRESH.getCode(), RefusalCause.NOT_FRESH,
+          ClusterError.OVERLOADED.getCode(), RefusalCause.OVERLOADED,
+          ClusterError.NO_PRIMARY.getCode(), RefusalCause.NO_PRIMARY);
+
+  private static final int READS_PER_SAMPLE = 64;
+>>>>>>> patch
 
   private final ClusterMonitor monitor;
   private final EventLoop loop;
@@ -63,24 +97,33 @@ public final class ClusterClient implements Cluster {
   private final RetryBudget retryBudget = new RetryBudget();
   private final SlowCallDetector slowCalls;
   private final DirectCommits directCommits;
+  private final CommitSubscriptions commitSubscriptions;
   private final ReadCache readCache;
   private final StrongCuts strongCuts;
+  private final ProgressWaiters progressWaiters;
+  private final LatencyProber prober = new LatencyProber(this);
   private final ClientMetrics metrics;
+  private long readCount;
 
   public ClusterClient(
       ClusterMonitor monitor, EventLoop loop, Network network, ResultStore results) {
     this.monitor = monitor;
     this.loop = loop;
+    this.progressWaiters = new ProgressWaiters(loop, monitor);
+    Function<String, NodeLatency> latencies = monitor.getNodeLatencies().addLoop(loop.nanoTime());
     this.shards =
         IntStream.range(0, monitor.getTopology().getShardCount())
-            .mapToObj(shard -> new ShardLinks(shard, monitor, loop, network, this::onNotification))
+            .mapToObj(shard ->
+                new ShardLinks(shard, monitor, loop, network, latencies, this::onNotification))
             .toList();
     this.readCache = new ReadCache(this, results);
     this.transactions = new OpenTransactions(this);
+    this.commitSubscriptions = new CommitSubscriptions(this);
     this.directCommits = new DirectCommits(this, loop.nanoTime());
     this.slowCalls = new SlowCallDetector(loop);
     this.strongCuts = new StrongCuts(this);
     this.metrics = ClientMetrics.register(monitor.getCounters());
+    COUNTER_BY_ERROR_CODE.values().forEach(monitor.getCounters()::getCounter);
     // Calls to the old primary then move to its successor without the connection's timeout.
     monitor.addFailoverListener(
         (shard, replicaIndex) -> loop.execute(() -> getLinks(shard).getLink(replicaIndex).close()));
@@ -104,6 +147,11 @@ public final class ClusterClient implements Cluster {
   @Override
   public void openLongSnapshot(CutOptions options, Callback<ShardSession> callback) {
     CutSession.openLongSnapshot(this, options, callback);
+  }
+
+  @Override
+  public void findNamedCut(String name, Callback<NamedCut> callback) {
+    NamedCutReader.findCut(this, name, callback);
   }
 
   @Override
@@ -172,7 +220,7 @@ public final class ClusterClient implements Cluster {
     int replicaIndex =
         primary
             ? monitor.getRoute(shard).primaryIndex()
-            : getLinks(shard).chooseReplica(monitor.getSiteCut(), 0);
+            : getLinks(shard).findBestRanked(monitor.getSiteCut(), 0);
     return replicaIndex < 0 ? null : getLinks(shard).getLink(replicaIndex).getNodeId();
   }
 
@@ -201,7 +249,10 @@ public final class ClusterClient implements Cluster {
   }
 
   public TransactionId createId() {
-    return new TransactionId(monitor.getClock().getPosition(), loop.getRandom().nextLong());
+    return TransactionId.create(
+        monitor.getClock().getPosition(),
+        commitSubscriptions.getClientId(),
+        loop.getRandom().nextInt());
   }
 
   public OpenTransactions getOpenTransactions() {
@@ -213,9 +264,7 @@ public final class ClusterClient implements Cluster {
    * futile.
    */
   boolean isUnreadable(int shard) {
-    return monitor.hasAllReports()
-        && monitor.getRoute(shard).replicas().stream()
-            .allMatch(ShardRoute.Replica.UNUSABLE::equals);
+    return monitor.hasAllReports() && !monitor.getRoute(shard).isReadable();
   }
 
   void recordRead(int shard, int replicaIndex) {
@@ -225,6 +274,26 @@ public final class ClusterClient implements Cluster {
       metrics.localReplicaReads().increment();
     } else {
       metrics.remoteReplicaReads().increment();
+    }
+  }
+
+  /** Records how old the cut {@code position} is, for one read in {@link #READS_PER_SAMPLE}. */
+  void sampleStaleness(long position) {
+    if (readCount++ % READS_PER_SAMPLE == 0) {
+      monitor.getReadMetrics().recordStaleness(monitor.getClock().getPosition() - position);
+    }
+  }
+
+  /** Counts the final {@code reply} to a read of {@code shard}, if it is a refusal. */
+  void recordRefusal(int shard, Reply reply) {
+    RefusalCause cause =
+        switch (reply) {
+          case Reply.TooOld _ -> RefusalCause.OLD_CUT;
+          case Reply.Failed failed -> CAUSE_BY_ERROR_CODE.get(failed.error().getCode());
+          default -> null;
+        };
+    if (cause != null) {
+      monitor.getReadMetrics().recordRefusal(shard, cause);
     }
   }
 
@@ -249,6 +318,10 @@ public final class ClusterClient implements Cluster {
     return loop;
   }
 
+  public CommitSubscriptions getCommitSubscriptions() {
+    return commitSubscriptions;
+  }
+
   public DirectCommits getDirectCommits() {
     return directCommits;
   }
@@ -259,6 +332,14 @@ public final class ClusterClient implements Cluster {
 
   ReadCache getReadCache() {
     return readCache;
+  }
+
+  public ProgressWaiters getProgressWaiters() {
+    return progressWaiters;
+  }
+
+  LatencyProber getProber() {
+    return prober;
   }
 
   RetryBudget getRetryBudget() {
@@ -276,6 +357,8 @@ public final class ClusterClient implements Cluster {
   private void onNotification(Request request) {
     if (request instanceof Request.DeadlockProbe probe) {
       transactions.onProbe(probe);
+    } else if (request instanceof Request.CommitApplied applied) {
+      commitSubscriptions.onNotification(applied);
     } else if (request instanceof Request.InDoubt inDoubt) {
       MalformedMessageException.decodeMessage(
           inDoubt, message -> message.checkIndexes(monitor.getTopology()));

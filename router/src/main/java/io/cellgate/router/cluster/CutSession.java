@@ -7,7 +7,6 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
-import io.cellgate.core.shard.CutOptions.Recency;
 import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.Footprint.Scope;
 import io.cellgate.core.shard.Page;
@@ -48,7 +47,7 @@ final class CutSession implements ShardSession {
     this.client = client;
     this.options = options;
     this.maxStalenessNanos = Math.min(options.maxStalenessNanos(), Cluster.MAX_STALENESS_NANOS);
-    this.policy = CutPolicy.create(client, options.recency());
+    this.policy = CutPolicy.create(client, options);
     this.retention = new CutRetention(client, options.owner());
   }
 
@@ -251,6 +250,9 @@ final class CutSession implements ShardSession {
       } else {
         running = null;
         position = target.position();
+        if (!longSnapshot) {
+          client.sampleStaleness(position);
+        }
         callback.onSuccess(createResult(replies, target));
       }
     }
@@ -270,7 +272,7 @@ final class CutSession implements ShardSession {
   private DatabaseException createOldCutError() {
     return ClusterError.NOT_FRESH.toException(
         "Refused: the transaction's cut is older than max_staleness"
-            + (options.recency() == Recency.STRONG ? ", or lacks a write of a failover" : "")
+            + (policy instanceof StrongReadPolicy ? ", or lacks a write of a failover" : "")
             + "; restart it, or use START TRANSACTION WITH CONSISTENT SNAPSHOT");
   }
 
@@ -309,11 +311,14 @@ final class CutSession implements ShardSession {
                   client.getLinks(request.shard()).getLink(replicaIndex).getNodeId(),
                   target.position());
             }
+          } else if (position != 0 || !(reply instanceof Reply.TooOld)) {
+            client.recordRefusal(request.shard(), reply);
           }
           callback.accept(reply);
         };
     policy.findUncertaintyLimit(
         request.shard(),
+<<<<<<< HEAD
         // A first page with a continuation has checked the whole shard.
         limit ->
             readShard(
@@ -321,6 +326,13 @@ final class CutSession implements ShardSession {
                 target.withUncertaintyLimit(request.continuation() == null ? limit : 0),
                 listener),
         callback);
+||||||| 8202c94b
+        limit -> readShard(request, target.withUncertaintyLimit(limit), listener),
+        callback);
+=======
+        limit -> readShard(request, target.withUncertaintyLimit(limit), listener),
+        refusal -> listener.onReply(refusal, -1));
+>>>>>>> patch
   }
 
   private void readShard(

@@ -1,6 +1,7 @@
 package io.cellgate.router.commit;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Batch {
   private static final int MAX_ATTEMPTS = 64;
+  private static final long CLOCK_POLL_NANOS = MILLISECONDS.toNanos(20);
 
   /** From this attempt on READ COMMITTED locks ranges, or steady writes could repeat it forever. */
   private static final int FIRST_ATTEMPT_WITH_RANGES = 4;
@@ -57,10 +59,20 @@ final class Batch {
   private final long startNanoTime;
 
   /** The requests of each shard whose result a later cut can change. */
-  private final Map<Participant, List<ShardRequest>> repeatableWorks = new LinkedHashMap<>();
+  private final Map<Participant, List<ShardRequest>> repeatableWorks = new LinkedHashMap<>(2);
 
+<<<<<<< HEAD
   private final Set<Participant> awaitedParticipants = new LinkedHashSet<>();
   private final Map<Integer, List<Page>> pagesByShard = new HashMap<>();
+||||||| 8202c94b
+  private final Set<Participant> awaitedParticipants = new LinkedHashSet<>();
+  private final Map<Integer, List<Page>> pagesByShard = new HashMap<>();
+  private final List<Participant> rangeHolders = new ArrayList<>(0);
+=======
+  private final Set<Participant> awaitedParticipants = new LinkedHashSet<>(2);
+  private final Map<Integer, List<Page>> pagesByShard = new HashMap<>(2);
+  private final List<Participant> rangeHolders = new ArrayList<>(0);
+>>>>>>> patch
   private int attemptCount;
   private boolean hasStartedRound;
   private boolean awaitsRound;
@@ -103,7 +115,7 @@ final class Batch {
       snapshot.startBatch(number, clockPosition);
       sendFirstAttempt();
     } else if (client.getLoop().nanoTime() - startNanoTime < ReplicaCall.TIMEOUT_NANOS) {
-      client.getLoop().schedule(PrimaryCall.RETRY_DELAY_NANOS, () -> start(minPosition));
+      client.getLoop().schedule(CLOCK_POLL_NANOS, () -> start(minPosition));
     } else {
       abortWith(
           ClusterError.NOT_FRESH.toException(
@@ -136,6 +148,7 @@ final class Batch {
     if (!snapshot.isPerStatement() && !transaction.isAutocommit()) {
       startRound();
     }
+<<<<<<< HEAD
     sendRepeatableWorks();
   }
 
@@ -143,6 +156,19 @@ final class Batch {
     Set<Participant> targets = new LinkedHashSet<>(repeatableWorks.keySet());
     targets.addAll(transaction.getUnconfirmedParticipants());
     send(List.copyOf(targets));
+||||||| 8202c94b
+    Set<Participant> targets = new LinkedHashSet<>(repeatableWorks.keySet());
+    targets.addAll(transaction.getUnconfirmedParticipants());
+    send(List.copyOf(targets));
+=======
+    List<Participant> targets = new ArrayList<>(repeatableWorks.keySet());
+    for (Participant participant : transaction.getUnconfirmedParticipants()) {
+      if (!repeatableWorks.containsKey(participant)) {
+        targets.add(participant);
+      }
+    }
+    send(targets);
+>>>>>>> patch
   }
 
   /** A snapshot that outlasts its first batch cannot move freely, so it must be a strong cut. */
@@ -194,30 +220,58 @@ final class Batch {
   private void sendRequest(Participant participant, Consumer<Reply> onReply) {
     List<ShardRequest> works = repeatableWorks.getOrDefault(participant, List.of());
     boolean locksRanges =
+<<<<<<< HEAD
         snapshot.isPerStatement()
             && (attemptCount >= FIRST_ATTEMPT_WITH_RANGES || snapshot.isPaged())
             && !works.isEmpty();
     // A request that only confirms a page must not end the transaction before the next page.
     boolean ends = ending == Ending.CONFIRM_LOCKS || (ending != Ending.NONE && !works.isEmpty());
     participant.hasStatementRanges |= locksRanges;
+||||||| 8202c94b
+        snapshot.isPerStatement() && attemptCount >= FIRST_ATTEMPT_WITH_RANGES && !works.isEmpty();
+    if (locksRanges) {
+      rangeHolders.add(participant);
+    }
+=======
+        snapshot.isPerStatement() && attemptCount >= FIRST_ATTEMPT_WITH_RANGES && !works.isEmpty();
+    if (locksRanges) {
+      rangeHolders.add(participant);
+    }
+    // Without works it only confirms a page that has a continuation, so the statement is not over.
+    boolean commits = ending == Ending.COMMIT && !works.isEmpty();
+>>>>>>> patch
     participant.lastBatch = number;
     awaitedParticipants.add(participant);
     new PrimaryCall(
             client,
             transaction,
             participant,
+<<<<<<< HEAD
             ends && ending == Ending.COMMIT,
+||||||| 8202c94b
+            ending == Ending.COMMIT,
+=======
+            commits,
+>>>>>>> patch
             commitId ->
                 new Request.Execute(
                     transaction.id,
-                    !participant.opened,
+                    !participant.hasLocks,
+                    participant.getEarlierReads(
+                        snapshot.getCut(), snapshot.getFirstValidatedBatch()),
                     // Repeating this batch's number would discard what the shard has done for it.
                     works.isEmpty() ? number + 1 : number,
                     participant.firstDiscardedBatch,
                     snapshot.getCut(),
                     snapshot.getOptions(locksRanges),
                     transaction.getLockWaitTimeoutNanos(),
+<<<<<<< HEAD
                     ends,
+||||||| 8202c94b
+                    ending != Ending.NONE,
+=======
+                    commits || ending == Ending.CONFIRM_LOCKS,
+>>>>>>> patch
                     commitId,
                     works),
             reply -> {
@@ -237,7 +291,7 @@ final class Batch {
     isCommitDeferred =
         ending == Ending.COMMIT && reply instanceof Reply.Executed kept && kept.hasWrites();
     if (reply instanceof Reply.Executed executed) {
-      participant.update(executed);
+      participant.update(executed, snapshot.getFirstValidatedBatch());
       snapshot.raiseCut(executed.snapshot());
       Reply.CurrentReads reads = executed.currentReads();
       if (!reads.isEmpty()) {
@@ -269,7 +323,10 @@ final class Batch {
       pagesByShard.put(participant.shard, List.of(new Page(outcome.output(), null)));
       return reply;
     }
-    if (reply instanceof Reply.Failed(DatabaseException error)) {
+    if (reply instanceof Reply.RowChanged(DatabaseException error, byte[] key)) {
+      transaction.recordChangedRow(participant.shard, key);
+      transaction.abort(error);
+    } else if (reply instanceof Reply.Failed(DatabaseException error)) {
       transaction.abort(error);
       if (error.hasCode(ClusterError.OUTCOME_UNKNOWN)) {
         return reply;
@@ -295,9 +352,14 @@ final class Batch {
   }
 
   private boolean hasContinuation() {
-    return pagesByShard.values().stream()
-        .flatMap(List::stream)
-        .anyMatch(page -> page.continuation() != null);
+    for (List<Page> pages : pagesByShard.values()) {
+      for (Page page : pages) {
+        if (page.continuation() != null) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void continueBatch() {
@@ -341,6 +403,7 @@ final class Batch {
   }
 
   private void succeed(boolean hasEnded) {
+<<<<<<< HEAD
     Map<Integer, Iterator<Page>> iterators = new HashMap<>();
     pagesByShard.forEach((shard, pages) -> iterators.put(shard, pages.iterator()));
     List<Page> pages =
@@ -356,6 +419,34 @@ final class Batch {
     } else {
       callback.onSuccess(pages);
     }
+||||||| 8202c94b
+    Map<Integer, Iterator<Page>> iterators = new HashMap<>();
+    pagesByShard.forEach((shard, pages) -> iterators.put(shard, pages.iterator()));
+    List<Page> pages =
+        requests.stream()
+            .map(request -> requireNonNull(iterators.get(request.shard())).next())
+            .toList();
+    unlockRanges();
+    transaction.finishBatch(requests, hasEnded);
+    callback.onSuccess(pages);
+=======
+    List<Page> pages = listPages();
+    unlockRanges();
+    transaction.finishBatch(requests, hasEnded);
+    callback.onSuccess(pages);
+>>>>>>> patch
+  }
+
+  /** Returns the pages in the order of the requests. */
+  private List<Page> listPages() {
+    if (requests.size() == 1) {
+      return requireNonNull(pagesByShard.get(requests.getFirst().shard()));
+    }
+    Map<Integer, Iterator<Page>> iterators = new HashMap<>();
+    pagesByShard.forEach((shard, pages) -> iterators.put(shard, pages.iterator()));
+    return requests.stream()
+        .map(request -> requireNonNull(iterators.get(request.shard())).next())
+        .toList();
   }
 
   private void abortWith(DatabaseException cause) {

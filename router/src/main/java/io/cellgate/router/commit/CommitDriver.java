@@ -59,7 +59,14 @@ final class CommitDriver {
     this.callback = callback;
   }
 
+<<<<<<< HEAD
   void commit(TransactionId owner, List<Participant> participants, List<Guard> guards) {
+||||||| 8202c94b
+  void commit(TransactionId owner, List<Participant> participants) {
+=======
+  void commit(TransactionId owner, List<Participant> participants) {
+    subscribeToRecords();
+>>>>>>> patch
     for (Participant participant : participants) {
       callShard(
           participant.shard,
@@ -72,6 +79,7 @@ final class CommitDriver {
   /** Has each shard's primary run its requests and prepare. Both maps have a key for each shard. */
   void executeAndPrepare(
       long snapshot, Map<Integer, List<ShardRequest>> requests, Map<Integer, NodeLink> primaries) {
+    subscribeToRecords();
     requests.forEach((shard, works) ->
         callShard(
             shard,
@@ -102,8 +110,7 @@ final class CommitDriver {
         reply -> {
           outstanding.remove(shard, link);
           if (reply instanceof Outcome outcome) {
-            votes.record(shard, outcome);
-            keyHashesByShard.put(shard, outcome.keyHashes());
+            recordVote(shard, outcome);
           } else if (reply instanceof Reply.Failed(DatabaseException error)) {
             rejection = error;
             if (request instanceof Request.Commit commit) {
@@ -111,11 +118,21 @@ final class CommitDriver {
               link.send(new Request.Rollback(commit.owner()));
             }
           }
-          Outcome decision = votes.getDecision();
-          if (decision != null) {
-            finishCommit(decision);
-          }
         });
+  }
+
+  private void subscribeToRecords() {
+    shards.forEach(
+        shard -> client.getCommitSubscriptions().addListener(commitId, shard, this::recordVote));
+  }
+
+  private void recordVote(int shard, Outcome outcome) {
+    votes.record(shard, outcome);
+    keyHashesByShard.put(shard, outcome.keyHashes());
+    Outcome decision = votes.getDecision();
+    if (decision != null) {
+      finishCommit(decision);
+    }
   }
 
   private void finishCommit(Outcome decision) {
@@ -125,6 +142,7 @@ final class CommitDriver {
     }
     callback = null;
     timer.cancel();
+    client.getCommitSubscriptions().removeListener(commitId);
     switch (decision.state()) {
       case COMMITTED -> {
         scheduleResolve(decision.position());
@@ -138,7 +156,7 @@ final class CommitDriver {
                 : ClusterError.CONFLICT.toException(
                     "Rolled back: a primary failed during the commit; try restarting transaction"));
       }
-      case PREPARED, EXPIRED ->
+      case PREPARED, EXPIRED, WITHDRAWN ->
           finished.onFailure(
               ClusterError.OUTCOME_UNKNOWN.toException(
                   "Commit outcome unknown: shards "

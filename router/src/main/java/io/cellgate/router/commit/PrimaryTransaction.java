@@ -1,6 +1,7 @@
 package io.cellgate.router.commit;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
@@ -8,20 +9,37 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.Page;
+<<<<<<< HEAD
 import io.cellgate.core.shard.PageMeter;
+||||||| 8202c94b
+=======
+import io.cellgate.core.shard.RetryState;
+>>>>>>> patch
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.CommitWait;
 import io.cellgate.router.commit.Batch.Ending;
+<<<<<<< HEAD
 import io.cellgate.transport.protocol.Guard;
+||||||| 8202c94b
+=======
+import io.cellgate.transport.protocol.NodeLink;
+>>>>>>> patch
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
+<<<<<<< HEAD
 import java.util.LinkedHashMap;
+||||||| 8202c94b
+=======
+import java.util.ArrayList;
+>>>>>>> patch
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +47,25 @@ import org.jspecify.annotations.Nullable;
  * requests, and {@link SnapshotState} chooses their cut.
  */
 public final class PrimaryTransaction implements Transaction {
+  /** A transaction that starts later than this after a conflict is not taken for a retry. */
+  private static final long MAX_RETRY_DELAY_NANOS = SECONDS.toNanos(2);
+
+  /** After a single conflict, a pool may have given the connection to unrelated work. */
+  private static final int MIN_CONFLICTS_FOR_RESERVATION = 2;
+
   final TransactionId id;
   final SnapshotState snapshot;
   private final ClusterClient client;
   private final long minPosition;
   private final Map<Integer, Participant> participants = new TreeMap<>();
+<<<<<<< HEAD
   private final LockRelease lockRelease;
+||||||| 8202c94b
+  private final ProbeFilter probeFilter = new ProbeFilter();
+=======
+  private final @Nullable RetryState previousAttempt;
+  private RetryState.@Nullable ChangedRow changedRow;
+>>>>>>> patch
   private long lockWaitTimeoutNanos;
   private long position;
   private int nextBatch;
@@ -58,8 +89,23 @@ public final class PrimaryTransaction implements Transaction {
     this.minPosition = options.minPosition();
     this.lockWaitTimeoutNanos = options.lockWaitTimeoutNanos();
     this.snapshot = new SnapshotState(options.isolation());
+<<<<<<< HEAD
     this.lockRelease = new LockRelease(client.getLoop());
     this.id = client.createId();
+||||||| 8202c94b
+    this.id = client.createId();
+=======
+    RetryState retry = options.retryState();
+    this.previousAttempt =
+        retry != null && client.getLoop().nanoTime() - retry.abortNanoTime() < MAX_RETRY_DELAY_NANOS
+            ? retry
+            : null;
+    TransactionId newId = client.createId();
+    this.id =
+        previousAttempt == null
+            ? newId
+            : new TransactionId(previousAttempt.startPosition(), newId.nonce());
+>>>>>>> patch
   }
 
   @Override
@@ -97,11 +143,18 @@ public final class PrimaryTransaction implements Transaction {
     }
     boolean singleShard =
         requests.size() == 1
-            && participants.keySet().stream()
-                .allMatch(shard -> shard == requests.getFirst().shard());
+            && (participants.isEmpty()
+                || (participants.size() == 1
+                    && participants.containsKey(requests.getFirst().shard())));
     if (singleShard) {
+<<<<<<< HEAD
       startBatch(
           requests, mayStatementWrite || hasWrites() ? Ending.COMMIT : Ending.RELEASE, callback);
+||||||| 8202c94b
+      startBatch(requests, Ending.COMMIT, callback);
+=======
+      startBatch(requests, Ending.COMMIT, CommitWait.delaySuccess(client, this, callback));
+>>>>>>> patch
       return;
     }
     execute(
@@ -118,7 +171,8 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   @Override
-  public void tryCommitDirectly(List<ShardRequest> requests, Callback<Boolean> callback) {
+  public void tryCommitDirectly(List<ShardRequest> requests, Callback<Boolean> onResult) {
+    Callback<Boolean> callback = CommitWait.delaySuccess(client, this, onResult);
     Callback<Outcome> onOutcome =
         Callback.of(
             outcome -> {
@@ -155,7 +209,8 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   @Override
-  public void commit(Callback<Long> callback) {
+  public void commit(Callback<Long> onResult) {
+    Callback<Long> callback = CommitWait.delaySuccess(client, this, onResult);
     if (!active) {
       callback.onFailure(getAbortCause());
     } else if (hasWrites()) {
@@ -234,13 +289,28 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   @Override
+  public @Nullable RetryState getRetryState() {
+    if (abortCause == null || !abortCause.hasCode(ClusterError.CONFLICT)) {
+      return null;
+    }
+    int attemptCount = previousAttempt == null ? 1 : previousAttempt.attemptCount() + 1;
+    return new RetryState(id.position(), client.getLoop().nanoTime(), attemptCount, changedRow);
+  }
+
+  void recordChangedRow(int shard, byte[] key) {
+    changedRow = new RetryState.ChangedRow(shard, key);
+  }
+
+  @Override
   public boolean isActive() {
     return active;
   }
 
   @Override
   public void close() {
-    abort(ClusterClient.createInterruptedError());
+    if (active) {
+      abort(ClusterClient.createInterruptedError());
+    }
   }
 
   @Override
@@ -299,8 +369,30 @@ public final class PrimaryTransaction implements Transaction {
       return;
     }
     client.getOpenTransactions().add(this);
-    running = new Batch(client, this, nextBatch++, requests, ending, callback);
-    running.start(minPosition);
+    Batch batch = new Batch(client, this, nextBatch++, requests, ending, callback);
+    running = batch;
+    if (nextBatch > 1 || !tryReserveRow(() -> batch.start(minPosition))) {
+      batch.start(minPosition);
+    }
+  }
+
+  /**
+   * Keeps other writers off the row that has failed the previous attempts. Without that, the site
+   * with the shortest time from read to write always wins. Returns whether {@code next} will run.
+   */
+  private boolean tryReserveRow(Runnable next) {
+    if (previousAttempt == null
+        || previousAttempt.attemptCount() < MIN_CONFLICTS_FOR_RESERVATION
+        || isAutocommit
+        || !(previousAttempt.changedRow()
+            instanceof RetryState.ChangedRow(int shard, byte[] key))) {
+      return false;
+    }
+    NodeLink primary = client.getLinks(shard).findPrimary();
+    if (primary != null) {
+      primary.call(new Request.ReserveRow(id, key), _ -> next.run());
+    }
+    return primary != null;
   }
 
   /**
@@ -348,11 +440,22 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   List<Participant> getLockHolders() {
-    return participants.values().stream().filter(participant -> participant.hasLocks).toList();
+    return listParticipants(participant -> participant.hasLocks);
   }
 
   List<Participant> getUnconfirmedParticipants() {
-    return participants.values().stream().filter(snapshot::isUnconfirmed).toList();
+    return listParticipants(snapshot::isUnconfirmed);
+  }
+
+  /** Every write passes here, where a stream cost as much as encoding its request. */
+  private List<Participant> listParticipants(Predicate<Participant> filter) {
+    List<Participant> selected = new ArrayList<>();
+    for (Participant participant : participants.values()) {
+      if (filter.test(participant)) {
+        selected.add(participant);
+      }
+    }
+    return selected;
   }
 
   void unlockStatementRanges() {

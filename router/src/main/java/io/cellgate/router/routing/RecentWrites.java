@@ -21,6 +21,8 @@ public final class RecentWrites {
   private final AtomicLongArray wildcardPositionByShard;
 
   private final AtomicLong highestPosition = new AtomicLong();
+  private final AtomicLong acknowledgedPosition = new AtomicLong();
+  private volatile boolean isCommitWaitEnabled;
   private final AtomicBoolean isStartClaimed = new AtomicBoolean();
   private volatile boolean hasStartCut;
 
@@ -55,8 +57,25 @@ public final class RecentWrites {
     return positionByShard.get(shard);
   }
 
+  /** Returns a position at or above every write that a client has been told of. */
   public long getHighestPosition() {
-    return highestPosition.get();
+    return isCommitWaitEnabled ? acknowledgedPosition.get() : highestPosition.get();
+  }
+
+  /** From now on, a commit counts only after {@link #recordAcknowledgement}. */
+  public void enableCommitWait() {
+    if (!isCommitWaitEnabled) {
+      recordAcknowledgement(highestPosition.get());
+      isCommitWaitEnabled = true;
+    }
+  }
+
+  public boolean isCommitWaitEnabled() {
+    return isCommitWaitEnabled;
+  }
+
+  public void recordAcknowledgement(long position) {
+    acknowledgedPosition.accumulateAndGet(position, Math::max);
   }
 
   /** Returns true to one caller, which takes a strong cut and calls {@link #recordStartCut}. */
@@ -69,10 +88,23 @@ public final class RecentWrites {
     for (int shard = 0; shard < positionByShard.length(); shard++) {
       recordCommit(shard, position, null);
     }
+<<<<<<< HEAD
+||||||| 8202c94b
+    startState = isComplete ? StartState.COMPLETE : StartState.PARTIAL;
+=======
+    recordAcknowledgement(position);
+>>>>>>> patch
     hasStartCut = true;
   }
 
+<<<<<<< HEAD
   /** Returns whether reads cover the writes that the router acknowledged before its restart. */
+||||||| 8202c94b
+  public StartState getStartState() {
+    return startState;
+=======
+  /** Returns whether the writes that this router acknowledged before its restart are covered. */
+>>>>>>> patch
   public boolean hasStartCut() {
     return hasStartCut;
   }

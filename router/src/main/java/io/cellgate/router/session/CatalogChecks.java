@@ -40,6 +40,8 @@ final class CatalogChecks {
           SqlError.UNKNOWN_DATABASE,
           SqlError.UNKNOWN_TABLE,
           SqlError.UNKNOWN_COLUMN,
+          SqlError.TABLE_LOCKED,
+          SqlError.INVALID_VIEW,
           SqlError.UNKNOWN_INDEX);
 
   private final SessionState state;
@@ -60,6 +62,7 @@ final class CatalogChecks {
   /** Returns whether a different catalog could change the outcome of {@code statement}. */
   static boolean dependsOnCatalog(Statement statement) {
     return !(statement instanceof Select select)
+        || !select.extensions().nested().tables().isEmpty()
         || !(select.from() == null || select.from() instanceof TableSource.Inline);
   }
 
@@ -237,7 +240,7 @@ final class CatalogChecks {
 
   private boolean needsPrimary(Statement statement) {
     return readsNewestRows()
-        || !(statement instanceof Select select && select.lock().clauses().isEmpty());
+        || !(statement instanceof Select select && select.getLockClauses().isEmpty());
   }
 
   private boolean readsNewestRows() {

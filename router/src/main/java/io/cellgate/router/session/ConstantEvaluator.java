@@ -2,10 +2,15 @@ package io.cellgate.router.session;
 
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
+<<<<<<< HEAD
 import io.cellgate.sql.ast.SessionStatement.NamesSetting;
 import io.cellgate.sql.ast.SessionStatement.Setting;
 import io.cellgate.sql.ast.SessionStatement.SystemVariableSetting;
 import io.cellgate.sql.ast.SessionStatement.UserVariableSetting;
+||||||| 8202c94b
+=======
+import io.cellgate.sql.ast.LockFunction;
+>>>>>>> patch
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Constant;
@@ -17,25 +22,46 @@ import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.HexadecimalValue;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
+<<<<<<< HEAD
 import io.cellgate.sql.type.TextFormat;
 import io.cellgate.sql.type.TypeFamily;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+||||||| 8202c94b
+=======
+import java.util.function.Function;
+>>>>>>> patch
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates the expressions of SET and KILL, which can use variables but no table. */
+/** Evaluates the expressions of SET, DO and KILL, which can use variables but no table. */
 public final class ConstantEvaluator implements Scope {
   private final SessionState state;
   private final @Nullable ParameterInference inference;
   private final IntFunction<BoundExpression> getParameter;
   private final @Nullable Object[] values;
 
+<<<<<<< HEAD
   private ConstantEvaluator(
       SessionState state,
       @Nullable ParameterInference inference,
       IntFunction<BoundExpression> getParameter,
       @Nullable Object[] values) {
+||||||| 8202c94b
+  public ConstantEvaluator(SessionState state, @Nullable Object[] parameters) {
+=======
+  private final Function<Expression, BoundExpression> bindLockCall;
+
+  public ConstantEvaluator(SessionState state, @Nullable Object[] parameters) {
+    this(state, parameters, call -> new Constant(state.readVariable(call), SqlType.BIGINT));
+  }
+
+  ConstantEvaluator(
+      SessionState state,
+      @Nullable Object[] parameters,
+      Function<Expression, BoundExpression> bindLockCall) {
+    this.bindLockCall = bindLockCall;
+>>>>>>> patch
     this.state = state;
     this.inference = inference;
     this.getParameter = getParameter;
@@ -90,6 +116,7 @@ public final class ConstantEvaluator implements Scope {
   }
 
   public @Nullable Object evaluate(Expression expression) {
+<<<<<<< HEAD
     return new Binder(this).bind(expression).evaluate(Row.EMPTY, values);
   }
 
@@ -109,20 +136,35 @@ public final class ConstantEvaluator implements Scope {
       case null -> Constant.of(null);
       case Object value -> Constant.of(value);
     };
+||||||| 8202c94b
+    return new Binder(this).bind(expression).evaluate(Row.EMPTY, parameters);
+=======
+    return evaluate(expression, Row.EMPTY);
+  }
+
+  @Nullable Object evaluate(Expression expression, Row row) {
+    return new Binder(this).bind(expression).evaluate(row, parameters);
+>>>>>>> patch
   }
 
   @Override
+<<<<<<< HEAD
   public @Nullable ParameterInference getParameterInference() {
     return inference;
   }
 
   @Override
+||||||| 8202c94b
+  public @Nullable Constant resolve(Expression node) {
+=======
+>>>>>>> patch
   public @Nullable BoundExpression resolve(Expression node) {
     return switch (node) {
       case Expression.Parameter(int index) -> getParameter.apply(index);
       case Expression.SystemVariable _, Expression.UserVariable _ -> state.bindVariable(node);
       case Expression.Column column ->
           throw SqlError.UNKNOWN_COLUMN.toException("Unknown column '" + column.name() + "'");
+      case Expression.Call call when LockFunction.find(call) != null -> bindLockCall.apply(call);
       default -> null;
     };
   }

@@ -15,6 +15,8 @@ import io.cellgate.mysql.ProtocolError;
 import io.cellgate.mysql.StateChange;
 import io.cellgate.mysql.StatementDescription;
 import io.cellgate.mysql.StatusFlags;
+import io.cellgate.router.variables.AccountDefaults;
+import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
@@ -69,6 +71,9 @@ final class Session implements CommandHandler {
 
   private long commandStartNanoTime;
 
+  /** The user whose password check waits for the cluster. */
+  private @Nullable String pendingLoginUser;
+
   Session(ServerState server, LoopState loop, MysqlConnection connection) {
     this.server = server;
     this.connection = connection;
@@ -86,6 +91,16 @@ final class Session implements CommandHandler {
   @Override
   public void verifyPassword(
       String user, Predicate<PasswordHash> isMatch, Callback<Boolean> callback) {
+    DatabaseException refusal = server.gate.findLoginRefusal(user);
+    if (refusal != null) {
+      callback.onFailure(refusal);
+      return;
+    }
+    pendingLoginUser = user;
+    if (AccessControl.needsLeaseRenewal(user, state)) {
+      responder.continueAfterLeaseRenewal(() -> verifyPassword(user, isMatch, callback));
+      return;
+    }
     Function<Catalog, @Nullable Account> findMatch =
         catalog -> {
           Account account = server.findAccount(catalog, user);
@@ -93,7 +108,14 @@ final class Session implements CommandHandler {
         };
     Consumer<@Nullable Account> respond =
         account -> {
+<<<<<<< HEAD
           verifiedAccount = account;
+||||||| 8202c94b
+          verifiedPrincipal = account == null ? Principal.NONE : new Principal(user, account.id());
+=======
+          pendingLoginUser = null;
+          verifiedPrincipal = account == null ? Principal.NONE : new Principal(user, account.id());
+>>>>>>> patch
           server.counters.failedLogins.add(account == null ? 1 : 0);
           callback.onSuccess(account != null);
         };
@@ -127,11 +149,17 @@ final class Session implements CommandHandler {
     state.loop.admission.recordLogin();
     Account account = requireNonNull(verifiedAccount);
     try {
+<<<<<<< HEAD
       state.reset(
           new Principal(user, account.id()),
           server.defaultSettings.withClientCollation(collationId));
       state.accountChecks.confirmLogin(account);
       limitRestrictedConnections();
+||||||| 8202c94b
+      state.reset(verifiedPrincipal, server.defaultSettings.withClientCollation(collationId));
+=======
+      resetState(verifiedPrincipal, server.defaultSettings.withClientCollation(collationId));
+>>>>>>> patch
     } catch (DatabaseException e) {
       responder.sendError(e);
       return;
@@ -146,6 +174,13 @@ final class Session implements CommandHandler {
     }
   }
 
+  private void resetState(Principal principal, SessionSettings settings) {
+    Account account = server.findAccount(state.getCatalog(), principal.user());
+    transaction.readCut.setBinding(null);
+    state.reset(
+        principal, account == null ? settings : AccountDefaults.applyDefaults(settings, account));
+  }
+
   @Override
   public void recordThinkTime(long thinkTimeNanos) {
     commandStartNanoTime = state.loop.loop.nanoTime();
@@ -154,6 +189,7 @@ final class Session implements CommandHandler {
   }
 
   @Override
+<<<<<<< HEAD
   public long getBudgetOwner() {
     return state.getBudgetOwner();
   }
@@ -166,6 +202,11 @@ final class Session implements CommandHandler {
   @Override
   public void finishCommand() {
     parseMemory.releaseAll();
+||||||| 8202c94b
+=======
+  public @Nullable DatabaseException findCommandRefusal(boolean isPing) {
+    return server.gate.findCommandRefusal(state, isPing);
+>>>>>>> patch
   }
 
   @Override
@@ -215,8 +256,13 @@ final class Session implements CommandHandler {
 
   @Override
   public void resetSession() {
-    state.reset(state.getPrincipal(), server.defaultSettings);
-    responder.sendOk();
+    // A pool may lend another connection as soon as it has this answer.
+    Callback<Long> reset =
+        responder.continueWith(_ -> {
+          resetState(state.getPrincipal(), server.defaultSettings);
+          responder.sendOk();
+        });
+    state.namedLocks.releaseAll(reset::onSuccess);
   }
 
   @Override
@@ -271,6 +317,8 @@ final class Session implements CommandHandler {
     state.accountChecks.close();
     dispatcher.interruptQuery();
     transaction.end();
+    state.tableLocks.releaseInBackground();
+    state.namedLocks.releaseAll(_ -> {});
     state.userVariables.clear();
     parseMemory.releaseAll();
   }
@@ -293,6 +341,14 @@ final class Session implements CommandHandler {
     return !getPrincipal().equals(Principal.NONE)
         && !state.hasAccess(AccessLevel.ADMIN)
         && !transaction.isLongSnapshot();
+  }
+
+  @Nullable String getPendingLoginUser() {
+    return pendingLoginUser;
+  }
+
+  SessionState getState() {
+    return state;
   }
 
   Principal getPrincipal() {
@@ -447,6 +503,10 @@ final class Session implements CommandHandler {
   private void authorizeAndDescribe(
       StatementTemplate template, Consumer<StatementDescription> respond) {
     Statement statement = template.getStatement();
+    if (AccessControl.needsLeaseRenewal(statement, state)) {
+      responder.continueAfterLeaseRenewal(() -> describeColumns(template, respond));
+      return;
+    }
     if (AccessControl.needsAccountsAtToken(statement, state)) {
       transaction.catalogChecks.readAccountsAtToken(
           responder.continueUnlessAbandoned(_ -> authorizeAndDescribe(template, respond)));
@@ -458,7 +518,15 @@ final class Session implements CommandHandler {
       respond.accept(template.describeWithoutPlan(state));
       return;
     }
+<<<<<<< HEAD
     transaction.rollbacks.checkPrepare(statement);
+||||||| 8202c94b
+=======
+    if (transaction.readCut.needsBinding(statement)) {
+      transaction.readCut.bind(responder.continueWith(_ -> describeColumns(template, respond)));
+      return;
+    }
+>>>>>>> patch
     transaction.catalogChecks.readCatalogToPrepare(
         statement,
         responder.continueUnlessAbandoned(catalog -> planColumns(template, catalog, respond)));
@@ -503,7 +571,7 @@ final class Session implements CommandHandler {
       this.text = text;
       this.cost = cost;
       this.database = template.getDatabase();
-      this.parameterCount = template.getParameterCount();
+      this.parameterCount = template.getArgumentCount();
       this.cachedTemplate = new WeakReference<>(template);
     }
 
@@ -531,7 +599,8 @@ final class Session implements CommandHandler {
         }
         setParseBytes(cost.getRetainedBytes());
         responder.beginStatement(template.getStatement(), text, 0, text.length);
-        dispatcher.execute(template, parameters, template.getPositionToken());
+        dispatcher.execute(
+            template, template.getParameters(parameters), template.getPositionToken(parameters));
       } catch (RuntimeException e) {
         responder.handleException(e);
       }

@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cellgate.mysql.ResultColumns;
 import io.cellgate.mysql.StatementDescription;
 import io.cellgate.sql.ast.SessionStatement;
@@ -7,7 +9,12 @@ import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.TableGuard;
 import io.cellgate.sql.expression.BoundExpression;
+<<<<<<< HEAD
 import io.cellgate.sql.expression.ParameterInference;
+||||||| 8202c94b
+=======
+import io.cellgate.sql.expression.MalformedText;
+>>>>>>> patch
 import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.metadata.MetadataQueries;
@@ -17,7 +24,9 @@ import io.cellgate.sql.plan.PlanContext;
 import io.cellgate.sql.plan.Planner;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +101,11 @@ final class StatementTemplate {
   }
 
   static StatementTemplate of(Statement statement) {
-    return new StatementTemplate(new ParsedStatement(statement, 0, null), null);
+    return of(statement, null);
+  }
+
+  static StatementTemplate of(Statement statement, @Nullable String database) {
+    return new StatementTemplate(new ParsedStatement(statement, 0, null), database);
   }
 
   Statement getStatement() {
@@ -103,9 +116,30 @@ final class StatementTemplate {
     return parsed.parameterCount();
   }
 
-  /** Returns the token in the hint of a prepared statement. */
-  @Nullable String getPositionToken() {
-    return parsed.positionToken();
+  /** Returns the number of values that a client passes to the prepared statement. */
+  int getArgumentCount() {
+    return parsed.parameterCount() + (parsed.tokenParameterIndex() < 0 ? 0 : 1);
+  }
+
+  /** Returns the token in the hint of a prepared statement, which can be one of its arguments. */
+  @Nullable String getPositionToken(@Nullable Object[] arguments) {
+    if (parsed.tokenParameterIndex() < 0) {
+      return parsed.positionToken();
+    }
+    Object token = arguments[parsed.tokenParameterIndex()];
+    return token instanceof byte[] bytes ? new String(bytes, UTF_8) : Objects.toString(token, null);
+  }
+
+  /** Returns {@code arguments} without the token. */
+  @Nullable Object[] getParameters(@Nullable Object[] arguments) {
+    int tokenIndex = parsed.tokenParameterIndex();
+    if (tokenIndex < 0) {
+      return arguments;
+    }
+    @Nullable Object[] parameters = Arrays.copyOf(arguments, arguments.length - 1);
+    System.arraycopy(
+        arguments, tokenIndex + 1, parameters, tokenIndex, parameters.length - tokenIndex);
+    return parameters;
   }
 
   /** Returns the database that was current when the statement was parsed. */
@@ -115,9 +149,11 @@ final class StatementTemplate {
 
   /** Returns whether the statement reaches no shard whose guard would detect an old catalog. */
   boolean needsCurrentCatalog() {
-    return isMetadataQuery || getStatement() instanceof Statement.Explain;
+    return isMetadataQuery
+        || (getStatement() instanceof Statement.Explain explain && !explain.analyzes());
   }
 
+<<<<<<< HEAD
   /** Validates and describes the statement by planning it with NULL for every parameter. */
   StatementDescription describeStatement(Catalog catalog, SessionState state) {
     int parameterCount = getParameterCount();
@@ -139,6 +175,18 @@ final class StatementTemplate {
         WireColumns.describeParameters(
             ConstantEvaluator.deriveSignature(settings, getParameterCount(), state)),
         ResultColumns.NONE);
+||||||| 8202c94b
+  CompiledPlan getPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {
+    return bindPlan(catalog, parameters, state).compiled();
+=======
+  CompiledPlan getPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {
+    state.isDescribing = true;
+    try {
+      return bindPlan(catalog, parameters, state).compiled();
+    } finally {
+      state.isDescribing = false;
+    }
+>>>>>>> patch
   }
 
   BoundPlan bindPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {
@@ -147,6 +195,17 @@ final class StatementTemplate {
             ? null
             : bindValues(getSignature(catalog, parameters.length, state), parameters, state);
     @Nullable Object[] values = binding == null ? parameters : binding.values();
+    if (state.exceedsUtf8mb3) {
+      List<BoundExpression> slots =
+          binding == null ? ParameterSlot.ofValues(values) : binding.expressions();
+      return new BoundPlan(
+          createPlan(
+              catalog,
+              MalformedText.markParameters(slots, values),
+              MalformedText.toMarkingCollation(state.getStatementCollation()),
+              state),
+          values);
+    }
     List<CompiledPlan> cachedPlans = plans;
     for (int index = 0; index < cachedPlans.size(); index++) {
       CompiledPlan cached = cachedPlans.get(index);
@@ -161,6 +220,7 @@ final class StatementTemplate {
         createPlan(
             catalog,
             binding == null ? ParameterSlot.ofValues(values) : binding.expressions(),
+            state.getStatementCollation(),
             state);
     if (compiled.plan().isCacheable() && !isMetadataQuery) {
       // The plan of a long snapshot's older catalog must not evict those of other connections.
@@ -180,6 +240,7 @@ final class StatementTemplate {
         : cached.signature().bindValues(parameters);
   }
 
+<<<<<<< HEAD
   private CachedSignature getSignature(Catalog catalog, int parameterCount, SessionState state) {
     long generation = catalog.getGeneration();
     Collation collation = state.getStatementCollation();
@@ -188,6 +249,33 @@ final class StatementTemplate {
       if (cached.catalogGeneration() == generation && cached.connectionCollation() == collation) {
         return cached;
       }
+||||||| 8202c94b
+  private ParameterSignature getSignature(Catalog catalog, int parameterCount, SessionState state) {
+    CachedSignature cached = cachedSignature;
+    if (cached == null || cached.catalogGeneration() != catalog.getGeneration()) {
+      PlanContext context =
+          createContext(catalog, ParameterSlot.ofValues(new Object[parameterCount]), state);
+      cached =
+          new CachedSignature(
+              Planner.deriveSignature(rewriteStatement(catalog, state), context),
+              catalog.getGeneration());
+      cachedSignature = cached;
+=======
+  private ParameterSignature getSignature(Catalog catalog, int parameterCount, SessionState state) {
+    CachedSignature cached = cachedSignature;
+    if (cached == null || cached.catalogGeneration() != catalog.getGeneration()) {
+      PlanContext context =
+          createContext(
+              catalog,
+              ParameterSlot.ofValues(new Object[parameterCount]),
+              state.getStatementCollation(),
+              state);
+      cached =
+          new CachedSignature(
+              Planner.deriveSignature(rewriteStatement(catalog, state), context),
+              catalog.getGeneration());
+      cachedSignature = cached;
+>>>>>>> patch
     }
     PlanContext context =
         createContext(catalog, ParameterSlot.ofValues(new Object[parameterCount]), state);
@@ -209,8 +297,8 @@ final class StatementTemplate {
   }
 
   private CompiledPlan createPlan(
-      Catalog catalog, List<BoundExpression> parameters, SessionState state) {
-    PlanContext context = createContext(catalog, parameters, state);
+      Catalog catalog, List<BoundExpression> parameters, Collation collation, SessionState state) {
+    PlanContext context = createContext(catalog, parameters, collation, state);
     Plan plan = Planner.createPlan(rewriteStatement(catalog, state), context);
     state.server.counters.createdPlans.increment();
     return new CompiledPlan(
@@ -223,9 +311,9 @@ final class StatementTemplate {
   }
 
   private PlanContext createContext(
-      Catalog catalog, List<BoundExpression> parameters, SessionState state) {
-
+      Catalog catalog, List<BoundExpression> parameters, Collation collation, SessionState state) {
     return new PlanContext(
+<<<<<<< HEAD
         catalog,
         database,
         parameters,
@@ -233,6 +321,16 @@ final class StatementTemplate {
         state.getStatementCollation(),
         state.getSettings().requiresFullGroupBy,
         state);
+||||||| 8202c94b
+        catalog,
+        database,
+        parameters,
+        state.getStatementCollation(),
+        state.getSettings().requiresFullGroupBy,
+        state);
+=======
+        catalog, database, parameters, collation, state.getSettings().requiresFullGroupBy, state);
+>>>>>>> patch
   }
 
   private Statement rewriteStatement(Catalog catalog, SessionState state) {

@@ -9,6 +9,7 @@ import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.ast.TableSource.InlineColumn;
+import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +129,18 @@ final class StatusQueries {
             .mapToObj(shard -> createRow((long) shard, logIndexes.get(shard), position, token))
             .toList();
     return selectRows(columns, rows, null);
+  }
+
+  static Select showAnalyzedTables(List<TableDefinition> tables) {
+    return selectRows(
+        Stream.of("Table", "Op", "Msg_type", "Msg_text")
+            .map(StatusQueries::createTextColumn)
+            .toList(),
+        tables.stream()
+            .map(table ->
+                createRow(table.database() + "." + table.name(), "analyze", "status", "OK"))
+            .toList(),
+        null);
   }
 
   private static Select selectVariables(Map<String, Object> values, @Nullable Expression where) {

@@ -8,6 +8,7 @@ import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.CutOwner;
+import io.cellgate.core.shard.RetryState;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
@@ -38,7 +39,12 @@ public final class TransactionState {
   }
 
   final CatalogChecks catalogChecks;
+<<<<<<< HEAD
   final RollbackErrors rollbacks;
+||||||| 8202c94b
+=======
+  public final ReadCut readCut;
+>>>>>>> patch
 
   private final SessionState state;
   private final Savepoints savepoints;
@@ -56,8 +62,13 @@ public final class TransactionState {
   /** The same object as {@link #session} if that runs on primaries, else null. */
   private @Nullable Transaction transaction;
 
+<<<<<<< HEAD
   /** The last transaction that was closed since the previous response. */
   private @Nullable Transaction closedTransaction;
+||||||| 8202c94b
+=======
+  private @Nullable RetryState retryState;
+>>>>>>> patch
 
   /** The catalog at the cut of the open long snapshot, else null. Later DDL does not affect it. */
   private @Nullable Catalog snapshotCatalog;
@@ -84,7 +95,12 @@ public final class TransactionState {
     this.state = state;
     this.savepoints = new Savepoints(state.connection.getMemoryBudget());
     this.catalogChecks = new CatalogChecks(state);
+<<<<<<< HEAD
     this.rollbacks = new RollbackErrors(state);
+||||||| 8202c94b
+=======
+    this.readCut = new ReadCut(state);
+>>>>>>> patch
   }
 
   static DatabaseException createReadOnlyError() {
@@ -99,6 +115,10 @@ public final class TransactionState {
   /** Returns whether the open transaction's statements run at a cut that is already chosen. */
   public boolean hasFixedCut() {
     return isPinned && transaction == null;
+  }
+
+  boolean isLongSnapshot() {
+    return kind == Kind.LONG_SNAPSHOT;
   }
 
   boolean hasUncommittedWrites() {
@@ -127,11 +147,12 @@ public final class TransactionState {
 
   /** Returns the catalog with which the next statement is planned. */
   Catalog getCatalog() {
-    return snapshotCatalog == null ? state.getCatalog() : snapshotCatalog;
+    Catalog fixed = snapshotCatalog == null ? readCut.findCatalog() : snapshotCatalog;
+    return fixed == null ? state.getCatalog() : fixed;
   }
 
   boolean hasFixedCatalog() {
-    return snapshotCatalog != null;
+    return snapshotCatalog != null || readCut.findCatalog() != null;
   }
 
   int getStatusFlags() {
@@ -163,7 +184,7 @@ public final class TransactionState {
     if (isOpen()) {
       return kind != Kind.READ_WRITE;
     }
-    return characteristics.isReadOnly(state.getSettings());
+    return characteristics.isReadOnly(state.getSettings()) || readCut.isSet();
   }
 
   /** Returns whether a SELECT would now run on primaries. */
@@ -172,21 +193,39 @@ public final class TransactionState {
       return transaction != null;
     }
     SessionSettings settings = state.getSettings();
-    return settings.readsPrimaries || ((isOpen() || !settings.isAutocommit) && !isReadOnly());
+    return (settings.readsPrimaries || ((isOpen() || !settings.isAutocommit) && !isReadOnly()))
+        && !readCut.isSet();
   }
 
   /** Opens a transaction. {@code isReadOnly} is null if the statement names no access mode. */
   void begin(@Nullable Boolean isReadOnly) {
     boolean refusesWrites = isReadOnly == null ? isReadOnly() : isReadOnly;
+<<<<<<< HEAD
     kind =
         refusesWrites || !state.hasAccess(AccessLevel.READ_WRITE)
             ? Kind.READ_ONLY
             : Kind.READ_WRITE;
+||||||| 8202c94b
+    if (refusesWrites || !state.hasAccess(AccessLevel.READ_WRITE)) {
+      kind = Kind.READ_ONLY;
+    } else {
+      acquirePermit(state.server.transactionPermits, "open read-write transactions");
+      kind = Kind.READ_WRITE;
+    }
+=======
+    if (refusesWrites || readCut.isSet() || !state.hasAccess(AccessLevel.READ_WRITE)) {
+      kind = Kind.READ_ONLY;
+    } else {
+      acquirePermit(state.server.transactionPermits, "open read-write transactions");
+      kind = Kind.READ_WRITE;
+    }
+>>>>>>> patch
     characteristics =
         new TransactionCharacteristics(
             characteristics.getIsolation(state.getSettings()), refusesWrites);
   }
 
+<<<<<<< HEAD
   boolean isLongSnapshot() {
     return kind == Kind.LONG_SNAPSHOT;
   }
@@ -195,6 +234,29 @@ public final class TransactionState {
   void beginLongSnapshot(@Nullable Boolean isReadOnly, Callback<Long> callback) {
     acquirePermit(state.server.longSnapshotPermits);
     begin(isReadOnly);
+||||||| 8202c94b
+  void beginLongSnapshot(Callback<Long> callback) {
+    acquirePermit(state.server.longSnapshotPermits, "long snapshots");
+=======
+  /** Returns whether {@code retain_snapshot} makes the open or next transaction a long snapshot. */
+  boolean needsLongSnapshot() {
+    SessionSettings settings = state.getSettings();
+    if (!settings.retainsSnapshot
+        || settings.readsPrimaries
+        || readCut.isSet()
+        || session != null
+        || isLost()) {
+      return false;
+    }
+    return isOpen()
+        ? kind == Kind.READ_ONLY && !hasSharedLocks
+        : !settings.isAutocommit && (isReadOnly() || !state.hasAccess(AccessLevel.READ_WRITE));
+  }
+
+  void beginLongSnapshot(Callback<Long> callback) {
+
+    acquirePermit(state.server.longSnapshotPermits, "long snapshots");
+>>>>>>> patch
     kind = Kind.LONG_SNAPSHOT;
     Catalog cached = state.getCatalog();
     minPosition = Math.max(state.getPosition(), cached.getPosition());
@@ -232,6 +294,9 @@ public final class TransactionState {
     Plan.Access access = plan.getAccess();
     boolean writes = access != Plan.Access.READ;
     isQuery = access != Plan.Access.WRITE;
+    if (readCut.isSet()) {
+      readCut.checkStatement(plan);
+    }
     joinTransaction();
     if (access == Plan.Access.WRITE && isReadOnly()) {
       throw createReadOnlyError();
@@ -248,7 +313,11 @@ public final class TransactionState {
           "position_token can't cover the rows of its own statement; read it in the next one");
     }
     ShardSession current = session == null ? openSession(writes, catalog) : session;
-    if (state.getPosition() > Math.max(minPosition, current.getPosition())) {
+    ShardSession subset =
+        writes || state.getSettings().readShards.isEmpty()
+            ? null
+            : readCut.restrictToShards(plan, current);
+    if (state.getPosition() > Math.max(minPosition, current.getPosition()) && !readCut.isSet()) {
       throw ClusterError.NOT_FRESH.toException(
           "position_token is newer than this transaction's snapshot; start a new transaction");
     }
@@ -259,7 +328,7 @@ public final class TransactionState {
       transaction.setLockWaitTimeout(state.getSettings().lockWaitTimeoutNanos);
       statementSavepoint = transaction.createSavepoint();
     }
-    return current;
+    return subset == null ? current : subset;
   }
 
   /** Returns whether the statement that has begun must commit its own session. */
@@ -494,6 +563,12 @@ public final class TransactionState {
     SessionSettings settings = state.getSettings();
     Cluster cluster = state.loop.cluster;
     minPosition = Math.max(state.getPosition(), catalog.getPosition());
+    if (readCut.isSet()) {
+      if (refusal != null) {
+        throw refusal;
+      }
+      return attachSession(readCut.getCut().openSession());
+    }
     if (writes || readsPrimaries()) {
       if (refusal != null) {
         throw refusal;
@@ -506,7 +581,8 @@ public final class TransactionState {
               new TransactionOptions(
                   minPosition,
                   settings.lockWaitTimeoutNanos,
-                  characteristics.getIsolation(settings)));
+                  characteristics.getIsolation(settings),
+                  retryState));
       savepoints.setStartId(transaction.createSavepoint());
       return attachSession(transaction);
     }
@@ -543,7 +619,12 @@ public final class TransactionState {
   private void closeSession() {
     ShardSession closing = session;
     if (transaction != null) {
+<<<<<<< HEAD
       closedTransaction = transaction;
+||||||| 8202c94b
+=======
+      retryState = transaction.getRetryState();
+>>>>>>> patch
     }
     session = null;
     transaction = null;

@@ -12,6 +12,7 @@ import io.cellgate.transport.netty.InjectedLinks;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
 import io.netty.channel.ReflectiveChannelFactory;
+import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -35,7 +36,7 @@ final class TestServer implements AutoCloseable {
   final ObservedCluster cluster;
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final EventLoops loops = new EventLoops("sql-test", 1, fatalErrors::add);
-  private final List<SqlServer> routers = new ArrayList<>();
+  private final List<SqlServer> routers = new CopyOnWriteArrayList<>();
   private final List<Connection> connections = new ArrayList<>();
   private final int firstPort;
 
@@ -49,13 +50,22 @@ final class TestServer implements AutoCloseable {
 
   /** Starts another router, with its own catalog and plan caches, and returns its port. */
   int startRouter(SessionLimits limits, Path readLog) {
+<<<<<<< HEAD
     return startRouter(limits, readLog, cluster);
   }
 
   int startRouter(SessionLimits limits, Path readLog, ObservedCluster view) {
+||||||| 8202c94b
+=======
+    return startRouter(limits, readLog, null);
+  }
+
+  int startRouter(SessionLimits limits, Path readLog, SslContext tls) {
+>>>>>>> patch
     NettyEventLoop loop = loops.getLoops().getFirst();
     SqlServerOptions options =
         new SqlServerOptions(
+<<<<<<< HEAD
             CLUSTER_ID, "router", PasswordHash.compute(PASSWORD), null, false, limits, readLog);
     Credentials credentials =
         new Credentials(
@@ -63,6 +73,21 @@ final class TestServer implements AutoCloseable {
     RouterLinks links =
         new RouterLinks(loop, new NettyNetwork(loop, credentials), List.of("router"));
     SqlServer router = new SqlServer(options, List.of(new SqlLoop(loop, view)), links, counters);
+||||||| 8202c94b
+            CLUSTER_ID, "router", PasswordHash.compute(PASSWORD), null, false, limits, readLog);
+    SqlServer router = new SqlServer(options, List.of(new SqlLoop(loop, cluster)), counters);
+=======
+            CLUSTER_ID,
+            "router",
+            PasswordHash.compute(PASSWORD),
+            tls,
+            tls != null,
+            limits,
+            readLog,
+            System::nanoTime,
+            this::confirmCatalog);
+    SqlServer router = new SqlServer(options, List.of(new SqlLoop(loop, cluster)), counters);
+>>>>>>> patch
     routers.add(router);
     return router
         .listen(
@@ -72,6 +97,7 @@ final class TestServer implements AutoCloseable {
         .getPort();
   }
 
+<<<<<<< HEAD
   SqlServer getFirstRouter() {
     return routers.getFirst();
   }
@@ -82,6 +108,15 @@ final class TestServer implements AutoCloseable {
 
   int getFirstPort() {
     return firstPort;
+||||||| 8202c94b
+=======
+  ClientGate getGate() {
+    return routers.getFirst().getGate();
+  }
+
+  private boolean confirmCatalog(long generation, long position) {
+    return routers.stream().allMatch(router -> router.requestCatalog(generation, position));
+>>>>>>> patch
   }
 
   Connection connect() throws SQLException {

@@ -4,13 +4,28 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.CheckedFiles;
 import io.cellgate.core.topology.ReplicaSpec;
+<<<<<<< HEAD
 import io.cellgate.server.CommandException;
+||||||| 8202c94b
+import io.cellgate.replication.disk.DiskErrors;
+=======
+import io.cellgate.replication.disk.DiskErrors;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DurableFiles;
+import io.cellgate.storage.DiskDelay;
+>>>>>>> patch
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.EngineResources;
 import io.cellgate.storage.RocksEngine;
 import java.io.File;
 import java.io.IOException;
+<<<<<<< HEAD
+||||||| 8202c94b
+import java.io.UncheckedIOException;
+=======
+import java.io.UncheckedIOException;
+>>>>>>> patch
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,6 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,22 +49,31 @@ final class NodeEngines implements AutoCloseable {
   private static final int OPEN_THREAD_COUNT = 16;
 
   private final Path stateDirectory;
+<<<<<<< HEAD
   private final long clusterId;
   private final List<ReplicaSpec> specs;
+||||||| 8202c94b
+  private final List<ReplicaSpec> specs;
+=======
+
+>>>>>>> patch
   private final EngineResources resources;
   private final Map<ReplicaSpec, Engine> engines = new ConcurrentHashMap<>();
   private final Map<ReplicaSpec, DamagedState> damagedStates = new ConcurrentHashMap<>();
   private final Set<ReplicaSpec> unownedSpecs = ConcurrentHashMap.newKeySet();
   private final Set<ReplicaSpec> createdSpecs = ConcurrentHashMap.newKeySet();
 
+<<<<<<< HEAD
   NodeEngines(Path stateDirectory, long clusterId, List<ReplicaSpec> specs, long cacheBytes) {
     this.clusterId = clusterId;
+||||||| 8202c94b
+  NodeEngines(Path stateDirectory, List<ReplicaSpec> specs, long cacheBytes) {
+=======
+  /** {@code replicaCount} sizes the write buffers. */
+  NodeEngines(Path stateDirectory, int replicaCount, long cacheBytes, DiskDelay diskDelay) {
+>>>>>>> patch
     this.stateDirectory = stateDirectory;
-    this.specs = specs;
-    this.resources = new EngineResources(cacheBytes, specs.size());
-    for (ReplicaSpec spec : specs) {
-      damagedStates.put(spec, new DamagedState(getDirectory(stateDirectory, spec)));
-    }
+    this.resources = new EngineResources(cacheBytes, replicaCount, diskDelay);
   }
 
   /** A replica that has its node's id keeps the path of format 1. */
@@ -58,9 +83,22 @@ final class NodeEngines implements AutoCloseable {
         : stateDirectory.resolve("replicas").resolve(spec.id()).resolve("engine");
   }
 
+<<<<<<< HEAD
   /** Opens all engines in parallel, and returns why those that are corrupted did not open. */
   Map<ReplicaSpec, RuntimeException> openAll() {
     requireEnginesBesideLog();
+||||||| 8202c94b
+  /** Opens all engines in parallel, and returns why those that are corrupted did not open. */
+  Map<ReplicaSpec, RuntimeException> openAll() {
+=======
+  /**
+   * Opens the engines of {@code specs} in parallel, and returns why those that are corrupted did
+   * not open.
+   */
+  Map<ReplicaSpec, RuntimeException> openAll(List<ReplicaSpec> specs) {
+    specs.forEach(
+        spec -> damagedStates.put(spec, new DamagedState(getDirectory(stateDirectory, spec))));
+>>>>>>> patch
     long startNanoTime = System.nanoTime();
     Map<ReplicaSpec, RuntimeException> corruptions = new ConcurrentHashMap<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(OPEN_THREAD_COUNT)) {
@@ -73,7 +111,7 @@ final class NodeEngines implements AutoCloseable {
     }
     LOGGER.info(
         "Opened {} engines in {} ms",
-        engines.size(),
+        specs.size() - corruptions.size(),
         (System.nanoTime() - startNanoTime) / 1_000_000);
     return corruptions;
   }
@@ -164,6 +202,7 @@ final class NodeEngines implements AutoCloseable {
     open(spec);
   }
 
+<<<<<<< HEAD
   /** Returns whether the replica {@code spec} has been emptied, and not verified since. */
   boolean isAwaitingRebuild(ReplicaSpec spec) {
     return requireNonNull(damagedStates.get(spec)).isAwaitingRebuild();
@@ -180,6 +219,42 @@ final class NodeEngines implements AutoCloseable {
     if (engine != null) {
       engine.close();
     }
+||||||| 8202c94b
+=======
+  boolean isStored(ReplicaSpec spec) {
+    return Files.exists(getDirectory(stateDirectory, spec));
+  }
+
+  /**
+   * Returns the replicas that have an engine directory, whether or not {@code config} lists them.
+   */
+  List<ReplicaSpec> listStored(ClusterConfig config, String nodeId) {
+    String[] ids = stateDirectory.resolve("replicas").toFile().list();
+    String site = config.getProcess(nodeId).site();
+    return Stream.concat(
+            config.getInitialPlacement().replicas().stream()
+                .filter(spec -> spec.nodeId().equals(nodeId)),
+            Stream.ofNullable(ids)
+                .flatMap(Stream::of)
+                .flatMap(id -> Stream.ofNullable(ReplicaSpec.parseAdded(id, site))))
+        .filter(spec ->
+            spec.nodeId().equals(nodeId)
+                && spec.shard() < config.getTopology().getShardCount()
+                && isStored(spec))
+        .toList();
+  }
+
+  /** Deletes the data of the stopped replica {@code spec}. */
+  void delete(ReplicaSpec spec) {
+    Engine engine = engines.remove(spec);
+    if (engine != null) {
+      engine.close();
+    }
+    damagedStates.remove(spec);
+    Path directory = getDirectory(stateDirectory, spec);
+    DurableFiles.deleteTree(
+        spec.id().equals(spec.nodeId()) ? directory : requireNonNull(directory.getParent()));
+>>>>>>> patch
   }
 
   /** Records the end of each rebuild whose replica {@code isVerified}. */

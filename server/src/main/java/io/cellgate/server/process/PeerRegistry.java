@@ -55,9 +55,52 @@ final class PeerRegistry {
     return Collections.unmodifiableMap(peers);
   }
 
+<<<<<<< HEAD
   /** Returns the addresses of the processes that have been replaced. */
   List<ProcessAddress> getReplacements() {
     return listAddresses(peers, peer -> peer.generation() > 0);
+||||||| 8202c94b
+  /** Durably records {@code address} if it is a later generation, and returns whether it was. */
+  boolean replacePeer(ProcessAddress address) {
+    if (!mergePeer(address)) {
+      return false;
+    }
+    List<ProcessAddress> replaced =
+        peers.values().stream()
+            .filter(peer -> peer.generation() > 0)
+            .map(peer -> new ProcessAddress(peer.id(), peer.host(), peer.port(), peer.generation()))
+            .toList();
+    DurableFiles.writeFile(file, Json.formatIndented(new Replacements(FORMAT_VERSION, replaced)));
+    return true;
+=======
+  /**
+   * Adds what is new in {@code config}. The process {@code localId} must not pass for its own
+   * replacement.
+   */
+  void addPeers(ClusterConfig config, String localId) {
+    config
+        .getPeers()
+        .forEach((id, peer) ->
+            peers.merge(
+                id,
+                peer,
+                (known, _) ->
+                    peer.generation() > known.generation() && !id.equals(localId) ? peer : known));
+  }
+
+  /** Durably records {@code address} if it is a later generation, and returns whether it was. */
+  boolean replacePeer(ProcessAddress address) {
+    if (!mergePeer(address)) {
+      return false;
+    }
+    List<ProcessAddress> replaced =
+        peers.values().stream()
+            .filter(peer -> peer.generation() > 0)
+            .map(peer -> new ProcessAddress(peer.id(), peer.host(), peer.port(), peer.generation()))
+            .toList();
+    DurableFiles.writeFile(file, Json.formatIndented(new Replacements(FORMAT_VERSION, replaced)));
+    return true;
+>>>>>>> patch
   }
 
   /** Durably records {@code address}, or throws a {@link CommandException} and changes nothing. */
@@ -66,6 +109,7 @@ final class PeerRegistry {
     if (known == null) {
       throw new CommandException("its topology file has no process with id " + address.id());
     }
+<<<<<<< HEAD
     Peer replacement = address.applyTo(known);
     if (ProcessAddress.fromPeer(known).excludes(replacement)) {
       throw new CommandException("it has " + known.id() + " at " + known.formatBinding());
@@ -114,5 +158,28 @@ final class PeerRegistry {
         .sorted(Comparator.comparing(Peer::id))
         .map(ProcessAddress::fromPeer)
         .toList();
+||||||| 8202c94b
+    peers.put(
+        known.id(),
+        new Peer(
+            known.id(),
+            known.site(),
+            address.host(),
+            address.port(),
+            known.shards(),
+            address.generation()));
+    return true;
+=======
+    peers.put(
+        known.id(),
+        new Peer(
+            known.id(),
+            known.site(),
+            address.host(),
+            address.port(),
+            known.isNode(),
+            address.generation()));
+    return true;
+>>>>>>> patch
   }
 }

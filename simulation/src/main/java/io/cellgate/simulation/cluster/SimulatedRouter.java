@@ -67,6 +67,13 @@ public final class SimulatedRouter extends Member {
   }
 
   @Override
+  void followTopology() {
+    if (program != null && program.gateway().process().isAlive()) {
+      program.monitor().setTopology(cluster.getTopology());
+    }
+  }
+
+  @Override
   void runProgram(SimulatedProcess process, Network processNetwork, PositionClock clock) {
     Network network =
         new Multiplexer(process, processNetwork, cluster.getTopology()::getProcessId)
@@ -85,9 +92,25 @@ public final class SimulatedRouter extends Member {
                     new ResultStore(
                         cluster.getTopology().getShardCount(),
                         cluster.getConfig().readCache().capacityBytes(),
+<<<<<<< HEAD
                         cluster.getConfig().readCache().readsPerRefresh()))),
+||||||| 8202c94b
+                        cluster.getConfig().readCache().readsPerRefresh())),
+                cluster.getTime()),
+=======
+                        cluster.getConfig().readCache().readsPerRefresh())),
+                this::getUndetectableNanos),
+>>>>>>> patch
             monitor,
             network,
             clock);
+  }
+
+  private long getUndetectableNanos() {
+    long maxNanos = 0;
+    for (Member member : cluster.getMembers()) {
+      maxNanos = Math.max(maxNanos, member.getMachine().getUndetectableNanos());
+    }
+    return Math.min(maxNanos, getMachine().getPositionLagNanos());
   }
 }

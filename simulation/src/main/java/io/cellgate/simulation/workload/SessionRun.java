@@ -12,6 +12,13 @@ import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
+<<<<<<< HEAD
+||||||| 8202c94b
+import io.cellgate.router.routing.ClusterMonitor;
+import io.cellgate.router.routing.RecentWrites.StartState;
+=======
+import io.cellgate.router.routing.ClusterMonitor;
+>>>>>>> patch
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord.Outcome;
@@ -56,6 +63,7 @@ final class SessionRun {
   }
 
   void start() {
+    recordUndetectableTime();
     Cluster cluster = gateway.cluster();
     long token = Math.max(plan.token(), table == null ? 0 : table.getCatalogPosition());
     switch (plan.mode()) {
@@ -69,6 +77,11 @@ final class SessionRun {
               cluster.beginTransaction(
                   new TransactionOptions(token, plan.limitNanos(), plan.isolation())));
     }
+  }
+
+  private void recordUndetectableTime() {
+    long nanos = gateway.undetectableNanos().getAsLong();
+    record.undetectableNanos = Math.max(record.undetectableNanos, nanos);
   }
 
   private CutOptions createCutOptions(long token) {
@@ -87,6 +100,39 @@ final class SessionRun {
     }
   }
 
+<<<<<<< HEAD
+||||||| 8202c94b
+  /** Samples the router's view of failovers for as long as it may still be choosing the cut. */
+  private void recordExemptions() {
+    if (record.isFinished() || record.position != 0) {
+      return;
+    }
+    ClusterMonitor monitor = gateway.cluster().getMonitor();
+    StartState startState = monitor.getRecentWrites().getStartState();
+    record.failoverLimit = Math.min(record.failoverLimit, monitor.getFailoverLimit());
+    if (startState == StartState.PARTIAL) {
+      record.partialStartTime = gateway.startTime();
+    }
+    isCutDelayed |= startState == StartState.PENDING || monitor.isRaisingWhenClosed();
+    if (isCutDelayed) {
+      gateway.process().scheduleSample(SAMPLE_INTERVAL_NANOS, this::recordExemptions);
+    }
+  }
+
+=======
+  /** Samples the router's view of failovers for as long as it may still be choosing the cut. */
+  private void recordExemptions() {
+    if (record.isFinished() || record.position != 0) {
+      return;
+    }
+    ClusterMonitor monitor = gateway.cluster().getMonitor();
+    record.failoverLimit = Math.min(record.failoverLimit, monitor.getFailoverLimit());
+    if (monitor.isRaisingWhenClosed()) {
+      gateway.process().scheduleSample(SAMPLE_INTERVAL_NANOS, this::recordExemptions);
+    }
+  }
+
+>>>>>>> patch
   /** Closes the session at an arbitrary moment, as a client that disconnects does. */
   void interrupt() {
     if (session != null && !record.isFinished()) {
@@ -120,6 +166,7 @@ final class SessionRun {
       finishSession(createInterruption());
       return;
     }
+    recordUndetectableTime();
     long time = scheduler.getTime();
     StatementRun run =
         table == null
@@ -136,8 +183,16 @@ final class SessionRun {
     }
     Consumer<Long> onSuccess =
         position -> {
+<<<<<<< HEAD
           if (plan.mode() != Mode.LATE_LOOKUPS) {
             requireNonNull(session).endStatement();
+||||||| 8202c94b
+          if (isCutDelayed) {
+            recordExemptions();
+=======
+          if (gateway.cluster().getMonitor().isRaisingWhenClosed()) {
+            recordExemptions();
+>>>>>>> patch
           }
           record.position = position;
           if (commits) {

@@ -108,6 +108,7 @@ final class RouterWritesScenarioTest extends Scenario {
 
     assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(1);
     // That was a strong read. Later ones rely on the start cut.
+<<<<<<< HEAD
     runForMillis(200);
     assertThat(getMonitor("a").getRecentWrites().hasStartCut()).isTrue();
     assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(1);
@@ -134,6 +135,12 @@ final class RouterWritesScenarioTest extends Scenario {
     } else {
       assertFailedWith(read, ClusterError.NO_PRIMARY, ClusterError.NOT_FRESH);
     }
+||||||| 8202c94b
+=======
+    simulation.waitUntilSolved(
+        () -> getMonitor("a").getRecentWrites().hasStartCut() ? null : "no start cut");
+    assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(1);
+>>>>>>> patch
   }
 
   @ParameterizedTest
@@ -181,10 +188,20 @@ final class RouterWritesScenarioTest extends Scenario {
     getMonitor("c").setRaisingWhenClosed(raisesWhenClosed);
     run("c", planWrite(X));
     runForMillis(200);
+<<<<<<< HEAD
     addFault(getNode(1, 0).pause());
     runForMillis(300);
     SessionRecord write = start("c", SessionPlan.create(mode, Statement.create(Kind.APPEND, X)));
     runForMillis(200);
+||||||| 8202c94b
+    addFault(getNode(1, 0).pause());
+    runForMillis(500);
+    run("c", planWrite(X));
+=======
+    getNode(1, 0).crash();
+    runForMillis(500);
+    run("c", planWrite(X));
+>>>>>>> patch
     SessionRecord readInFailover =
         run("c", SessionPlan.create(Mode.CUT, Statement.create(Kind.SCAN, X, Y)));
 
@@ -237,6 +254,71 @@ final class RouterWritesScenarioTest extends Scenario {
 
     SessionRecord read = run("a", SessionPlan.create(Mode.CUT, Statement.create(Kind.SCAN, X)));
     assertFailedWith(read, ClusterError.NOT_FRESH);
+  }
+
+  @Test
+  void guaranteeHoldsWhileAPausedPrimaryHasItsLease() {
+    addFault(getNode(1, 0).pause());
+    runForMillis(500);
+    run("c", planWrite(X));
+    SessionRecord reader = start("c", planRead(Mode.CUT, X, Y));
+    heal();
+    simulation.waitForSessions();
+
+    assertThat(countSeenWrites(reader)).containsExactly(1, 0);
+  }
+
+  @Test
+  void guaranteeHoldsWhileAShardWithAPrimaryDoesNotAdvance() {
+    cluster.getReplicas(1).forEach(replica -> delayApply(replica, 3));
+    runForMillis(2000);
+    run("a", planWrite(X));
+
+    assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X, Y)))).containsExactly(1, 0);
+  }
+
+  @Test
+  void guaranteeHoldsForATokenThatIsAheadOfTheShardWithoutAPrimary() {
+    getNode(1, 0).crash();
+    runForMillis(500);
+    long token = run("c", planWrite(OTHER_ROW)).getPosition();
+    run("c", planWrite(X));
+    assertThat(getMonitor("c").getFailoverLimit()).isLessThan(token);
+
+    assertThat(countSeenWrites(run("c", planRead(Mode.CUT, X).withToken(token))))
+        .containsExactly(1);
+  }
+
+  @Test
+  void readThatWaitsForEveryShardOnARouterThatIsCutOffEnds() {
+    holdSiteCutBack();
+    getMonitor("a").setRaisingWhenClosed(true);
+    run("a", planWrite(X));
+    Machine router = getRouter("a").getMachine();
+    addFault(cluster.getNetwork().partition((_, receiver) -> receiver.equals(router)));
+
+    assertFailedWith(run("a", planRead(Mode.CUT, X)), ClusterError.NOT_FRESH);
+  }
+
+  @Test
+  void restartedRouterWaitsForAPrimaryThatAnswersLate() {
+    run("c", planWrite(X));
+    getRouter("c").crash();
+    Machine primary = getReplica(0, 0).getMachine();
+    Machine router = getRouter("c").getMachine();
+    addFault(
+        cluster
+            .getNetwork()
+            .partition((sender, receiver) -> sender.equals(primary) && receiver.equals(router)));
+    getRouter("c").start();
+    runForMillis(2500);
+    SessionRecord reader = start("c", planRead(Mode.CUT, X));
+    runForMillis(1000);
+    assertThat(reader.isFinished()).isFalse();
+    heal();
+    simulation.waitForSessions();
+
+    assertThat(countSeenWrites(reader)).containsExactly(1);
   }
 
   @Test

@@ -15,7 +15,19 @@ public final class CatalogPrograms {
     RAISE_ID_FENCE(IdCounter::raiseFence),
     READ_ID_COUNTER(IdCounter::readCounter),
     SCAN_MAX_ID(MaxIdScan::scanPage),
+<<<<<<< HEAD
     READ_ACCOUNT(AccountReader::readAccount);
+||||||| 8202c94b
+    SCAN_MAX_ID(MaxIdScan::scanPage);
+=======
+    WRITE_GLOBAL_ENTRIES(BackfillPrograms::writeGlobalEntries),
+    READ_CHECKPOINT(BackfillPrograms::readCheckpoint),
+    READ_DATA_LOSS(CatalogRepair::readDataLoss),
+    ACKNOWLEDGE_DATA_LOSS(CatalogRepair::acknowledgeDataLoss),
+    READ_NAMED_LOCK(NamedLockStore::readLock),
+    WRITE_NAMED_LOCK(NamedLockStore::writeLock),
+    SCAN_STATISTICS(StatisticsScan::scanPage);
+>>>>>>> patch
 
     @SuppressWarnings("ImmutableEnumChecker") // A ShardProgram is immutable by contract.
     private final ShardProgram program;

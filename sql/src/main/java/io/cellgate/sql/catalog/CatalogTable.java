@@ -20,6 +20,10 @@ record CatalogTable(
     return new TableGuard(definition.id(), version);
   }
 
+  CatalogTable withVersion(long newVersion) {
+    return new CatalogTable(definition, newVersion, nextIndexId, autoIncrementStart);
+  }
+
   @Nullable IndexDefinition findIndex(int indexId) {
     return definition.indexes().stream()
         .filter(index -> index.id() == indexId)
@@ -30,7 +34,12 @@ record CatalogTable(
   /** Returns the indexes that this table has gained since it was {@code previous}. */
   List<IndexDefinition> findIndexesAddedTo(CatalogTable previous) {
     return definition.indexes().stream()
+<<<<<<< HEAD
         .filter(index -> index.id() >= previous.nextIndexId())
+||||||| 8202c94b
+=======
+        .filter(index -> index.id() >= previous.nextIndexId)
+>>>>>>> patch
         .toList();
   }
 

@@ -7,9 +7,11 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +33,18 @@ final class IndexBackfill {
   private static final int SPLIT_FACTOR = 16;
 
   /**
+<<<<<<< HEAD
    * With this many open transactions on all shards together, the parts of a split batch run in
    * sequence. Under a range lock, one transaction per listed row would exhaust the heap.
    */
   private static final int OPEN_TRANSACTION_THRESHOLD = 4096;
+||||||| 8202c94b
+=======
+   * A transaction with global entries spans many shards, so only this many shards start them at
+   * once.
+   */
+  private static final int MAX_SHARDS_WITH_GLOBAL_ENTRIES = 8;
+>>>>>>> patch
 
   /** A transaction that meets an ALTER TABLE runs again, with the new definition. */
   private static final List<ClusterError> TRANSIENT_ERRORS =
@@ -48,6 +58,9 @@ final class IndexBackfill {
   private final IndexBuild build;
   private final long startPosition;
   private final Callback<Long> callback;
+  private final boolean writesGlobalEntries;
+  private List<byte[]> checkpoints = List.of();
+  private int nextShard;
   private int runningShardCount;
   private int openTransactionCount;
   private long highestPosition;
@@ -55,24 +68,75 @@ final class IndexBackfill {
 
   /** {@code callback} gets a position whose cut includes every entry. */
   IndexBackfill(
-      DdlOperation operation, IndexBuild build, long startPosition, Callback<Long> callback) {
+      DdlOperation operation,
+      IndexBuild build,
+      boolean writesGlobalEntries,
+      long startPosition,
+      Callback<Long> callback) {
+    this.writesGlobalEntries = writesGlobalEntries;
     this.operation = operation;
     this.build = build;
     this.startPosition = startPosition;
     this.callback = callback;
   }
 
-  void start() {
-    runningShardCount = operation.getShardCount();
-    byte[] firstKey = Keys.getIndexPrefix(build.tableId(), IndexDefinition.PRIMARY_ID);
-    for (int shard = 0; shard < operation.getShardCount(); shard++) {
-      new Round(shard).start(List.of(), firstKey);
+  /**
+   * {@code shardCheckpoints} is empty for a new build, and so is the element of a shard without
+   * one.
+   */
+  void start(List<byte[]> shardCheckpoints) {
+    checkpoints = shardCheckpoints;
+    int shardCount =
+        Math.min(
+            operation.getShardCount(),
+            writesGlobalEntries ? MAX_SHARDS_WITH_GLOBAL_ENTRIES : Integer.MAX_VALUE);
+    runningShardCount = shardCount;
+    nextShard = shardCount;
+    for (int shard = 0; shard < shardCount; shard++) {
+      startShard(shard);
     }
   }
 
+<<<<<<< HEAD
   private static Stream<List<byte[]>> splitKeys(List<byte[]> keys, int partSize) {
     return Stream.iterate(0, first -> first < keys.size(), first -> first + partSize)
         .map(first -> keys.subList(first, Math.min(first + partSize, keys.size())));
+||||||| 8202c94b
+=======
+  private void startShard(int shard) {
+    boolean isResumed = !checkpoints.isEmpty() && checkpoints.get(shard).length > 0;
+    new Round(shard)
+        .start(
+            List.of(),
+            isResumed
+                ? checkpoints.get(shard)
+                : Keys.getIndexPrefix(build.tableId(), IndexDefinition.PRIMARY_ID));
+  }
+
+  /** Commits {@code request}, which indexes rows, together with their global entries. */
+  private void commitEntries(
+      Transaction transaction, ShardRequest request, Callback<byte[]> callback) {
+    if (!writesGlobalEntries) {
+      Sessions.executeAndCommit(transaction, request, callback);
+      return;
+    }
+    transaction.execute(
+        List.of(request),
+        Callback.of(
+            pages -> {
+              byte[] output = pages.getFirst().output();
+              List<ShardRequest> requests =
+                  BackfillPrograms.createGlobalRequests(output, operation.getShardCount());
+              if (requests.isEmpty()) {
+                transaction.commit(
+                    Callback.of(_ -> callback.onSuccess(output), callback::onFailure));
+              } else {
+                transaction.executeAndCommit(
+                    requests, Callback.of(_ -> callback.onSuccess(output), callback::onFailure));
+              }
+            },
+            callback::onFailure));
+>>>>>>> patch
   }
 
   /** Indexes one page of keys, and meanwhile lists the next. */
@@ -86,14 +150,18 @@ final class IndexBackfill {
     }
 
     void start(List<byte[]> keys, byte[] scanStart) {
+      ShardRequest scan =
+          BackfillPrograms.createScanRequest(
+              shard, build, scanStart, keys.isEmpty() ? new byte[0] : keys.getFirst());
       runProgram(
-          BackfillPrograms.createScanRequest(shard, build, scanStart),
+          (transaction, attempt) -> Sessions.executeAndCommit(transaction, scan, attempt),
           output -> nextKeys = BackfillPrograms.decodeKeys(output),
           null);
       splitKeys(keys, ROWS_PER_TRANSACTION).forEach(batch -> indexParts(List.of(batch)));
       finishStep();
     }
 
+<<<<<<< HEAD
     /**
      * Indexes {@code parts} concurrently, up to {@link #OPEN_TRANSACTION_THRESHOLD}. Between two
      * consecutive range locks, only the rows that are already queued get indexed.
@@ -117,12 +185,36 @@ final class IndexBackfill {
                       Stream.concat(splitKeys(keys, splitSize), deferredParts.stream()).toList()));
       if (isConcurrent) {
         indexParts(laterParts);
+||||||| 8202c94b
+    private void indexRows(List<byte[]> keys, int batchSize) {
+      for (int first = 0; first < keys.size(); first += batchSize) {
+        List<byte[]> batch = keys.subList(first, Math.min(first + batchSize, keys.size()));
+        runProgram(
+            BackfillPrograms.createWriteRequest(shard, build, batch),
+            _ -> {},
+            batch.size() == 1
+                ? null
+                : () -> indexRows(batch, Math.ceilDiv(batch.size(), SPLIT_FACTOR)));
+=======
+    private void indexRows(List<byte[]> keys, int batchSize) {
+      for (int first = 0; first < keys.size(); first += batchSize) {
+        List<byte[]> batch = keys.subList(first, Math.min(first + batchSize, keys.size()));
+        ShardRequest write = BackfillPrograms.createWriteRequest(shard, build, batch);
+        runProgram(
+            (transaction, attempt) -> commitEntries(transaction, write, attempt),
+            _ -> {},
+            batch.size() == 1
+                ? null
+                : () -> indexRows(batch, Math.ceilDiv(batch.size(), SPLIT_FACTOR)));
+>>>>>>> patch
       }
     }
 
     /** With {@code onLocked} the program does not queue for a lock: that runs instead. */
     private void runProgram(
-        ShardRequest request, Consumer<byte[]> acceptOutput, @Nullable Runnable onLocked) {
+        BiConsumer<Transaction, Callback<byte[]>> commitProgram,
+        Consumer<byte[]> acceptOutput,
+        @Nullable Runnable onLocked) {
       pendingCount++;
       openTransactionCount++;
       operation.<byte[]>runTransaction(
@@ -130,9 +222,8 @@ final class IndexBackfill {
           onLocked == null ? Sessions.LOCK_WAIT_TIMEOUT_NANOS : BATCH_LOCK_WAIT_TIMEOUT_NANOS,
           onLocked == null ? TRANSIENT_ERRORS : BATCH_TRANSIENT_ERRORS,
           (transaction, attempt) ->
-              Sessions.executeAndCommit(
+              commitProgram.accept(
                   transaction,
-                  request,
                   Callback.of(
                       output -> {
                         highestPosition = Math.max(highestPosition, transaction.getPosition());
@@ -163,6 +254,8 @@ final class IndexBackfill {
       }
       if (failure == null && !nextKeys.isEmpty()) {
         new Round(shard).start(nextKeys, KeyRange.getSuccessor(nextKeys.getLast()));
+      } else if (failure == null && nextShard < operation.getShardCount()) {
+        startShard(nextShard++);
       } else if (--runningShardCount == 0) {
         if (failure == null) {
           callback.onSuccess(highestPosition);

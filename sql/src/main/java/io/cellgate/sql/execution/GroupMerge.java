@@ -7,24 +7,23 @@ import io.cellgate.sql.program.Aggregation;
 import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.GroupTable;
 import io.cellgate.sql.program.Projection;
+import io.cellgate.sql.spill.GroupAggregator;
+import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Merges partial groups, and returns the result rows of those that satisfy HAVING. If the input is
- * sorted, a group is complete when the next one starts, so only two are in memory.
- */
+/** Merges partial groups, and returns the result rows of those that satisfy HAVING. */
 final class GroupMerge implements RowSource {
   private final RowSource input;
   private final Aggregation aggregation;
   private final Operation.Query query;
   private final @Nullable Object[] parameters;
-  private final QueryMemory memory;
-  private final GroupTable groups;
+  private final GroupAggregator groups;
   private final ByteWriter scratch = new ByteWriter();
+<<<<<<< HEAD
   private final long stepsPerGroup;
   private long countedBytes;
 
@@ -33,6 +32,12 @@ final class GroupMerge implements RowSource {
 
   private boolean inputFinished;
   private byte @Nullable [] lowestScanKey;
+||||||| 8202c94b
+  private long countedBytes;
+  private boolean inputFinished;
+=======
+  private boolean isInputFinished;
+>>>>>>> patch
 
   GroupMerge(
       RowSource input,
@@ -44,13 +49,21 @@ final class GroupMerge implements RowSource {
     this.aggregation = aggregation;
     this.query = query;
     this.parameters = parameters;
+<<<<<<< HEAD
     this.memory = memory;
     groups = new GroupTable(aggregation);
     stepsPerGroup = query.countRouterNodes();
+||||||| 8202c94b
+    this.memory = memory;
+    groups = new GroupTable(aggregation);
+=======
+    groups = new GroupAggregator(aggregation, memory);
+>>>>>>> patch
   }
 
   @Override
   public @Nullable EncodedRow pollRow() {
+<<<<<<< HEAD
     while (!isPaused() && completeFirstGroup()) {
       Row group = groups.removeFirstGroup();
       countMemory();
@@ -60,12 +73,30 @@ final class GroupMerge implements RowSource {
             stepCount += stepsPerGroup + ValueBudget.getStepCount();
             return projected;
           });
+||||||| 8202c94b
+    while (completeFirstGroup()) {
+      Row group = groups.removeFirstGroup();
+      countMemory();
+      EncodedRow row = ValueBudget.<@Nullable EncodedRow>callLimited(() -> projectGroup(group));
+=======
+    for (GroupTable.Group group = pollGroup(); group != null; group = pollGroup()) {
+      @Nullable Object[] values =
+          new Object[aggregation.firstAggregateSlot() + aggregation.aggregates().size()];
+      group.copyValues(aggregation, index -> aggregation.firstAggregateSlot() + index, values);
+      EncodedRow row =
+          ValueBudget.<@Nullable EncodedRow>callLimited(() -> projectGroup(Row.of(values)));
+>>>>>>> patch
       if (row != null) {
         countMemory();
         return row;
       }
     }
     return null;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return isInputFinished;
   }
 
   /** Returns null if {@code group} does not satisfy HAVING. */
@@ -79,6 +110,7 @@ final class GroupMerge implements RowSource {
     return projection.encodeRow(sortKey, group, parameters, scratch);
   }
 
+<<<<<<< HEAD
   @Override
   public boolean isFinished() {
     return inputFinished && !isPaused();
@@ -101,8 +133,24 @@ final class GroupMerge implements RowSource {
   /** Reads input until the first group is complete, and returns whether there is such a group. */
   private boolean completeFirstGroup() {
     while (!inputFinished && !(aggregation.sorted() && groups.getGroupCount() > 1)) {
+||||||| 8202c94b
+  @Override
+  public boolean isFinished() {
+    return inputFinished;
+  }
+
+  /** Reads input until the first group is complete, and returns whether there is such a group. */
+  private boolean completeFirstGroup() {
+    while (!inputFinished && !(aggregation.sorted() && groups.getGroupCount() > 1)) {
+=======
+  /** Reads input until a group is complete, and returns null if none is. */
+  private GroupTable.@Nullable Group pollGroup() {
+    GroupTable.Group group = groups.pollGroup();
+    while (group == null && !isInputFinished) {
+>>>>>>> patch
       EncodedRow partialGroup = input.pollRow();
       if (partialGroup != null) {
+<<<<<<< HEAD
         groups.mergePartialGroup(partialGroup);
         if (query.program().mergesByKey()
             && (lowestScanKey == null
@@ -112,13 +160,23 @@ final class GroupMerge implements RowSource {
         countMemory();
       } else if (!input.isFinished()) {
         return false;
+||||||| 8202c94b
+        groups.mergePartialGroup(partialGroup);
+        countMemory();
+      } else if (!input.isFinished()) {
+        return false;
+=======
+        groups.addPartialGroup(partialGroup);
+      } else if (input.isFinished()) {
+        isInputFinished = true;
+        groups.finishInput();
+>>>>>>> patch
       } else {
-        inputFinished = true;
-        if (aggregation.groupKeys().isEmpty() && groups.getGroupCount() == 0) {
-          groups.addEmptyGroup();
-        }
+        return null;
       }
+      group = groups.pollGroup();
     }
+<<<<<<< HEAD
     return groups.getGroupCount() > 0;
   }
 
@@ -126,5 +184,15 @@ final class GroupMerge implements RowSource {
     long retainedBytes = groups.getRetainedBytes() + scratch.getBuffer().length;
     memory.addBytes(retainedBytes - countedBytes);
     countedBytes = retainedBytes;
+||||||| 8202c94b
+    return groups.getGroupCount() > 0;
+  }
+
+  private void countMemory() {
+    memory.addBytes(groups.getRetainedBytes() - countedBytes);
+    countedBytes = groups.getRetainedBytes();
+=======
+    return group;
+>>>>>>> patch
   }
 }

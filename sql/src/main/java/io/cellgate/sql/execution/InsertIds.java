@@ -1,8 +1,14 @@
 package io.cellgate.sql.execution;
 
+<<<<<<< HEAD
 import static java.util.stream.Collectors.toSet;
 
 import io.cellgate.sql.SqlError;
+||||||| 8202c94b
+=======
+import static java.util.Objects.requireNonNull;
+
+>>>>>>> patch
 import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.InsertProgram.IdSource;
@@ -29,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * generated one past it.
  */
 final class InsertIds {
+  private static final int MAX_BULK_INTERVAL = 65535;
+
   private final InsertProgram program;
   private final TableDefinition table;
   private final int column;
@@ -36,11 +44,17 @@ final class InsertIds {
   private final int statementRowCount;
   private final StatementIds ids;
 
+<<<<<<< HEAD
   /**
    * Whether the transaction outlasts the statement. It then keeps its locks on the keys of rows
    * that were not inserted, so no other statement may generate their values.
    */
   private final boolean keepsLocks;
+||||||| 8202c94b
+=======
+  /** Whether MySQL would not know the number of rows in advance, as for INSERT ... SELECT. */
+  private final boolean isBulk;
+>>>>>>> patch
 
   /** By row index. */
   private final BitSet generatedRows = new BitSet();
@@ -48,8 +62,8 @@ final class InsertIds {
   /** The rows whose explicit values an earlier run showed not to be inserted. */
   private final BitSet skippedRows = new BitSet();
 
-  /** By the index of the row that took an interval, its last value. */
-  private final NavigableMap<Integer, Long> intervalEnds = new TreeMap<>();
+  /** By the index of the row that took an interval, that interval. */
+  private final NavigableMap<Integer, InsertProgram.IdInterval> intervals = new TreeMap<>();
 
   private List<Long> unclaimedIds = new ArrayList<>();
   private int rowIndex;
@@ -65,8 +79,16 @@ final class InsertIds {
       InsertProgram program,
       List<@Nullable Object[]> rows,
       int statementRowCount,
+<<<<<<< HEAD
       StatementIds ids,
       boolean keepsLocks) {
+||||||| 8202c94b
+      StatementIds ids) {
+=======
+      boolean isBulk,
+      StatementIds ids) {
+    this.isBulk = isBulk;
+>>>>>>> patch
     this.program = program;
     this.table = program.table().definition();
     this.column = table.findAutoIncrementColumn();
@@ -107,6 +129,12 @@ final class InsertIds {
       return true;
     }
     return claimExplicitIds(execution);
+  }
+
+  InsertProgram.IdInterval getInterval(int index) {
+    return generatedRows.get(index)
+        ? requireNonNull(intervals.floorEntry(index)).getValue()
+        : InsertProgram.IdInterval.EMPTY;
   }
 
   IdSource getSource(int index) {
@@ -154,8 +182,22 @@ final class InsertIds {
     Set<Long> generatedIds = generatedRows.stream().mapToObj(this::getId).collect(toSet());
     int[] skipped =
         IntStream.range(0, rows.size())
+<<<<<<< HEAD
             .filter(index -> precedesGeneratedIds(index) && !raisesNextId(outcome, index))
             .filter(index -> !generatedIds.contains(getExplicitId(index)))
+||||||| 8202c94b
+            .filter(index -> precedesGeneratedIds(index) && !outcome.isInserted(index))
+=======
+            .filter(index ->
+                precedesGeneratedIds(index)
+                    && index < outcome.getLastReachedIndex()
+                    && !outcome.isInserted(index))
+            // An update to the value raises the counter, from which only a first interval is still
+            // to come.
+            .filter(index ->
+                index > generatedRows.nextSetBit(0)
+                    || !outcome.isUpdatedTo(index, getExplicitId(index)))
+>>>>>>> patch
             .toArray();
     if (Arrays.stream(skipped)
         .noneMatch(index -> getExplicitId(index) == getId(generatedRows.nextSetBit(index)) - 1)) {
@@ -164,7 +206,7 @@ final class InsertIds {
     Arrays.stream(skipped).forEach(skippedRows::set);
     generatedRows.stream().forEach(index -> rows.get(index)[column] = null);
     generatedRows.clear();
-    intervalEnds.clear();
+    intervals.clear();
     rowIndex = 0;
     if (keepsLocks) {
       // Extends the last interval downwards.
@@ -192,8 +234,20 @@ final class InsertIds {
       if (generatedRows.get(index)) {
         boolean isUsed = storesId(outcome, index);
         unusedIds.add(getId(index));
+<<<<<<< HEAD
         changed |= isUsed && unusedIds.size() > 1;
         rows.get(index)[column] = isUsed ? unusedIds.removeFirst() : unusedIds.getFirst();
+||||||| 8202c94b
+        changed |= outcome.isInserted(index) && unusedIds.size() > 1;
+        rows.get(index)[column] =
+            outcome.isInserted(index) ? unusedIds.removeFirst() : unusedIds.getFirst();
+=======
+        boolean usesId =
+            outcome.isInserted(index)
+                || (program.assignsId() && outcome.isUpdatedTo(index, getId(index)));
+        changed |= usesId && unusedIds.size() > 1;
+        rows.get(index)[column] = usesId ? unusedIds.removeFirst() : unusedIds.getFirst();
+>>>>>>> patch
       } else if (outcome.isInserted(index)) {
         long explicitId = getExplicitId(index);
         unusedIds.removeIf(id -> id <= explicitId);
@@ -218,11 +272,26 @@ final class InsertIds {
    * inserted. Of values that stay locked, it gives back only those near the column's maximum.
    */
   void releaseUnusedIds(InsertOutcome outcome) {
+<<<<<<< HEAD
     if (keepsLocks && streamTakenIds().noneMatch(this::isNearColumnMaximum)) {
       return;
     }
     Map.Entry<Integer, Long> interval = intervalEnds.floorEntry(outcome.getLastReachedIndex());
     long highestUsed = interval == null ? 0 : interval.getValue();
+||||||| 8202c94b
+    Map.Entry<Integer, Long> interval = intervalEnds.floorEntry(outcome.getLastReachedIndex());
+    long highestUsed = interval == null ? 0 : interval.getValue();
+=======
+    Map.Entry<Integer, InsertProgram.IdInterval> interval =
+        intervals.floorEntry(outcome.getLastReachedIndex());
+    long highestUsed = interval == null ? 0 : interval.getValue().last();
+    if (isBulk && interval != null) {
+      int lastIndex = generatedRows.previousSetBit(outcome.getLastReachedIndex());
+      long first = interval.getValue().first();
+      highestUsed =
+          Math.min(highestUsed, first - 1 + roundUpBulkCount(getId(lastIndex) - first + 1));
+    }
+>>>>>>> patch
     for (int index = 0; index < rows.size(); index++) {
       highestUsed = Math.max(highestUsed, outcome.isInserted(index) ? getSaturatedId(index) : 0);
     }
@@ -249,6 +318,15 @@ final class InsertIds {
   /** Returns the 64 bits of a row's value. */
   long getId(int index) {
     return rows.get(index)[column] instanceof Number id ? id.longValue() : 0;
+  }
+
+  /** Returns what InnoDB reserves for {@code count} rows, in intervals of 1, 2, 4 and so on. */
+  private static long roundUpBulkCount(long count) {
+    long reserved = 0;
+    for (long size = 1; reserved < count; size = Math.min(2 * size, MAX_BULK_INTERVAL)) {
+      reserved += size;
+    }
+    return reserved;
   }
 
   private boolean precedesGeneratedIds(int index) {
@@ -310,14 +388,17 @@ final class InsertIds {
   }
 
   private void takeInterval(StepwiseExecution execution) {
-    int firstIndex = intervalEnds.isEmpty() ? rowIndex : intervalEnds.firstKey();
-    int count = statementRowCount - (rowIndex - firstIndex);
+    int firstIndex = intervals.isEmpty() ? rowIndex : intervals.firstKey();
+    int count =
+        isBulk
+            ? (int) roundUpBulkCount(statementRowCount - rowIndex)
+            : statementRowCount - (rowIndex - firstIndex);
     ids.allocate(
         count,
         execution.awaitIds(firstId -> {
           previousId = firstId - 1;
           intervalEnd = previousId + Math.min(count, Long.MAX_VALUE - previousId);
-          intervalEnds.put(rowIndex, intervalEnd);
+          intervals.put(rowIndex, new InsertProgram.IdInterval(firstId, intervalEnd));
         }));
   }
 }

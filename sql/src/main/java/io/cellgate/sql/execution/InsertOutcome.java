@@ -49,6 +49,7 @@ final class InsertOutcome {
         && (conflict == null || conflict.action() == Action.REPLACED);
   }
 
+<<<<<<< HEAD
   /** Returns whether the statement has given {@code id} to a row other than by generating it. */
   boolean hasAssignedId(long id) {
     return assignedIds.contains(id);
@@ -59,6 +60,13 @@ final class InsertOutcome {
     Conflict conflict = conflictsByIndex.get(index);
     return isInserted(index)
         || (conflict != null && conflict.action() == Action.UPDATED && conflict.id() == id);
+||||||| 8202c94b
+=======
+  /** Returns whether the row at {@code index} was a duplicate, whose update gave it {@code id}. */
+  boolean isUpdatedTo(int index, long id) {
+    Conflict conflict = conflictsByIndex.get(index);
+    return conflict != null && conflict.action() == Action.UPDATED && conflict.id() == id;
+>>>>>>> patch
   }
 
   long getHighestUpdatedId() {
@@ -69,7 +77,7 @@ final class InsertOutcome {
   }
 
   /** {@code ids} is null unless the table has a visible AUTO_INCREMENT column. */
-  StatementResult toResult(@Nullable InsertIds ids, boolean ignoresErrors) {
+  StatementResult toResult(@Nullable InsertIds ids, boolean ignoresErrors, boolean hasQuery) {
     long writtenCount = rowCount;
     long deletedCount = 0;
     long updatedCount = 0;
@@ -101,6 +109,6 @@ final class InsertOutcome {
         writtenCount + deletedCount + matchedCount,
         insertId,
         generatedId != 0,
-        rowCount > 1 ? counts : null);
+        rowCount > 1 || hasQuery ? counts : null);
   }
 }

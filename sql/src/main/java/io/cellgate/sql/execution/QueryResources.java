@@ -3,7 +3,14 @@ package io.cellgate.sql.execution;
 import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.sql.program.PageLimits;
+<<<<<<< HEAD
 import java.util.function.LongSupplier;
+||||||| 8202c94b
+import java.util.concurrent.atomic.AtomicLong;
+=======
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+>>>>>>> patch
 
 /** The page sizes and the query memory of one router. Thread-safe. */
 public final class QueryResources {
@@ -19,7 +26,18 @@ public final class QueryResources {
   private final PageLimits replicaPages;
   private final PageLimits primaryPages;
   private final long queryMemoryBytes;
+<<<<<<< HEAD
   private final SharedBudget budget;
+||||||| 8202c94b
+  private final long totalMemoryBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+=======
+  private final long totalMemoryBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong spilledBytes = new AtomicLong();
+  private Path spillDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+  private long statementSpillBytes = 16L << 30;
+>>>>>>> patch
 
   /** {@code totalMemoryBytes} limits all statements together, and {@code queryMemoryBytes} each. */
   public QueryResources(
@@ -47,12 +65,56 @@ public final class QueryResources {
     return budget.getUsedBytes();
   }
 
+  /**
+   * Each statement may write {@code byteLimit} bytes, and all together twice that. Call it before
+   * any runs.
+   */
+  public QueryResources setSpillLimit(Path directory, long byteLimit) {
+    spillDirectory = directory;
+    statementSpillBytes = byteLimit;
+    return this;
+  }
+
+  public long getQueryMemoryBytes() {
+    return queryMemoryBytes;
+  }
+
+  /** Returns whether statements should spill, so that others can still get memory. */
+  public boolean isMemoryShort() {
+    return usedBytes.get() > totalMemoryBytes / 2;
+  }
+
+  public Path getSpillDirectory() {
+    return spillDirectory;
+  }
+
+  /** Returns the size of the temporary files of running statements. */
+  public long getSpilledBytes() {
+    return spilledBytes.get();
+  }
+
+  /** Lets a statement's file of {@code fileBytes} grow by {@code addedBytes}, or throws. */
+  public void reserveSpillBytes(long fileBytes, int addedBytes) {
+    if (spilledBytes.addAndGet(addedBytes) > 2 * statementSpillBytes
+        || fileBytes + addedBytes > statementSpillBytes) {
+      releaseSpillBytes(addedBytes);
+      throw SqlError.SPILL_FAILED.toException(
+          "The temporary file is full: a statement may spill %d bytes, and a router twice that"
+              .formatted(statementSpillBytes));
+    }
+  }
+
+  public void releaseSpillBytes(long byteCount) {
+    spilledBytes.addAndGet(-byteCount);
+  }
+
   PageLimits getPageLimits(int shardCount, boolean onPrimaries) {
     PageLimits pageLimits = onPrimaries ? primaryPages : replicaPages;
     long share = queryMemoryBytes / BATCHES_PER_QUERY_MEMORY / Math.max(1, shardCount);
     return new PageLimits(pageLimits.keyCount(), Math.clamp(share, 1, pageLimits.byteCount()));
   }
 
+<<<<<<< HEAD
   int getMaxBatchBytes() {
     return Math.clamp(queryMemoryBytes / LARGE_BATCHES_PER_QUERY_MEMORY, 1, Integer.MAX_VALUE);
   }
@@ -74,5 +136,37 @@ public final class QueryResources {
 
   SharedBudget getBudget() {
     return budget;
+||||||| 8202c94b
+  /** Changes a statement's memory from {@code oldBytes}, or throws and leaves it as it was. */
+  void resizeReservation(long oldBytes, long newBytes) {
+    if (newBytes > queryMemoryBytes) {
+      throw SqlError.QUERY_MEMORY_EXCEEDED.toException(
+          ("The statement needs more than the %d bytes of query memory to sort, group or collect"
+                  + " rows; add a LIMIT or an index in that order")
+              .formatted(queryMemoryBytes));
+    }
+    long change = newBytes - oldBytes;
+    if (usedBytes.addAndGet(change) > totalMemoryBytes && change > 0) {
+      usedBytes.addAndGet(-change);
+      throw ClusterError.OVERLOADED.toException(
+          "Running statements hold all %d bytes of the router's query memory"
+              .formatted(totalMemoryBytes));
+    }
+=======
+  /** Changes a statement's memory from {@code oldBytes}, or throws and leaves it as it was. */
+  public void resizeReservation(long oldBytes, long newBytes) {
+    if (newBytes > queryMemoryBytes) {
+      throw SqlError.QUERY_MEMORY_EXCEEDED.toException(
+          "The statement needs more than the %d bytes of query memory for rows that cannot spill to disk"
+              .formatted(queryMemoryBytes));
+    }
+    long change = newBytes - oldBytes;
+    if (usedBytes.addAndGet(change) > totalMemoryBytes && change > 0) {
+      usedBytes.addAndGet(-change);
+      throw ClusterError.OVERLOADED.toException(
+          "Running statements hold all %d bytes of the router's query memory"
+              .formatted(totalMemoryBytes));
+    }
+>>>>>>> patch
   }
 }

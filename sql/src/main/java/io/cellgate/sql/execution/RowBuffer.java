@@ -2,6 +2,7 @@ package io.cellgate.sql.execution;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.sql.program.EncodedRow;
+import io.cellgate.sql.spill.QueryMemory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +14,6 @@ final class RowBuffer implements RowSource {
 
   /** The size of the buffer if the previous row was the last, since that row retains it. */
   private long previousRowBytes;
-
-  RowBuffer(byte[] rows, QueryMemory memory) {
-    this(rows, rows.length, memory);
-  }
 
   RowBuffer(byte[] rows, int length, QueryMemory memory) {
     this.reader = new ByteReader(rows, 0, length);
@@ -32,16 +29,28 @@ final class RowBuffer implements RowSource {
     }
     EncodedRow row = EncodedRow.readFrom(reader);
     if (isFinished()) {
+<<<<<<< HEAD
       previousRowBytes = reader.getBuffer().length;
       // A sort references its finished runs until the statement ends.
       reader = new ByteReader(new byte[0]);
+||||||| 8202c94b
+      memory.addBytes(-reader.getBuffer().length);
+=======
+      releaseMemory();
+>>>>>>> patch
     }
     return row;
   }
 
+<<<<<<< HEAD
   void releasePreviousRow() {
     memory.addBytes(-previousRowBytes);
     previousRowBytes = 0;
+||||||| 8202c94b
+=======
+  void releaseMemory() {
+    memory.addBytes(-reader.getBuffer().length);
+>>>>>>> patch
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.program.DeferredPages;
 import io.cellgate.sql.program.EncodedRow;
+import io.cellgate.sql.spill.QueryMemory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardStream implements RowSource {
   final int shard;
   private final QueryMemory memory;
+  private final int argumentBytes;
   private final Deque<RowBuffer> pages = new ArrayDeque<>(2);
   private @Nullable ShardRequest nextRequest;
 
@@ -34,8 +36,19 @@ final class ShardStream implements RowSource {
     this.shard = firstRequest.shard();
     this.defaultPageBytes = defaultPageBytes;
     this.memory = memory;
+<<<<<<< HEAD
     this.nextRequest =
         limitPage(firstRequest, DeferredPages.appendLimit(firstRequest.arguments()), null, 0);
+||||||| 8202c94b
+=======
+    argumentBytes = firstRequest.arguments().length;
+    memory.addBytes(argumentBytes);
+  }
+
+  void releaseMemory() {
+    memory.addBytes(-argumentBytes);
+    pages.forEach(RowBuffer::releaseMemory);
+>>>>>>> patch
   }
 
   /**

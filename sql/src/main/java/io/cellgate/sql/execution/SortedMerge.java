@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges inputs that are each in sort key order. Ties go to the earlier input. */
-final class SortedMerge implements RowSource {
+public final class SortedMerge implements RowSource {
   private final List<? extends RowSource> inputs;
   private final QueryMemory memory;
 
@@ -21,7 +21,13 @@ final class SortedMerge implements RowSource {
   private final Deque<Integer> inputsWithoutHead = new ArrayDeque<>();
 
   /** The rows of {@code inputs} must stay valid after later calls. */
+<<<<<<< HEAD
   SortedMerge(List<? extends RowSource> inputs, QueryMemory memory) {
+||||||| 8202c94b
+  SortedMerge(List<? extends RowSource> inputs) {
+=======
+  public SortedMerge(List<? extends RowSource> inputs) {
+>>>>>>> patch
     this.inputs = inputs;
     this.memory = memory;
     IntStream.range(0, inputs.size()).forEach(inputsWithoutHead::add);

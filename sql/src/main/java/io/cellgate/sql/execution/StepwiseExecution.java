@@ -10,6 +10,7 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.sql.Warnings;
+import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.type.ValueBudget;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,7 +32,13 @@ abstract class StepwiseExecution implements Execution {
   private @Nullable StatementResult result;
   private @Nullable DatabaseException failure;
   private @Nullable DatabaseException cancellation;
+<<<<<<< HEAD
   private long pendingPageBytes;
+||||||| 8202c94b
+=======
+  private @Nullable QueryWorker worker;
+  private @Nullable QueryMemory cursorMemory;
+>>>>>>> patch
   private boolean hasSentRequests;
   private boolean committed;
   private boolean running;
@@ -106,6 +113,7 @@ abstract class StepwiseExecution implements Execution {
             }));
   }
 
+<<<<<<< HEAD
   /** Charges the pages of the next batch from their arrival until {@code handler} takes them. */
   private Consumer<List<Page>> meterPages(Consumer<List<Page>> handler) {
     context.getSession().setPageMeter(this::addPendingBytes);
@@ -129,6 +137,26 @@ abstract class StepwiseExecution implements Execution {
     }
     pendingPageBytes += byteCount;
     return null;
+||||||| 8202c94b
+=======
+  /** Returns the memory of the statement's one cursor, which a worker can take over. */
+  final QueryMemory createCursorMemory() {
+    if (cursorMemory != null) {
+      cursorMemory.releaseAll();
+    }
+    cursorMemory = new QueryMemory(context.environment().getResources());
+    return cursorMemory;
+  }
+
+  /** The statement ends only after {@code newWorker} has. */
+  final void attachWorker(QueryWorker newWorker) {
+    worker = newWorker;
+  }
+
+  final void sendWorkerBatch(List<ShardRequest> requests, Callback<List<Page>> onPages) {
+    hasSentRequests = true;
+    context.getSession().execute(requests, onPages);
+>>>>>>> patch
   }
 
   /** Completes with {@code statementResult} if the commit succeeds, and otherwise goes on. */
@@ -172,22 +200,37 @@ abstract class StepwiseExecution implements Execution {
       running = false;
     }
     finished = result != null || failure != null;
-    if (finished) {
-      memory.releaseAll();
-      if (failure == null) {
-        callback.onSuccess(requireNonNull(result));
-      } else {
-        handleFailure(failure);
-        callback.onFailure(failure);
-      }
+    if (finished && worker != null) {
+      worker.stop(this::reportOutcome);
+    } else if (finished) {
+      reportOutcome();
+    }
+  }
+
+  private void reportOutcome() {
+    memory.releaseAll();
+    if (cursorMemory != null) {
+      cursorMemory.releaseAll();
+    }
+    if (failure == null) {
+      callback.onSuccess(requireNonNull(result));
+    } else {
+      handleFailure(failure);
+      callback.onFailure(failure);
     }
   }
 
   @Override
   public final void cancel(DatabaseException error) {
     cancellation = error;
+<<<<<<< HEAD
     if (waitingForIds) {
       waiting = false;
+||||||| 8202c94b
+=======
+    if (worker != null) {
+      worker.abort(error);
+>>>>>>> patch
     }
     resume();
   }

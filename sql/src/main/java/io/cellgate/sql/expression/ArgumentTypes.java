@@ -36,7 +36,7 @@ final class ArgumentTypes {
           index == 1 ? SqlType.BIGINT : SqlType.STRING;
       case "LOCATE", "SUBSTRING_INDEX" -> index == 2 ? SqlType.BIGINT : SqlType.STRING;
       case "FROM_UNIXTIME" -> index == 0 ? DECIMAL : SqlType.STRING;
-      case "DATE_FORMAT" -> index == 0 ? DATETIME : SqlType.STRING;
+      case "DATE_FORMAT", "CONVERT_TZ" -> index == 0 ? DATETIME : SqlType.STRING;
       case "DATE",
           "DAYOFMONTH",
           "MONTHNAME",

@@ -18,6 +18,9 @@ final class ArithmeticBinder {
   /** The complement of a value is its exclusive OR with this. */
   static final Constant ALL_BITS = Constant.of(-1L);
 
+  /** The complement of a value is its exclusive OR with this. */
+  static final Constant ALL_BITS = Constant.of(-1L);
+
   private final Coercions coercions;
 
   ArithmeticBinder(Coercions coercions) {
@@ -46,9 +49,10 @@ final class ArithmeticBinder {
     }
     for (BoundExpression operand : List.of(left, right)) {
       TypeFamily family = operand.type().getFamily();
-      if (!family.isExactNumber()
+      if (!family.isNumber()
           && family != TypeFamily.NULL
-          && !Coercions.isHexadecimal(operand)) {
+          && !Coercions.isHexadecimal(operand)
+          && !isNumericText(operand)) {
         throw SqlError.unsupported("bit operators on " + operand.type().kind());
       }
     }
@@ -61,13 +65,31 @@ final class ArithmeticBinder {
             || operand.getOperands().stream().anyMatch(ArithmeticBinder::isStringParameter));
   }
 
+<<<<<<< HEAD
+||||||| 8202c94b
+=======
+  private static boolean isNumericText(BoundExpression operand) {
+    TypeKind kind = operand.type().kind();
+    return (kind == TypeKind.CHAR || kind == TypeKind.VARCHAR || kind == TypeKind.TEXT)
+        && (operand instanceof ColumnSlot || operand instanceof Constant);
+  }
+
+>>>>>>> patch
   private BoundExpression toBitOperand(BoundExpression operand) {
+<<<<<<< HEAD
+||||||| 8202c94b
+=======
+    if (isNumericText(operand)) {
+      return Call.of(Operator.TEXT_TO_BITS, SqlType.BIGINT, operand);
+    }
+>>>>>>> patch
     if (Coercions.isMalformedParameter(operand)) {
       return Call.of(Operator.TEXT_TO_BITS, SqlType.BIGINT, operand.getOperands().getFirst());
     }
     // A CASE passes on the bits of an unsigned branch.
     boolean isCase = operand instanceof Call call && call.operator() == Operator.CASE;
-    return operand.type().kind() == TypeKind.DECIMAL && !isCase
+    return (operand.type().kind() == TypeKind.DECIMAL && !isCase)
+            || operand.type().getFamily() == TypeFamily.FLOATING_POINT
         ? coercions.toLong(operand)
         : coercions.toNumber(operand);
   }

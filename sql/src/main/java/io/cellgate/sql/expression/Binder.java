@@ -49,6 +49,7 @@ public final class Binder {
       aliasCount++;
     }
     BoundExpression bound = resolved != null ? resolved : bindSyntax(node);
+<<<<<<< HEAD
     BoundExpression result =
         bound.type().equals(SqlType.HEXADECIMAL)
             ? coercions.convert(bound, SqlType.BYTES)
@@ -57,6 +58,20 @@ public final class Binder {
       comparisons.markAsVariable(result);
     }
     return result;
+||||||| 8202c94b
+    return bound.type().equals(SqlType.HEXADECIMAL)
+        ? coercions.convert(bound, SqlType.BYTES)
+        : CollationResolution.applyConnectionCollation(bound, scope.getConnectionCollation());
+=======
+    if (node instanceof Literal
+        && bound instanceof Constant constant
+        && MalformedText.isMarkedIn(scope.getConnectionCollation())) {
+      bound = MalformedText.markIfMalformed(constant, constant.value());
+    }
+    return bound.type().equals(SqlType.HEXADECIMAL)
+        ? coercions.convert(bound, SqlType.BYTES)
+        : CollationResolution.applyConnectionCollation(bound, scope.getConnectionCollation());
+>>>>>>> patch
   }
 
   /** Binds an expression whose value goes to {@link Values#isTrue}. */
@@ -75,6 +90,9 @@ public final class Binder {
     BoundExpression value = bindWithActualType(node, columnType);
     SqlType type = value.type();
     TypeFamily columnFamily = columnType.getFamily();
+    if (columnFamily == TypeFamily.BYTES && MalformedText.isMalformed(value)) {
+      return coercions.convert(value, SqlType.BYTES);
+    }
     if (columnFamily.isNumber()
         && (type.kind() == TypeKind.ENUM || Coercions.isHexadecimal(value))) {
       return coercions.toNumber(value);
@@ -174,6 +192,8 @@ public final class Binder {
       case Expression.Case caseNode -> bindCase(caseNode);
       case Expression.Cast cast -> bindCast(cast.operand(), cast.type());
       case Expression.Collate collate -> bindCollate(collate);
+      case Expression.Call call when JsonConstructionBinder.isConstruction(call.name()) ->
+          new JsonConstructionBinder(this, coercions).bindCall(call);
       case Expression.Call call -> functions.bindCall(call.name(), bindArguments(call));
       case Expression.Column column ->
           throw SqlError.UNKNOWN_COLUMN.toException("Unknown column '" + column.name() + "'");
@@ -300,8 +320,14 @@ public final class Binder {
       // MySQL reads these parameters as dates.
       throw SqlError.unsupported("CAST of a choice among parameters to TIME; cast each parameter");
     }
+<<<<<<< HEAD
     expectType(node, type.kind() == TypeKind.BIGINT ? SqlType.BIGINT : type);
     int earlierAliasCount = aliasCount;
+||||||| 8202c94b
+    expectType(node, type);
+=======
+    expectType(node, type);
+>>>>>>> patch
     BoundExpression operand = bind(node);
     // MySQL can read an alias from a temporary table, in which a DATE has become a DATETIME.
     boolean keepsDateBranches = type.getFamily().isNumber() && aliasCount == earlierAliasCount;

@@ -35,7 +35,7 @@ public final class ConstantFolding {
     }
     return call.operator() == Operator.IN && areConstants(operands.subList(1, operands.size()))
         ? sortCandidates(folded)
-        : folded;
+        : CandidateIndex.indexTerms(folded);
   }
 
   /** Returns whether {@code expression} has an IN list that is too long to search linearly. */

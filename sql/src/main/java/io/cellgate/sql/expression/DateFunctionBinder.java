@@ -80,6 +80,7 @@ final class DateFunctionBinder {
               SqlType.DATE,
               coercions.convert(arguments.getOnly(), SqlType.DATE));
       case "DATE_FORMAT" -> bindFormat(arguments.requireCount(2).get(0), arguments.get(1));
+      case "CONVERT_TZ" -> bindZoneConversion(arguments.requireCount(3));
       case "UNIX_TIMESTAMP" ->
           bindUnixTime(arguments.values().isEmpty() ? bindNow(arguments) : arguments.getOnly());
       case "FROM_UNIXTIME" -> bindFromUnixTime(arguments.requireCount(1, 2));
@@ -127,11 +128,16 @@ final class DateFunctionBinder {
           "EXTRACT from " + value.type().kind() + "; add CAST(... AS DATETIME)");
     }
     String unitName = getUnitName(arguments.get(0));
+<<<<<<< HEAD
     if (Coercions.isMalformedParameter(value) && ArgumentTypes.acceptsAnyTime(unitName)) {
       // MySQL reads text that is no date as a time.
       throw SqlError.unsupported(
           "EXTRACT from a string parameter that is not a date; use " + unitName + "()");
     }
+||||||| 8202c94b
+    return bindField(getUnitName(arguments.get(0)), value);
+=======
+>>>>>>> patch
     Call field = bindField(unitName, value);
     return unitName.equals("MICROSECOND")
         ? new Call(
@@ -198,6 +204,20 @@ final class DateFunctionBinder {
         SqlType.ofTime(Math.max(left.type().scale(), right.type().scale())),
         left,
         right);
+  }
+
+  private Call bindZoneConversion(Arguments arguments) {
+    BoundExpression value = arguments.get(0);
+    int scale =
+        value.type().getFamily() == TypeFamily.DATETIME
+            ? value.type().scale()
+            : getTextScale(value);
+    return Call.of(
+        Operator.CONVERT_TZ,
+        SqlType.ofDateTime(scale),
+        coercions.convert(value, Coercions.PRECISE_DATETIME),
+        coercions.toText(arguments.get(1)),
+        coercions.toText(arguments.get(2)));
   }
 
   private Call bindFormat(BoundExpression date, BoundExpression format) {

@@ -39,6 +39,12 @@ public enum Operator {
   IN_SORTED(Logic::evaluateSortedIn),
   /** Pairs of a condition and its result, then the result if no condition is true. */
   CASE(Logic::evaluateCase),
+  /**
+   * The compared values of a long OR or CASE, then its {@link CandidateIndex}. Never sent to a
+   * node.
+   */
+  OR_INDEXED(CandidateIndex::evaluateOr),
+  CASE_INDEXED(CandidateIndex::evaluateCase),
   COALESCE(Logic::evaluateCoalesce),
   /** Its operand, which ONLY_FULL_GROUP_BY then accepts. */
   ANY_VALUE(Logic::evaluateCoalesce),
@@ -63,6 +69,7 @@ public enum Operator {
   /** CONVERT to a date or time that refuses a malformed value. */
   COMPARISON_CONVERT(propagateNull(Conversions::convertForComparison)),
 
+<<<<<<< HEAD
   /** The 64 bits of a parameter that is not a number, in a bit operation. */
   TEXT_TO_BITS(propagateNull(Conversions::convertTextToBits)),
   /** DEFAULT for a column without one. The operands are its name and whether it is nullable. */
@@ -70,11 +77,20 @@ public enum Operator {
       propagateNull((call, values) ->
           ColumnDefinition.of((String) values[0], call.type(), Values.isTrue(values[1]))
               .substituteMissingValue())),
+||||||| 8202c94b
+=======
+  /** The 64 bits of text in a bit operation. */
+  TEXT_TO_BITS(propagateNull(Conversions::convertTextToBits)),
+  /** A string that is refused as text. See {@link MalformedText}. */
+  MALFORMED_TEXT(propagateNull(MalformedText::requireValidText)),
+>>>>>>> patch
   /** Its operand, which is refused unless it is an integer. */
   REQUIRE_INTEGER(propagateNull(Conversions::requireInteger)),
   /** A negative number, 0 or a positive number, by the order of JSON values. */
   JSON_COMPARE(propagateNull(JsonComparison::compare)),
 
+  /** Pairs of a value and whether it is descending, as bytes in that order. */
+  SORT_KEY(Concatenation::evaluateSortKey),
   ROUND_TO_SCALE(propagateNull(Conversions::roundToScale)),
 
   ADD(createArithmetic(Arithmetic::add)),
@@ -138,7 +154,13 @@ public enum Operator {
   /** The name of a {@link DateField}, then the date or time. */
   EXTRACT(propagateNull((_, values) -> DateField.valueOf((String) values[0]).getValue(values[1]))),
   /** The name of an {@link IntervalUnit}, the amount and the date. */
+<<<<<<< HEAD
   DATE_ADD(DateFunctions::evaluateAddition),
+||||||| 8202c94b
+  DATE_ADD(propagateNull(DateFunctions::addInterval)),
+=======
+  DATE_ADD(propagateNull(DateFunctions::addInterval, 0, 2, 1)),
+>>>>>>> patch
   TIMESTAMPDIFF(propagateNull(DateFunctions::getDifference)),
   /** Has the operands of TIMESTAMPDIFF. */
   DATEDIFF(evaluateAllOperands(DateFunctions::getDifference)),
@@ -149,6 +171,15 @@ public enum Operator {
   UNIX_TIMESTAMP(propagateNull(DateFunctions::toUnixTime)),
   FROM_UNIXTIME(propagateNull(DateFunctions::fromUnixTime)),
 
+  CONVERT_TZ(propagateNull(TimeZones::convert)),
+  TO_JSON(propagateNull(JsonConstruction::convertValue)),
+  TO_JSON_BOOLEAN(propagateNull((_, values) -> String.valueOf(Values.isTrue(values[0])))),
+  JSON_ARRAY(JsonConstruction::createArray),
+  JSON_OBJECT(JsonConstruction::createObject),
+  JSON_SET(JsonConstruction.createAssignment(true, true)),
+  JSON_INSERT(JsonConstruction.createAssignment(true, false)),
+  JSON_REPLACE(JsonConstruction.createAssignment(false, true)),
+  JSON_REMOVE(propagateNull(JsonConstruction::removeValues)),
   JSON_EXTRACT(propagateNull(JsonFunctions::extract)),
   JSON_UNQUOTE(propagateNull(JsonFunctions::unquote)),
   JSON_LENGTH(propagateNull(JsonFunctions::getLength)),

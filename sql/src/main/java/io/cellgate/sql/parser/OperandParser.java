@@ -4,13 +4,11 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.AggregateFunction;
 import io.cellgate.sql.ast.Literal;
-import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Parses literals, names, variables, function calls and parenthesized expressions. */
@@ -21,16 +19,22 @@ final class OperandParser {
 
   private final Tokens tokens;
   private final ExpressionParser expressions;
-  private final Supplier<Select> parseSelect;
+  private final QueryParser queries;
   private @Nullable String insertedRowAlias;
 
+<<<<<<< HEAD
   /** The columns of that alias; empty if it has all. */
   private List<String> insertedColumns = List.of();
 
   OperandParser(Tokens tokens, ExpressionParser expressions, Supplier<Select> parseSelect) {
+||||||| 8202c94b
+  OperandParser(Tokens tokens, ExpressionParser expressions, Supplier<Select> parseSelect) {
+=======
+  OperandParser(Tokens tokens, ExpressionParser expressions, QueryParser queries) {
+>>>>>>> patch
     this.tokens = tokens;
     this.expressions = expressions;
-    this.parseSelect = parseSelect;
+    this.queries = queries;
   }
 
   /** Makes later columns that are qualified by {@code alias} refer to the inserted row. */
@@ -61,24 +65,26 @@ final class OperandParser {
         tokens.advance();
         yield keyword.equals("NULL")
             ? Literal.NULL
+<<<<<<< HEAD
             : new Literal(Literal.Kind.BOOLEAN, keyword.equals("TRUE") ? 1L : 0L);
+||||||| 8202c94b
+            : Literal.ofLong(keyword.equals("TRUE") ? 1 : 0);
+=======
+            : keyword.equals("TRUE") ? Literal.TRUE : Literal.FALSE;
+>>>>>>> patch
       }
       case "CASE" -> parseCase();
       case "INTERVAL" -> {
         tokens.advance();
         yield new Expression.Interval(expressions.parseExpression(), parseUnit());
       }
-      case "EXISTS" -> new Expression.Call(tokens.advance(), List.of(parseSubquery()));
+      case "EXISTS" -> {
+        tokens.advance();
+        yield new Expression.Exists(queries.parseSubquery());
+      }
       case "{" -> throw SqlError.unsupported("ODBC escape sequences");
       default -> parseNamed(keyword);
     };
-  }
-
-  Expression parseSubquery() {
-    tokens.expect("(");
-    Select select = parseSelect.get();
-    tokens.expect(")");
-    return new Expression.Subquery(select);
   }
 
   Expression.Column parseColumn() {
@@ -113,8 +119,8 @@ final class OperandParser {
   }
 
   private Expression parseParenthesized() {
-    if (tokens.isAt("(", "SELECT")) {
-      return parseSubquery();
+    if (queries.isAtSubquery()) {
+      return new Expression.Subquery(queries.parseSubquery());
     }
     List<Expression> elements = tokens.readParenthesizedList(expressions::parseExpression);
     return elements.size() == 1 ? elements.getFirst() : new Expression.Row(elements);
@@ -135,7 +141,7 @@ final class OperandParser {
   private Expression parseNamed(String keyword) {
     boolean word = tokens.getType() == TokenType.WORD;
     if (word && tokens.getKeyword(1).equals("(")) {
-      return parseCall(keyword);
+      return queries.getWindowParser().parseOver(parseCall(keyword));
     }
     if (Keywords.NILADIC_FUNCTIONS.contains(keyword)) {
       return new Expression.Call(tokens.advance(), List.of());
@@ -203,6 +209,9 @@ final class OperandParser {
           "AVG",
           "MIN",
           "MAX",
+          "GROUP_CONCAT",
+          "JSON_ARRAYAGG",
+          "JSON_OBJECTAGG",
           "CAST",
           "CONVERT",
           "VALUES",
@@ -219,7 +228,7 @@ final class OperandParser {
         tokens.expect(")");
         yield call;
       }
-      case "GROUP_CONCAT", "DEFAULT", "CHAR", "WEIGHT_STRING", "JSON_TABLE" ->
+      case "DEFAULT", "CHAR", "WEIGHT_STRING", "JSON_TABLE" ->
           throw tokens.createUnsupportedError("the function ");
       case "ROW" -> {
         tokens.advance();
@@ -250,6 +259,15 @@ final class OperandParser {
       case "TIMESTAMPADD", "TIMESTAMPDIFF" ->
           new Expression.Call(
               name, List.of(Literal.ofString(parseUnit()), parseAfter(","), parseAfter(",")));
+      case "GROUP_CONCAT" -> parseGroupConcat();
+      case "JSON_ARRAYAGG", "JSON_OBJECTAGG" -> {
+        List<Expression> arguments = new ArrayList<>(List.of(expressions.parseExpression()));
+        if (name.equals("JSON_OBJECTAGG")) {
+          arguments.add(parseAfter(","));
+        }
+        yield new Expression.ListAggregate(
+            AggregateFunction.valueOf(name), false, arguments, List.of(), "");
+      }
       default -> parseAggregate(AggregateFunction.valueOf(name));
     };
   }
@@ -260,10 +278,21 @@ final class OperandParser {
       return new Expression.Aggregate(function, false, null);
     }
     Expression argument = expressions.parseExpression();
-    if (function == AggregateFunction.COUNT && distinct) {
-      tokens.refuse(",", "COUNT(DISTINCT) of several expressions");
+    if (function == AggregateFunction.COUNT && distinct && tokens.accept(",")) {
+      List<Expression> arguments = new ArrayList<>(List.of(argument));
+      arguments.addAll(tokens.readList(expressions::parseExpression));
+      return new Expression.ListAggregate(function, true, arguments, List.of(), "");
     }
     return new Expression.Aggregate(function, distinct, argument);
+  }
+
+  private Expression parseGroupConcat() {
+    return new Expression.ListAggregate(
+        AggregateFunction.GROUP_CONCAT,
+        tokens.accept("DISTINCT"),
+        tokens.readList(expressions::parseExpression),
+        queries.parseOrderBy(),
+        tokens.accept("SEPARATOR") ? tokens.readString() : ",");
   }
 
   private Expression parseCast(String separator) {

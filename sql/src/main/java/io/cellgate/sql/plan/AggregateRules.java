@@ -23,6 +23,7 @@ final class AggregateRules {
               isReadFromIndex(aggregate, from) ? aggregate.withIndexOrder() : aggregate)
           .toList();
     }
+<<<<<<< HEAD
     boolean hasDistinct = aggregates.stream().anyMatch(Aggregate::distinct);
     if (isSorted
         || (hasDistinct && !readsOuterTable(groupKeys, from))
@@ -61,6 +62,23 @@ final class AggregateRules {
       }
     }
     return constantMask;
+||||||| 8202c94b
+    // MySQL keeps unordered groups in a temporary table, whose columns round each quotient.
+    return isSorted || aggregates.stream().anyMatch(Aggregate::distinct)
+        ? aggregates
+        : aggregates.stream().map(Aggregate::withRoundedArgument).toList();
+=======
+    return adjustGroups(aggregates, isSorted);
+  }
+
+  /** MySQL keeps unordered groups in a temporary table, whose columns round each quotient. */
+  static List<Aggregate> adjustGroups(List<Aggregate> aggregates, boolean isSorted) {
+    return isSorted
+            || aggregates.stream()
+                .anyMatch(aggregate -> aggregate.distinct() || aggregate.concatenation() != null)
+        ? aggregates
+        : aggregates.stream().map(Aggregate::withRoundedArgument).toList();
+>>>>>>> patch
   }
 
   /**

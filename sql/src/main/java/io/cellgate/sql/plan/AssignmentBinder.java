@@ -1,5 +1,7 @@
 package io.cellgate.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Default;
 import io.cellgate.sql.ast.Literal;
@@ -7,7 +9,12 @@ import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.Constant;
+<<<<<<< HEAD
 import io.cellgate.sql.expression.Operator;
+||||||| 8202c94b
+=======
+import io.cellgate.sql.parser.Parser;
+>>>>>>> patch
 import io.cellgate.sql.program.ColumnAssignment;
 import io.cellgate.sql.program.RowUpdate;
 import io.cellgate.sql.schema.ColumnDefinition;
@@ -71,6 +78,12 @@ final class AssignmentBinder {
     return switch (definition.defaultKind()) {
       case VALUE -> new Constant(definition.defaultValue(), definition.type());
       case CURRENT_TIMESTAMP -> bindCurrentTimestamp(column);
+      case EXPRESSION ->
+          binder
+              .createBinder(_ -> null)
+              .bindAssignment(
+                  Parser.parseExpression((String) requireNonNull(definition.defaultValue())),
+                  definition.type());
       case NONE, DROPPED -> {
         if (!definition.hasDefault()) {
           yield Call.of(

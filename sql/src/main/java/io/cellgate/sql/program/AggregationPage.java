@@ -35,6 +35,12 @@ final class AggregationPage implements PageWriter {
 
   @Override
   public void finishPage() {
+<<<<<<< HEAD
     groups.writePartialGroups(scanSortKey, output);
+||||||| 8202c94b
+    groups.writePartialGroups(output);
+=======
+    groups.drainPartialGroups(() -> output);
+>>>>>>> patch
   }
 }

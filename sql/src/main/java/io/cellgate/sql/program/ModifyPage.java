@@ -5,7 +5,6 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.schema.StoredRow;
-import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +91,7 @@ final class ModifyPage implements PageWriter {
         firstNumber == Warnings.UNKNOWN_ROW_NUMBER
             ? firstNumber
             : firstNumber + rowCount + skippedCount);
+<<<<<<< HEAD
     TableDefinition table = writer.getTable();
     @Nullable Object[] oldValues = row.getValues();
     @Nullable Object[] newValues =
@@ -99,6 +99,19 @@ final class ModifyPage implements PageWriter {
     if (newValues != null) {
       writer.updateRow(oldValues, newValues);
       RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
+||||||| 8202c94b
+    Warnings.setRowNumber(rowCount + 1);
+    TableDefinition table = writer.getTable();
+    @Nullable Object[] oldValues = row.getValues();
+    @Nullable Object[] newValues =
+        rowUpdate.computeValues(table, oldValues, Row.EMPTY, arguments.parameters());
+    if (newValues != null) {
+      writer.updateRow(oldValues, newValues);
+      RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
+=======
+    if (writer.applyUpdate(
+        rowUpdate, row.getValues(), Row.EMPTY, arguments.parameters(), unclaimedIds)) {
+>>>>>>> patch
       changedRows++;
     }
   }

@@ -7,7 +7,9 @@ import io.cellgate.core.shard.LockMode;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.expression.BoundExpression;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,7 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implemen
     PageBudget budget = new PageBudget(scanArguments.pageLimits());
     ModifyPage page =
         new ModifyPage(
+<<<<<<< HEAD
             new TableWriter(scan.getDefinition(), view), update, scanArguments, budget, output);
     try {
       byte[] next =
@@ -44,6 +47,25 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implemen
   private boolean assignsIds() {
     return update != null
         && update.assignsAny(List.of(scan.getDefinition().findAutoIncrementColumn()));
+||||||| 8202c94b
+            new TableWriter(scan.getDefinition(), view), update, scanArguments, budget, output);
+    byte[] next =
+        new JoinScanner(
+                List.of(scan.withLocking(getLocking())), false, view, scanArguments, budget, page)
+            .scanPage(continuation);
+    return next == null && page.defersCommit() ? WriteResult.COMMIT_DEFERRED : next;
+=======
+            new TableWriter(scan.getDefinition(), new LocalShard(scan.getDefinition(), view)),
+            update,
+            scanArguments,
+            budget,
+            output);
+    byte[] next =
+        new JoinScanner(
+                List.of(scan.withLocking(getLocking())), false, view, scanArguments, budget, page)
+            .scanPage(continuation);
+    return next == null && page.defersCommit() ? WriteResult.COMMIT_DEFERRED : next;
+>>>>>>> patch
   }
 
   /** As in InnoDB, only an UPDATE that scans the table has semi-consistent reads. */
@@ -51,6 +73,11 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implemen
     return update != null && scan.path().index().isPrimary()
         ? new Locking(LockMode.EXCLUSIVE, Locking.WaitPolicy.WAIT_IF_MATCHING)
         : Locking.EXCLUSIVE;
+  }
+
+  ModifyProgram mapExpressions(UnaryOperator<BoundExpression> mapping) {
+    return new ModifyProgram(
+        scan.mapConditions(mapping), update == null ? null : update.mapExpressions(mapping));
   }
 
   public byte[] encode() {

@@ -1,5 +1,7 @@
 package io.cellgate.sql.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.type.Row;
@@ -13,8 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param columns indexes into {@link TableDefinition#columns}, or -1 - i for staged column i
  * @param readable false while the index is maintained by writes but not yet backfilled
  * @param damaged whether it was readable until a forced recovery lost entries of it
+<<<<<<< HEAD
  * @param stagedColumns the key columns that an ALTER TABLE will add when its build of this index
  *     ends. Until then, every row has their absent values
+||||||| 8202c94b
+=======
+ * @param stagedColumns null unless the index is built for an ALTER TABLE whose other clauses apply
+ *     when the build ends. These are the key columns that it adds; every row has their absent
+ *     values.
+>>>>>>> patch
  */
 public record IndexDefinition(
     int id,
@@ -23,12 +32,23 @@ public record IndexDefinition(
     boolean unique,
     boolean readable,
     boolean damaged,
+<<<<<<< HEAD
     List<ColumnDefinition> stagedColumns) {
+||||||| 8202c94b
+    int id, String name, List<Integer> columns, boolean unique, boolean readable, boolean damaged) {
+=======
+    IndexOptions options,
+    @Nullable List<ColumnDefinition> stagedColumns) {
+>>>>>>> patch
   public static final int PRIMARY_ID = 0;
 
   private static final int READABLE_FLAG = 1;
   private static final int DAMAGED_FLAG = 1 << 1;
   private static final int STAGED_COLUMNS_FLAG = 1 << 2;
+
+  // Each of these announces a field after the flags, which earlier releases did not store.
+  private static final int OPTIONS_FLAG = 1 << 2;
+  private static final int STAGED_FLAG = 1 << 3;
 
   public IndexDefinition {
     columns = List.copyOf(columns);
@@ -37,7 +57,13 @@ public record IndexDefinition(
 
   public IndexDefinition(
       int id, String name, List<Integer> columns, boolean unique, boolean readable) {
+<<<<<<< HEAD
     this(id, name, columns, unique, readable, false, List.of());
+||||||| 8202c94b
+    this(id, name, columns, unique, readable, false);
+=======
+    this(id, name, columns, unique, readable, false, IndexOptions.NONE, null);
+>>>>>>> patch
   }
 
   public static IndexDefinition ofPrimaryKey(List<Integer> columns) {
@@ -48,6 +74,7 @@ public record IndexDefinition(
     return id == PRIMARY_ID;
   }
 
+<<<<<<< HEAD
   /**
    * Returns whether the index is part of the schema, unlike one whose first build has not ended.
    */
@@ -63,18 +90,64 @@ public record IndexDefinition(
   /** {@code column} is one of {@link #columns}. */
   public @Nullable Object readValue(Row row, int column) {
     return column >= 0 ? row.getValue(column) : stagedColumns.get(-1 - column).absentValue();
+||||||| 8202c94b
+=======
+  /** Returns whether the index has a {@link GlobalEntry} beside each entry on a row's shard. */
+  public boolean isGlobal(TableDefinition table) {
+    return (options.global() && columns.getFirst() != table.shardKeyColumn())
+        || (unique && !columns.contains(table.shardKeyColumn()));
+  }
+
+  /** {@code column} is one of {@link #columns}. */
+  public ColumnDefinition getColumn(TableDefinition table, int column) {
+    return column >= 0
+        ? table.columns().get(column)
+        : requireNonNull(stagedColumns).get(-1 - column);
+  }
+
+  /** {@code column} is one of {@link #columns}. */
+  public @Nullable Object readValue(Row row, int column) {
+    return column >= 0
+        ? row.getValue(column)
+        : requireNonNull(stagedColumns).get(-1 - column).absentValue();
+  }
+
+  /** Returns the rank in MySQL's order of keys, which decides the duplicate that a write meets. */
+  public int getRank(TableDefinition table) {
+    if (!unique) {
+      return 2;
+    }
+    return columns.stream().anyMatch(column -> getColumn(table, column).nullable()) ? 1 : 0;
+  }
+
+  public IndexDefinition withState(int newId, boolean isReadable, boolean isDamaged) {
+    return new IndexDefinition(
+        newId, name, columns, unique, isReadable, isDamaged, options, stagedColumns);
+>>>>>>> patch
   }
 
   public void writeTo(ByteWriter writer) {
     writer.writeVarInt(id).writeString(name);
     writer.writeList(columns, (column, output) -> output.writeVarInt(column));
+    boolean hasOptions = !options.equals(IndexOptions.NONE);
     writer
         .writeBoolean(unique)
         .writeByte(
             (readable ? READABLE_FLAG : 0)
                 | (damaged ? DAMAGED_FLAG : 0)
+<<<<<<< HEAD
                 | (stagedColumns.isEmpty() ? 0 : STAGED_COLUMNS_FLAG));
     if (!stagedColumns.isEmpty()) {
+||||||| 8202c94b
+        .writeByte((readable ? READABLE_FLAG : 0) | (damaged ? DAMAGED_FLAG : 0));
+=======
+                | (hasOptions ? OPTIONS_FLAG : 0)
+                | (stagedColumns == null ? 0 : STAGED_FLAG));
+    if (hasOptions) {
+      options.writeTo(writer);
+    }
+    if (stagedColumns != null) {
+>>>>>>> patch
       writer.writeList(stagedColumns, ColumnDefinition::writeTo);
     }
   }
@@ -92,8 +165,15 @@ public record IndexDefinition(
         unique,
         (flags & READABLE_FLAG) != 0,
         (flags & DAMAGED_FLAG) != 0,
+<<<<<<< HEAD
         (flags & STAGED_COLUMNS_FLAG) == 0
             ? List.of()
             : reader.readList(ColumnDefinition::readFrom));
+||||||| 8202c94b
+        id, name, columns, unique, (flags & READABLE_FLAG) != 0, (flags & DAMAGED_FLAG) != 0);
+=======
+        (flags & OPTIONS_FLAG) == 0 ? IndexOptions.NONE : IndexOptions.readFrom(reader),
+        (flags & STAGED_FLAG) == 0 ? null : reader.readList(ColumnDefinition::readFrom));
+>>>>>>> patch
   }
 }

@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,17 +14,32 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.sql.ast.DdlStatement;
+<<<<<<< HEAD
 import io.cellgate.sql.catalog.BackfillRequests;
+||||||| 8202c94b
+=======
+import io.cellgate.sql.catalog.BuildMonitor;
+>>>>>>> patch
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.testing.TestLoop;
+<<<<<<< HEAD
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+||||||| 8202c94b
+=======
+import java.util.Collections;
+>>>>>>> patch
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+<<<<<<< HEAD
 import java.util.concurrent.TimeUnit;
+||||||| 8202c94b
+=======
+import java.util.function.BooleanSupplier;
+>>>>>>> patch
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -55,7 +71,13 @@ class IndexBuildTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"INDEX i ON t (code)", "UNIQUE INDEX i ON t (code, tenant)"})
+  @ValueSource(
+      strings = {
+        "INDEX i ON t (code)",
+        "UNIQUE INDEX i ON t (code, tenant)",
+        "INDEX i ON t (code) GLOBAL",
+        "UNIQUE INDEX i ON t (code)"
+      })
   void indexesRowsThatChangeDuringBuild(String index) {
     startDdl("CREATE " + index);
     RandomGenerator random = new SplittableRandom(1);
@@ -134,18 +156,23 @@ class IndexBuildTest {
   }
 
   /** A duplicate of a row that the backfill has passed is seen only by its writer. */
-  @Test
-  void neverCompletesUniqueIndexOverDuplicateWrittenAtAnyStep() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"tenant, code | 0 | 0-0", "code | 1 | 0", "code | 2 | 0"})
+  void neverCompletesUniqueIndexOverDuplicateWrittenAtAnyStep(
+      String columns, int tenant, String entry) {
     database.run("DELETE FROM t WHERE id > 20");
     for (int stepCount = 0; ; stepCount++) {
       CompletableFuture<Long> build =
           database.startDdl(
-              (DdlStatement) Parser.parse("CREATE UNIQUE INDEX i ON t (tenant, code)").statement());
+              (DdlStatement)
+                  Parser.parse("CREATE UNIQUE INDEX i ON t (" + columns + ")").statement());
       for (int step = 0; step < stepCount; step++) {
         database.loop.runNextTask();
       }
       try {
-        runWithRetry("INSERT INTO t VALUES (0, -1, 0)");
+        runWithRetry("INSERT INTO t VALUES (" + tenant + ", -1, 0)");
       } catch (DatabaseException e) {
         assertThat(e.getCode()).isEqualTo(1062);
         assertThat(getIndexStates()).containsExactly("i readable");
@@ -153,7 +180,7 @@ class IndexBuildTest {
         return;
       }
       database.loop.runUntil(build::isDone);
-      assertThat(build.exceptionNow()).hasMessage("Duplicate entry '0-0' for key 't.i'");
+      assertThat(build.exceptionNow()).hasMessage("Duplicate entry '" + entry + "' for key 't.i'");
       database.run("DELETE FROM t WHERE id = -1");
     }
   }
@@ -233,10 +260,21 @@ class IndexBuildTest {
   void appliesNoClauseOfCancelledStatement() {
     List<String> definition = database.run("SHOW CREATE TABLE t");
     Cancellable statement =
+<<<<<<< HEAD
         startDdl("ALTER TABLE t ADD extra INT, ADD INDEX i (extra), COMMENT 'new'");
+||||||| 8202c94b
+  void reportsThatOtherClausesOutliveFailedBuild() {
+    Cancellable statement = startDdl("ALTER TABLE t ADD extra INT, ADD INDEX i (extra)");
+=======
+        startDdl("ALTER TABLE t ADD extra INT, ADD INDEX i (extra), RENAME TO u");
+>>>>>>> patch
     database.loop.runUntil(() -> !getIndexStates().isEmpty());
     assertThat(database.run("SHOW CREATE TABLE t")).isEqualTo(definition);
+<<<<<<< HEAD
     assertThat(database.run("SHOW INDEX FROM t").getLast()).contains("extra", "NO");
+||||||| 8202c94b
+=======
+>>>>>>> patch
     statement.cancel();
     finishDdl();
 
@@ -246,6 +284,7 @@ class IndexBuildTest {
   }
 
   @Test
+<<<<<<< HEAD
   void keepsDroppedIndexUntilItsReplacementIsComplete() {
     database.run("CREATE UNIQUE INDEX i ON t (tenant, code)");
     startDdl("ALTER TABLE t DROP KEY i, ADD KEY i (code)");
@@ -380,6 +419,49 @@ class IndexBuildTest {
     assertThat(outcome.exceptionNow()).hasMessageContaining("Another statement changed table");
     assertThat(database.catalogCache.getCatalog().getTables("app"))
         .allMatch(table -> table.comment().isEmpty() && table.indexes().size() == 1);
+||||||| 8202c94b
+    assertThat(outcome.exceptionNow()).hasMessageContaining("applied except for its new indexes");
+=======
+  void enforcesOldUniqueKeyUntilItsReplacementIsComplete() {
+    database.run("CREATE UNIQUE INDEX i ON t (tenant, code)");
+    startDdl("ALTER TABLE t DROP KEY i, ADD UNIQUE KEY i (code, tenant, id)");
+    database.loop.runUntil(() -> getIndexStates().size() == 2);
+    assertThatThrownBy(() -> database.run("INSERT INTO t VALUES (0, -1, 0)"))
+        .hasMessage("Duplicate entry '0-0' for key 't.i'");
+    finishDdl();
+
+    assertThat(database.run("INSERT INTO t VALUES (0, -1, 0)"))
+        .containsExactly("affected 1, matched 1");
+    assertThat(getIndexStates()).containsExactly("i readable");
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void indexesAddedColumnOfRowsAndColumnsThatArriveDuringBuild() {
+    startDdl(
+        "ALTER TABLE t ADD added DATETIME(6) DEFAULT CURRENT_TIMESTAMP(6), ADD INDEX i (added, code)");
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    database.run("ALTER TABLE t ADD other INT");
+    database.run("INSERT INTO t VALUES (0, -1, -1, 5)");
+    finishDdl();
+
+    assertThat(
+            database.run(
+                "SELECT COUNT(*), COUNT(DISTINCT added) FROM t FORCE INDEX (i) WHERE added > '2000-01-01'"))
+        .containsExactly((ROW_COUNT + 1) + " | 1");
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void failsWhenKeyColumnNameMovesToAnotherColumnDuringBuild() {
+    startDdl("ALTER TABLE t ADD INDEX i (code), COMMENT 'new'");
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    database.run("ALTER TABLE t RENAME COLUMN code TO old_code, ADD code INT");
+    finishDdl();
+
+    assertThat(outcome.exceptionNow()).hasMessageContaining("Another statement changed table 't'");
+    assertThat(getIndexStates()).isEmpty();
+>>>>>>> patch
   }
 
   @Test
@@ -412,6 +494,7 @@ class IndexBuildTest {
     assertThat(getIndexStates()).isEmpty();
   }
 
+<<<<<<< HEAD
   /** A row that is not queued when a range lock is released waits for the next writer too. */
   @Test
   void queuesWholePageOfEachShardUnderRangeLock() {
@@ -482,6 +565,53 @@ class IndexBuildTest {
 
   private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+||||||| 8202c94b
+=======
+  @Test
+  void resumesAbandonedBuildAtItsCheckpoints() {
+    database.run(
+        IntStream.range(ROW_COUNT, 4 * ROW_COUNT)
+            .mapToObj(id -> "(%d, %d, %d)".formatted(id % 8, id, id))
+            .collect(Collectors.joining(",", "INSERT INTO t VALUES ", "")));
+    database.cluster.startRecording();
+    startDdl("CREATE UNIQUE INDEX i ON t (code)");
+    database.loop.runUntil(() -> countRowLocks() > 8 * ROW_COUNT);
+    database.loop.discardTasks();
+    database.cluster.startRecording();
+
+    runMonitorUntil(() -> getIndexStates().equals(List.of("i readable")));
+
+    assertThat(outcome).isNotDone();
+    assertThat(countRowLocks())
+        .as("locks; a whole build takes three per row")
+        .isLessThan(9L * ROW_COUNT);
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void dropsIndexOfAbandonedStatementWithOtherClauses() {
+    startDdl("ALTER TABLE t ADD extra INT, ADD INDEX i (extra)");
+    database.loop.runUntil(() -> !getIndexStates().isEmpty());
+    database.loop.discardTasks();
+
+    runMonitorUntil(() -> getIndexStates().isEmpty());
+
+    assertThat(database.run("SHOW COLUMNS FROM t")).hasSize(3);
+  }
+
+  private long countRowLocks() {
+    return Collections.frequency(database.cluster.getOperations(), "getForUpdate");
+  }
+
+  private void runMonitorUntil(BooleanSupplier condition) {
+    BuildMonitor monitor = new BuildMonitor(database.cluster, database.loop, database.catalogCache);
+    for (int second = 0; !condition.getAsBoolean(); second++) {
+      assertThat(second).isLessThan(300);
+      monitor.checkBuilds();
+      while (database.loop.runNextTask()) {}
+      database.loop.advanceTime(SECONDS.toNanos(1));
+    }
+>>>>>>> patch
   }
 
   private Cancellable startDdl(String sql) {
@@ -494,7 +624,8 @@ class IndexBuildTest {
             (DdlStatement) Parser.parse(sql).statement(),
             "app",
             "root",
-            Callback.of(outcome::complete, outcome::completeExceptionally));
+            Callback.of(
+                result -> outcome.complete(result.position()), outcome::completeExceptionally));
   }
 
   private void finishDdl() {

@@ -206,8 +206,14 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
           new InjectedLink(
               network.getLoop(),
               links.getOneWayDelayNanos(),
+<<<<<<< HEAD
               () -> links.isPartitioned(local.site(), peer.site()),
               () -> getInboundBuffers().getLinkLimitBytes(this),
+||||||| 8202c94b
+              () -> links.isPartitioned(local.site(), peer.site()),
+=======
+              () -> links.isBlocked(peer.site(), local.site()),
+>>>>>>> patch
               reading -> {
                 isLinkFull = !reading;
                 updateAutoRead();

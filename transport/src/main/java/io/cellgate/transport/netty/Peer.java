@@ -1,14 +1,20 @@
 package io.cellgate.transport.netty;
 
+<<<<<<< HEAD
 import io.netty.util.NetUtil;
 import java.util.Set;
 
+||||||| 8202c94b
+import java.util.Set;
+
+=======
+>>>>>>> patch
 /**
  * The site and address of a node or router.
  *
- * @param shards those of which it hosts a replica
  * @param generation how often this process has been replaced by one at another address
  */
+<<<<<<< HEAD
 public record Peer(
     String id, String site, String host, int port, Set<Integer> shards, int generation) {
   /**
@@ -22,3 +28,9 @@ public record Peer(
         + ")";
   }
 }
+||||||| 8202c94b
+public record Peer(
+    String id, String site, String host, int port, Set<Integer> shards, int generation) {}
+=======
+public record Peer(String id, String site, String host, int port, boolean isNode, int generation) {}
+>>>>>>> patch

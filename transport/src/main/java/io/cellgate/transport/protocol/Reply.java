@@ -17,6 +17,7 @@ public sealed interface Reply extends Message {
     int tag = reader.readByte();
     return switch (tag) {
       case Rows.TAG -> Rows.readFields(reader);
+<<<<<<< HEAD
       case Changes.TAG ->
           new Changes(
               reader.readBoolean(),
@@ -26,10 +27,26 @@ public sealed interface Reply extends Message {
               reader.readList(KeyChange::readFrom),
               reader.readList(KeyChange::readFrom));
       case Reached.TAG -> new Reached(reader.readVarLong(), reader.readVarLong());
+||||||| 8202c94b
+      case Changes.TAG ->
+          new Changes(
+              reader.readLong(),
+              reader.readLong(),
+              reader.readLong(),
+              reader.readVarLong(),
+              reader.readList(KeyChange::readFrom),
+              reader.readList(KeyChange::readFrom));
+      case Reached.TAG -> new Reached(reader.readVarLong());
+=======
+      case ChangeBatch.TAG -> new ChangeBatch(reader.readList(Changes::readFrom));
+      case Reached.TAG -> new Reached(reader.readVarLong());
+>>>>>>> patch
       case LastPosition.TAG -> new LastPosition(reader.readLong());
       case Released.TAG -> new Released();
       case TooOld.TAG -> new TooOld(reader.readLong());
       case Failed.TAG -> new Failed(DatabaseException.readFrom(reader));
+      case RowChanged.TAG -> new RowChanged(DatabaseException.readFrom(reader), reader.readBytes());
+      case Reserved.TAG -> new Reserved();
       case Executed.TAG -> Executed.readFields(reader);
       case Outcome.TAG -> Outcome.readFields(reader);
       case Unavailable.TAG -> new Unavailable(reader.readBoolean());
@@ -40,9 +57,16 @@ public sealed interface Reply extends Message {
           new SnapshotList(
               reader.readBoolean(),
               reader.readBoolean(),
+<<<<<<< HEAD
               reader.readBoolean(),
               reader.readVarLong(),
               reader.readList(RetainedSnapshotStatus::readFrom));
+||||||| 8202c94b
+              reader.readList(RetainedSnapshotStatus::readFrom));
+=======
+              reader.readList(RetainedSnapshotStatus::readFrom),
+              reader.readList(EndedCut::readFrom));
+>>>>>>> patch
       default -> throw new IllegalArgumentException("unknown reply tag " + tag);
     };
   }
@@ -114,15 +138,35 @@ public sealed interface Reply extends Message {
       long freshnessFloor,
       long recoveryEpoch,
       List<KeyChange> changes,
-      List<KeyChange> inDoubt)
-      implements Reply {
-    static final int TAG = 32;
+      List<KeyChange> inDoubt) {
+    /** For a shard whose replica is absent from the node, not fresh or behind. */
+    public static final Changes UNAVAILABLE = new Changes(0, 0, 0, 0, List.of(), List.of());
 
-    @Override
-    public void writeTo(ByteWriter writer) {
+    public boolean isAvailable() {
+      return end > 0;
+    }
+
+    static Changes readFrom(ByteReader reader) {
+      return new Changes(
+          reader.readLong(),
+          reader.readLong(),
+          reader.readLong(),
+          reader.readVarLong(),
+          reader.readList(KeyChange::readFrom),
+          reader.readList(KeyChange::readFrom));
+    }
+
+    void writeTo(ByteWriter writer) {
       writer
+<<<<<<< HEAD
           .writeByte(TAG)
           .writeBoolean(isComplete)
+||||||| 8202c94b
+          .writeByte(TAG)
+          .writeLong(start)
+=======
+          .writeLong(start)
+>>>>>>> patch
           .writeLong(end)
           .writeLong(freshnessFloor)
           .writeVarLong(recoveryEpoch)
@@ -131,11 +175,29 @@ public sealed interface Reply extends Message {
     }
   }
 
+<<<<<<< HEAD
   /**
    * The replica has reached the pinned cut, whose last entry is {@code logIndex} in the history of
    * {@code recoveryEpoch}.
    */
   record Reached(long logIndex, long recoveryEpoch) implements Reply {
+||||||| 8202c94b
+  /** The replica has reached the pinned cut, whose last entry is {@code logIndex}. */
+  record Reached(long logIndex) implements Reply {
+=======
+  /** One element of {@code shards} per cursor of a {@link Request.GetChanges}, in its order. */
+  record ChangeBatch(List<Changes> shards) implements Reply {
+    static final int TAG = 32;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeList(shards, Changes::writeTo);
+    }
+  }
+
+  /** The replica has reached the pinned cut, whose last entry is {@code logIndex}. */
+  record Reached(long logIndex) implements Reply {
+>>>>>>> patch
     static final int TAG = 2;
 
     @Override
@@ -202,9 +264,16 @@ public sealed interface Reply extends Message {
   record SnapshotList(
       boolean primary,
       boolean readable,
+<<<<<<< HEAD
       boolean verified,
       long recoveryEpoch,
       List<RetainedSnapshotStatus> cuts)
+||||||| 8202c94b
+  record SnapshotList(boolean primary, boolean readable, List<RetainedSnapshotStatus> cuts)
+=======
+      List<RetainedSnapshotStatus> cuts,
+      List<EndedCut> endedCuts)
+>>>>>>> patch
       implements Reply {
     static final int TAG = 21;
 
@@ -213,6 +282,7 @@ public sealed interface Reply extends Message {
       writer.writeByte(TAG).writeBoolean(primary).writeBoolean(readable);
       writer.writeBoolean(verified).writeVarLong(recoveryEpoch);
       writer.writeList(cuts, RetainedSnapshotStatus::writeTo);
+      writer.writeList(endedCuts, EndedCut::writeTo);
     }
   }
 
@@ -247,6 +317,27 @@ public sealed interface Reply extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       error.writeTo(writer.writeByte(TAG));
+    }
+  }
+
+  /** Like {@link Failed}, for a transaction that has read an outdated version of {@code key}. */
+  record RowChanged(DatabaseException error, byte[] key) implements Reply {
+    static final int TAG = 15;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      error.writeTo(writer.writeByte(TAG));
+      writer.writeBytes(key);
+    }
+  }
+
+  /** See {@link Request.ReserveRow}. */
+  record Reserved() implements Reply {
+    static final int TAG = 16;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG);
     }
   }
 
@@ -339,8 +430,21 @@ public sealed interface Reply extends Message {
       PREPARED,
       COMMITTED,
       ABORTED,
+<<<<<<< HEAD
       /** The id is below the shard's watermark and has no record there, or its vote is sealed. */
       EXPIRED
+||||||| 8202c94b
+      /** The id is below the shard's watermark, and has no record there. */
+      EXPIRED
+=======
+      /** The id is below the shard's watermark, and has no record there. */
+      EXPIRED,
+      /**
+       * Prepared, but another participant no longer knows the transaction. This shard commits it
+       * only if another one has, whatever votes a router or a primary collected before.
+       */
+      WITHDRAWN
+>>>>>>> patch
     }
 
     public Outcome(State state, long position) {

@@ -13,17 +13,36 @@ import io.cellgate.core.codec.ByteWriter;
 public record RetainedSnapshotStatus(
     long id,
     long position,
+<<<<<<< HEAD
     long recoveryEpoch,
+||||||| 8202c94b
+=======
+    long logIndex,
+>>>>>>> patch
     SnapshotKind kind,
     String owner,
     boolean durable,
     long remainingLeaseNanos,
     long retainedBytes) {
+  public boolean hasName(String name) {
+    return kind == SnapshotKind.NAMED && owner.equals(name);
+  }
+
+  /** Returns the owner, which a client chose, without characters that could control a terminal. */
+  public String formatOwner() {
+    return owner.replaceAll("\\p{Cntrl}", "?");
+  }
+
   void writeTo(ByteWriter writer) {
     writer
         .writeLong(id)
         .writeLong(position)
+<<<<<<< HEAD
         .writeVarLong(recoveryEpoch)
+||||||| 8202c94b
+=======
+        .writeVarLong(logIndex)
+>>>>>>> patch
         .writeEnum(kind)
         .writeString(owner)
         .writeBoolean(durable);
