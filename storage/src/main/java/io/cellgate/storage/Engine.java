@@ -6,22 +6,12 @@ import java.util.List;
 /**
  * An ordered key-value store with one version of each key and no log of its own. After a crash it
  * holds some prefix of the batches written, at least those before the last completed {@link
-<<<<<<< HEAD
- * #flush}. Unless a method says otherwise it runs on the event loop and does not wait for the disk
- * to sync. A read or write that finds corrupted data throws {@link EngineCorruptedException}. Any
- * other I/O error is an {@link java.io.UncheckedIOException}, and leaves the data intact. A read
- * can be retried after it, and a blocking method if the disk was full.
-||||||| 8202c94b
- * #flush}. Unless a method says otherwise it runs on the event loop and does not wait for the disk
- * to sync. A read or write that finds corrupted data throws {@link EngineCorruptedException}. On a
- * full disk, the blocking methods throw {@link java.io.UncheckedIOException}: each can be retried.
-=======
  * #flush}. Reads run on any thread, but the memory tier is valid only until the next {@link
  * Import#activate}. Unless another method says otherwise it runs on the event loop and does not
  * wait for the disk. A read or write that finds corrupted data throws {@link
- * EngineCorruptedException}. On a full disk, the blocking methods throw {@link
- * java.io.UncheckedIOException}: each can be retried.
->>>>>>> patch
+ * EngineCorruptedException}. Any other I/O error is an {@link java.io.UncheckedIOException}, and
+ * leaves the data intact. A read can be retried after it, and a blocking method if the disk was
+ * full.
  */
 public interface Engine extends TieredReader, AutoCloseable {
   /**

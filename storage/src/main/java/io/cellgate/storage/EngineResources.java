@@ -38,12 +38,8 @@ public final class EngineResources implements AutoCloseable {
 
   private final long writeBufferBytes;
   private final int maxOpenFiles;
-<<<<<<< HEAD
   private final CheckpointDescriptors checkpointDescriptors;
-||||||| 8202c94b
-=======
   private final DiskDelay diskDelay;
->>>>>>> patch
 
   /** Closes and deletes databases off the event loop. It has a thread only while it is busy. */
   private final ExecutorService disposalExecutor =
@@ -62,19 +58,20 @@ public final class EngineResources implements AutoCloseable {
    *     much in all, but at least 1 MiB each; an engine has up to three while it flushes
    */
   public EngineResources(long cacheBytes, int engineCount) {
-<<<<<<< HEAD
-    this(cacheBytes, engineCount, getDescriptorLimit());
-  }
-
-  EngineResources(long cacheBytes, int engineCount, long descriptorLimit) {
-||||||| 8202c94b
-=======
     this(cacheBytes, engineCount, DiskDelay.NONE);
   }
 
   public EngineResources(long cacheBytes, int engineCount, DiskDelay diskDelay) {
+    this(cacheBytes, engineCount, diskDelay, getDescriptorLimit());
+  }
+
+  EngineResources(long cacheBytes, int engineCount, long descriptorLimit) {
+    this(cacheBytes, engineCount, DiskDelay.NONE, descriptorLimit);
+  }
+
+  private EngineResources(
+      long cacheBytes, int engineCount, DiskDelay diskDelay, long descriptorLimit) {
     this.diskDelay = diskDelay;
->>>>>>> patch
     if (cacheBytes <= 0 || engineCount <= 0) {
       throw new IllegalArgumentException(
           "cacheBytes and engineCount must be positive, but are %d and %d"
@@ -119,14 +116,12 @@ public final class EngineResources implements AutoCloseable {
         .setDisableAutoCompactions(true);
   }
 
-<<<<<<< HEAD
   CheckpointDescriptors getCheckpointDescriptors() {
     return checkpointDescriptors;
-||||||| 8202c94b
-=======
+  }
+
   DiskDelay getDiskDelay() {
     return diskDelay;
->>>>>>> patch
   }
 
   long getWriteBufferBytes() {

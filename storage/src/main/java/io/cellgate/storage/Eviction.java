@@ -17,7 +17,6 @@ public final class Eviction {
   /** The newest write of each key, once {@link #tryWrite} has run. */
   private SortedWrites sortedWrites = new SortedWrites(List.of());
 
-  private long writtenBytes;
 
   /** {@code marker} is written atomically with the changes, and names the last. */
   Eviction(Engine engine, List<VersionStore.Change> changes, Write marker) {
@@ -26,9 +25,7 @@ public final class Eviction {
     this.marker = marker;
   }
 
-  long getWrittenBytes() {
-    return writtenBytes;
-  }
+  
 
   SortedWrites getSortedWrites() {
     return sortedWrites;
@@ -67,7 +64,6 @@ public final class Eviction {
     List<Write> batch = new ArrayList<>(writes.values());
     batch.add(marker);
     sortedWrites = new SortedWrites(batch.subList(0, writes.size()));
-    writtenBytes = Write.sumMemoryBytes(batch) - (long) Write.OVERHEAD_BYTES * batch.size();
     return writer.test(batch, discardedRanges);
   }
 }

@@ -114,15 +114,9 @@ final class RocksCursor implements Cursor {
         return true;
       }
       finished = true;
-<<<<<<< HEAD
-      throw database.translate(e);
-||||||| 8202c94b
-      throw database.translateReadError(e);
-=======
       throw isIncomplete
           ? new CacheMissException(new CacheMissException.Scan(range, descending, entryCount))
-          : database.translateReadError(e);
->>>>>>> patch
+          : database.translate(e);
     }
   }
 

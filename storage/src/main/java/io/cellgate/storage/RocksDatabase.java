@@ -12,12 +12,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
-<<<<<<< HEAD
-import org.rocksdb.LiveFileMetaData;
-||||||| 8202c94b
-=======
 import org.rocksdb.Holder;
->>>>>>> patch
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.Range;
@@ -37,15 +33,9 @@ import org.slf4j.LoggerFactory;
  * One generation of a {@link RocksEngine}. It is reference-counted, because snapshots, cursors and
  * a flush can outlive its replacement, and a call on a closed handle would crash the JVM.
  */
-<<<<<<< HEAD
-final class RocksDatabase implements KeyValueReader {
+final class RocksDatabase implements TieredReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksDatabase.class);
 
-||||||| 8202c94b
-final class RocksDatabase implements KeyValueReader {
-=======
-final class RocksDatabase implements TieredReader {
->>>>>>> patch
   private final Path path;
   private final Options options;
   private final RocksDB database;
@@ -81,7 +71,7 @@ final class RocksDatabase implements TieredReader {
       options.close();
       throw translate(e);
     }
-<<<<<<< HEAD
+    this.reader = new RocksReader(this, null, scansFillCache);
     try {
       requireTableFiles();
     } catch (RuntimeException e) {
@@ -105,10 +95,6 @@ final class RocksDatabase implements TieredReader {
     } catch (RocksDBException e) {
       throw translate(e);
     }
-||||||| 8202c94b
-=======
-    this.reader = new RocksReader(this, null, scansFillCache);
->>>>>>> patch
   }
 
   @Override
@@ -134,15 +120,9 @@ final class RocksDatabase implements TieredReader {
     try {
       return database.get(readOptions, key);
     } catch (RocksDBException e) {
-<<<<<<< HEAD
-      throw translate(e);
-||||||| 8202c94b
-      throw translateReadError(e);
-=======
       throw isIncomplete(e)
           ? new CacheMissException(new CacheMissException.Get(key))
-          : translateReadError(e);
->>>>>>> patch
+          : translate(e);
     }
   }
 
@@ -276,26 +256,8 @@ final class RocksDatabase implements TieredReader {
           private boolean closed;
 
           @Override
-<<<<<<< HEAD
-          public synchronized byte @Nullable [] get(byte[] key) {
-            requireOpen();
-            try {
-              return database.get(readOptions, key);
-            } catch (RocksDBException e) {
-              throw translate(e);
-            }
-||||||| 8202c94b
-          public synchronized byte @Nullable [] get(byte[] key) {
-            requireOpen();
-            try {
-              return database.get(readOptions, key);
-            } catch (RocksDBException e) {
-              throw translateReadError(e);
-            }
-=======
           public byte @Nullable [] get(byte[] key) {
             return snapshotReader.get(key);
->>>>>>> patch
           }
 
           @Override

@@ -2,12 +2,8 @@ package io.cellgate.storage;
 
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
-<<<<<<< HEAD
-import java.util.HashMap;
-||||||| 8202c94b
-=======
 import io.cellgate.core.shard.KeyValueReader;
->>>>>>> patch
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -10,11 +10,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-<<<<<<< HEAD
 import java.util.Map;
-||||||| 8202c94b
-=======
->>>>>>> patch
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -53,23 +49,6 @@ public final class VersionStore {
       long position,
       List<Version> versions,
       List<Write> metadata,
-<<<<<<< HEAD
-      List<KeyRange> discardedRanges) {
-    public long getMemoryBytes() {
-      long byteCount = Write.sumMemoryBytes(metadata);
-      for (Version version : versions) {
-        byteCount += version.write().getMemoryBytes();
-      }
-      return byteCount;
-||||||| 8202c94b
-      List<KeyRange> discardedRanges) {
-    long getMemoryBytes() {
-      long byteCount = Write.sumMemoryBytes(metadata);
-      for (Version version : versions) {
-        byteCount += version.write().getMemoryBytes();
-      }
-      return byteCount;
-=======
       List<KeyRange> discardedRanges,
       long versionBytes) {
     public Change(
@@ -89,9 +68,8 @@ public final class VersionStore {
           versions.stream().mapToLong(version -> version.write().getMemoryBytes()).sum());
     }
 
-    long getMemoryBytes() {
+    public long getMemoryBytes() {
       return versionBytes + Write.sumMemoryBytes(metadata);
->>>>>>> patch
     }
   }
 
@@ -115,7 +93,6 @@ public final class VersionStore {
   private long floorPosition;
   private long floorIndex;
   private long memoryBytes;
-  private long evictedBytes;
   private int stagedCount;
   private boolean evicting;
 
@@ -336,28 +313,6 @@ public final class VersionStore {
     return new SnapshotView(engine.createSnapshot(), new SortedWrites(overlay));
   }
 
-  /** Like {@link #retain}, in time proportional to the changes through {@code lastIndex}. */
-  SnapshotView retainThrough(long position, long lastIndex) {
-    NavigableMap<byte[], Write> overlay = new TreeMap<>(KeyRange.KEY_ORDER);
-    for (Change change : changes) {
-      if (change.index() > lastIndex) {
-        break;
-      }
-      for (Version version : change.versions()) {
-        if (version.commitPosition() <= position) {
-          overlay.put(version.write().key(), version.write());
-        }
-      }
-    }
-    return new SnapshotView(
-        engine.createSnapshot(), new SortedWrites(List.copyOf(overlay.values())));
-  }
-
-  /** Returns the size of all keys and values that evictions have written. */
-  public long getEvictedBytes() {
-    return evictedBytes;
-  }
-
   /**
    * Like {@link #retain}, for a cut whose entries have all been evicted. Only later RESOLVEs can
    * belong to it, so this visits each change and not each key.
@@ -425,7 +380,6 @@ public final class VersionStore {
     evicting = false;
     if (written) {
       storedCount = eviction.changes.size();
-      evictedBytes += eviction.getWrittenBytes();
       evictionLog.addEviction(eviction.getSortedWrites());
       if (eviction.changes.stream().anyMatch(change -> !change.discardedRanges().isEmpty())) {
         cachedRows = rowCache.createPartition();

@@ -5,14 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
-<<<<<<< HEAD
 import java.util.AbstractList;
-||||||| 8202c94b
-=======
 import io.cellgate.core.shard.KeyValueReader;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
->>>>>>> patch
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
@@ -22,16 +18,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
-<<<<<<< HEAD
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-||||||| 8202c94b
-import org.junit.jupiter.api.Test;
-=======
 import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
->>>>>>> patch
 
 class VersionStoreTest {
   private static final int KEY_COUNT = 12;
@@ -113,7 +104,6 @@ class VersionStoreTest {
             .containsExactlyEntriesOf(statesByPosition.get(cut)));
   }
 
-<<<<<<< HEAD
   @Test
   void evictedCutHasLateResolvesAndCostsNoVisitOfOtherKeys() {
     VersionStore store = new VersionStore(new MemoryEngine(), 0, 0, new RowCache(1 << 10));
@@ -205,8 +195,8 @@ class VersionStoreTest {
     public int size() {
       return versions.size();
     }
-||||||| 8202c94b
-=======
+  }
+
   /** Uses rows that were loaded for earlier reads, and so before later evictions. */
   private <T> T readWithLoads(VersionStore store, Supplier<T> read) {
     LoadedRows rows = loads.size() < 20 || random.nextInt(4) == 0 ? null : loads.removeFirst();
@@ -262,7 +252,6 @@ class VersionStoreTest {
                 method.getName().equals("getMemoryTier")
                     ? memoryTier
                     : method.invoke(engine, arguments));
->>>>>>> patch
   }
 
   private static Map<Integer, Integer> readAll(Cursor cursor) {
