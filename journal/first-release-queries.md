@@ -1,13 +1,7 @@
 # The first release: queries and loads
 
-<<<<<<< HEAD:docs/query-performance.md
-The figures on this page are those of release 711bf83, with one replica per node.
-||||||| 8202c94b:docs/query-performance.md
-The figures on this page are those of the released version, with one replica per node.
-=======
 Runs of the first release (711bf83) and of builds before it, with one replica per node and, where `bench` ran, one pool per class of request.
 [docs/performance.md](../docs/performance.md) has the current figures.
->>>>>>> patch:journal/first-release-queries.md
 
 Loads, ranges, joins, aggregates and large results, beside one MariaDB. [performance.md](first-release-performance.md) covers point reads
 under load.

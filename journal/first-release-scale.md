@@ -1,13 +1,7 @@
 # The first release: 256 shards on 76 machines
 
-<<<<<<< HEAD:docs/scale.md
-The figures on this page are those of release 711bf83, with one replica per node.
-||||||| 8202c94b:docs/scale.md
-The figures on this page are those of the released version, with one replica per node.
-=======
 Runs of the first release (711bf83) and of builds before it, with one replica per node and, where `bench` ran, one pool per class of request.
 [docs/performance.md](../docs/performance.md) has the current figures.
->>>>>>> patch:journal/first-release-scale.md
 
 256 shards of 5 replicas, each its own process, with 60 million buyers and 60 million listings, and TLS. In one run of 15 minutes with two
 site losses at full load, no answer was wrong, no write was lost, and the surviving sites refused no read.

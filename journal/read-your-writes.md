@@ -36,27 +36,23 @@ Waiting misses the p99 of 10 ms all the time, and would wait for the slowest of 
 failover: a read that begins before the router has detected it can raise its connection's token above the failed shard. Delaying each
 acknowledgement until the site cut covers it was not built, since it adds the age of the site cut to every write.
 
-<<<<<<< HEAD
 In a failover, cuts once rose only to the failed shard's closed position, so reads missed writes. Now they always rise, and acknowledgements wait while a shard stalls:
 see [W3](bugs/W3-read-misses-router-write-in-failover.md).
-||||||| 8202c94b
-A shard is in a failover when its replicas report, but its closed position has stood still for 200 ms with no responsive primary, or for 1 s with one.
-Cuts then rise only to that position. The first version counted time without reports too, so a router that had been paused
-dropped the guarantee while its connections reopened.
-=======
-## When the guarantee yields
+
+## A rejected option: yield only while a shard has no primary
+
+This was built in parallel with W3's fix. It lost because reads still miss writes in a failover.
 
 The first rule was a stall: a shard's closed position had stood still for 200 ms with no report from its primary, or for 1 s with reports.
 Cuts then rose only to that position. At a load average of 250, with no fault and no election, two reads missed their router's write. The router's log
 shows shards 1.4 s and more behind in those seconds. The rule inferred a failover from slowness, and a scenario that delays one shard's apply by 3 s reproduces the miss.
 
-Now each replica reports whether it holds a lease, or is connected to a primary that it has heard within a lease length. The guarantee yields only if a
+In this option each replica reports whether it holds a lease, or is connected to a primary that it has heard within a lease length. The guarantee yields only if a
 majority is down or says no, and no replica reports a lease. A killed primary is still recognized within 400 ms. A silent one takes 800 ms instead of 400,
 because until then it cannot be told from a slow one. A reader whose token is already ahead of the failed shard gains nothing by yielding, and no longer does.
 
 A restart had the same flaw, uncounted: after 2 s the router accepted a start cut that lacked a slow primary's answer. It now serves strong reads until
 the round is complete, or until the staleness bound covers everything from before its start.
->>>>>>> patch
 
 ## A wrong guess: the cache
 

@@ -57,14 +57,7 @@ One run each on 256 shards, at only 12,000 reads/s on 8 cores, before the per-re
 ## The one failed seed
 
 Seed 79645 of 100,000 fails the liveness check. A SERIALIZABLE statement waits its full 50 s for a shared lock, while transactions on a few hot rows
-<<<<<<< HEAD
 commit or deadlock slowly around it. It gets its answer, but the queue has not drained after 30 s. Deadlock detection set its pace; see `bugs/C1-lock-queue-does-not-drain.md`.
-||||||| 8202c94b
-commit or deadlock slowly around it. It gets its answer, but the queue has not drained after 30 s. Why the queue is that slow is not known.
-=======
-commit or deadlock slowly around it. It gets its answer, but the queue has not drained after 30 s. [deadlock-detection.md](deadlock-detection.md) has the cause and the fix.
-
-That seed passes since deadlocks are probed when they form.
 
 ## With shared pools, ZGC and polling per node
 
@@ -88,7 +81,8 @@ The mix at 100,000 reads/s on 32 cores, 32 s of warmup and 10 s measured, with o
 Two changes lie between the commits. Routers ran one full collection of about 100 ms when their old generation first passed 96 MiB, which I inferred from the p99.9 and did not see in a log; they now wait until its initial size is used.
 The cache's polling period had a limit of 20 ms, which saturated the nodes at 1,024 shards. Polling per node raised the hits at 256 shards from 43% to 56%, and its gain in CPU is within the noise (11,288 in one run before it).
 
-Faults ran at that load, and `docs/performance.md` has them. `shard-update` ran on a5d7fb6, where the other shards' p99 was 12 ms against a limit of 46 from a noisy baseline, so a rise of 2 ms would not have shown.
+Each fault ran once at that load, on 256 shards. After `node-kill`, `node-pause`, `node-old-disk` and `node-wipe` every shard saved a write within 1.3 to 1.5 s, and read p99 was 0.9 to 1.0 s in the worst second.
+After `site-kill` that took 1.5 s, with a p99 of 1.0 s, and 0.8% of the reads took over 250 ms. A lagging replica was avoided after 0.4 s. No read was refused in a surviving site. `shard-update` ran on a5d7fb6, where the other shards' p99 was 12 ms against a limit of 46 from a noisy baseline, so a rise of 2 ms would not have shown.
 
 One run each on 4737ef4, 256 shards:
 
@@ -99,4 +93,3 @@ One run each on 4737ef4, 256 shards:
 | The order page at 5,000 per second | p99 344 ms in the first 20 s, and 4.9 ms in the next 10 |
 | TPC-H at scale factor 1, 16 shards | MySQL's time over ours for queries 1 to 7: 1.82, 0.44, 0.22, 0.70, 0.30, 1.08, 0.54. The run then hit my time limit |
 | `named_cuts.py`, `measure-spill` | Both hit my time limits before they printed a result |
->>>>>>> patch
