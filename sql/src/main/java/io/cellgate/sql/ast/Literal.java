@@ -11,10 +11,7 @@ import org.jspecify.annotations.Nullable;
 public record Literal(Kind kind, @Nullable Object value) implements Expression {
   public static final Literal NULL = new Literal(Kind.NULL, null);
 
-  /** The keywords, which equal 1 and 0 but are booleans in a JSON document. */
-  public static final Literal TRUE = ofLong(1);
-
-  public static final Literal FALSE = ofLong(0);
+  
 
   /** The lexical type, which determines the class of {@code value}. */
   public enum Kind {
@@ -45,10 +42,7 @@ public record Literal(Kind kind, @Nullable Object value) implements Expression {
     return new Literal(Kind.STRING, value.getBytes(UTF_8));
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  public boolean isTruthKeyword() {
-    return this == TRUE || this == FALSE;
-  }
+  public boolean isTruthKeyword() {return kind == Kind.BOOLEAN;}
 
   public long getLong() {
     return (Long) requireNonNull(value);

@@ -31,11 +31,7 @@ public record Aggregate(
   /** The type of MIN and MAX of a FLOAT. No column has it. */
   static final SqlType FLOAT_EXTREME = SqlType.of(TypeKind.FLOAT, 23, 0);
 
-<<<<<<< HEAD
-||||||| 8202c94b
-=======
   private static final int GROUP_CONCAT_LENGTH = 65_535;
->>>>>>> patch
   private static final SqlType COUNT_TYPE = IntegerDigits.createType(20);
 
   Aggregate(AggregateFunction function, boolean distinct, BoundExpression argument) {
@@ -82,16 +78,11 @@ public record Aggregate(
             + (function == AggregateFunction.AVG ? Arithmetic.DIVISION_SCALE_INCREMENT : 0);
     return switch (function) {
       case COUNT -> COUNT_TYPE;
-<<<<<<< HEAD
-||||||| 8202c94b
-      case COUNT -> SqlType.BIGINT;
-=======
       case GROUP_CONCAT ->
           type.getFamily() == TypeFamily.BYTES
               ? SqlType.of(TypeKind.BLOB, GROUP_CONCAT_LENGTH, 0)
               : SqlType.ofString(TypeKind.TEXT, GROUP_CONCAT_LENGTH, type.collation());
       case JSON_ARRAYAGG, JSON_OBJECTAGG -> SqlType.JSON;
->>>>>>> patch
       case SUM, AVG ->
           type.getFamily().isExactNumber()
               ? getDecimalType(scale, function == AggregateFunction.SUM ? SUM_DIGIT_INCREMENT : 0)

@@ -18,9 +18,6 @@ final class ArithmeticBinder {
   /** The complement of a value is its exclusive OR with this. */
   static final Constant ALL_BITS = Constant.of(-1L);
 
-  /** The complement of a value is its exclusive OR with this. */
-  static final Constant ALL_BITS = Constant.of(-1L);
-
   private final Coercions coercions;
 
   ArithmeticBinder(Coercions coercions) {
@@ -65,24 +62,16 @@ final class ArithmeticBinder {
             || operand.getOperands().stream().anyMatch(ArithmeticBinder::isStringParameter));
   }
 
-<<<<<<< HEAD
-||||||| 8202c94b
-=======
   private static boolean isNumericText(BoundExpression operand) {
     TypeKind kind = operand.type().kind();
     return (kind == TypeKind.CHAR || kind == TypeKind.VARCHAR || kind == TypeKind.TEXT)
         && (operand instanceof ColumnSlot || operand instanceof Constant);
   }
 
->>>>>>> patch
   private BoundExpression toBitOperand(BoundExpression operand) {
-<<<<<<< HEAD
-||||||| 8202c94b
-=======
     if (isNumericText(operand)) {
       return Call.of(Operator.TEXT_TO_BITS, SqlType.BIGINT, operand);
     }
->>>>>>> patch
     if (Coercions.isMalformedParameter(operand)) {
       return Call.of(Operator.TEXT_TO_BITS, SqlType.BIGINT, operand.getOperands().getFirst());
     }

@@ -49,7 +49,11 @@ public final class Binder {
       aliasCount++;
     }
     BoundExpression bound = resolved != null ? resolved : bindSyntax(node);
-<<<<<<< HEAD
+    if (node instanceof Literal
+        && bound instanceof Constant constant
+        && MalformedText.isMarkedIn(scope.getConnectionCollation())) {
+      bound = MalformedText.markIfMalformed(constant, constant.value());
+    }
     BoundExpression result =
         bound.type().equals(SqlType.HEXADECIMAL)
             ? coercions.convert(bound, SqlType.BYTES)
@@ -58,20 +62,6 @@ public final class Binder {
       comparisons.markAsVariable(result);
     }
     return result;
-||||||| 8202c94b
-    return bound.type().equals(SqlType.HEXADECIMAL)
-        ? coercions.convert(bound, SqlType.BYTES)
-        : CollationResolution.applyConnectionCollation(bound, scope.getConnectionCollation());
-=======
-    if (node instanceof Literal
-        && bound instanceof Constant constant
-        && MalformedText.isMarkedIn(scope.getConnectionCollation())) {
-      bound = MalformedText.markIfMalformed(constant, constant.value());
-    }
-    return bound.type().equals(SqlType.HEXADECIMAL)
-        ? coercions.convert(bound, SqlType.BYTES)
-        : CollationResolution.applyConnectionCollation(bound, scope.getConnectionCollation());
->>>>>>> patch
   }
 
   /** Binds an expression whose value goes to {@link Values#isTrue}. */
@@ -320,14 +310,8 @@ public final class Binder {
       // MySQL reads these parameters as dates.
       throw SqlError.unsupported("CAST of a choice among parameters to TIME; cast each parameter");
     }
-<<<<<<< HEAD
     expectType(node, type.kind() == TypeKind.BIGINT ? SqlType.BIGINT : type);
     int earlierAliasCount = aliasCount;
-||||||| 8202c94b
-    expectType(node, type);
-=======
-    expectType(node, type);
->>>>>>> patch
     BoundExpression operand = bind(node);
     // MySQL can read an alias from a temporary table, in which a DATE has become a DATETIME.
     boolean keepsDateBranches = type.getFamily().isNumber() && aliasCount == earlierAliasCount;

@@ -26,13 +26,9 @@ final class Coercions {
     if (source.kind() == TypeKind.NULL) {
       return new Constant(null, type);
     }
-<<<<<<< HEAD
-||||||| 8202c94b
-=======
     if (type.getFamily() == TypeFamily.BYTES && MalformedText.isMalformed(operand)) {
       return convert(operand.getOperands().getFirst(), type);
     }
->>>>>>> patch
     if (type.getFamily().isStringOrBytes() && source.equals(Aggregate.FLOAT_EXTREME)) {
       // MySQL's text has 6 or 17 digits, depending on its plan.
       throw SqlError.unsupported("MIN or MAX of a FLOAT as text; add CAST(... AS DOUBLE)");
@@ -61,22 +57,10 @@ final class Coercions {
       return operand;
     }
     checkConvertible(source, type);
-<<<<<<< HEAD
     if (type.getFamily().isNumber()) {
       checkNoTimeParameter(operand);
     }
     if (type.getFamily().isNumber() && hasDateBranch(operand, DATE_CHOICES)) {
-||||||| 8202c94b
-    if (type.getFamily().isNumber() && hasDateBranch(operand)) {
-=======
-    if (type.getFamily().isNumber()
-        && operand instanceof ParameterSlot
-        && source.kind() == TypeKind.TIME) {
-      // MySQL drops its sign.
-      throw SqlError.unsupported("a TIME parameter as a number");
-    }
-    if (type.getFamily().isNumber() && hasDateBranch(operand)) {
->>>>>>> patch
       // MySQL's number has the digits of a time in some contexts only.
       throw SqlError.unsupported("a choice between a DATE and a DATETIME as a number; add a CAST");
     }
@@ -143,7 +127,6 @@ final class Coercions {
         };
   }
 
-<<<<<<< HEAD
   /** Matches what {@link CollationResolution#applyConnectionCollation} makes of a CASE. */
   private static boolean isCaseInAnotherCollation(BoundExpression operand) {
     return operand instanceof Call call
@@ -214,11 +197,6 @@ final class Coercions {
 
   /** Returns whether {@code operand} is a DATETIME whose {@code choices} can select a DATE. */
   private static boolean hasDateBranch(BoundExpression operand, Set<Operator> choices) {
-||||||| 8202c94b
-  private static boolean hasDateBranch(BoundExpression operand) {
-=======
-  private static boolean hasDateBranch(BoundExpression operand) {
->>>>>>> patch
     if (!(operand instanceof Call call) || call.type().kind() != TypeKind.DATETIME) {
       return false;
     }

@@ -64,17 +64,10 @@ final class CommonType {
       return kind == TypeKind.DECIMAL ? SqlType.ofDecimal(scale) : SqlType.of(kind, 0, 0);
     }
     boolean isUnsigned = types.stream().allMatch(SqlType::unsigned);
-<<<<<<< HEAD
     if (isUnsigned
         || types.stream()
             .noneMatch(
                 type -> type.unsigned() && type.kind() == kind && !type.equals(SqlType.YEAR))) {
-||||||| 8202c94b
-    if (isUnsigned || types.stream().noneMatch(type -> type.unsigned() && type.kind() == widest)) {
-      return SqlType.ofInteger(widest, isUnsigned);
-=======
-    if (isUnsigned || types.stream().noneMatch(type -> type.unsigned() && type.kind() == kind)) {
->>>>>>> patch
       return SqlType.ofInteger(kind, isUnsigned);
     }
     // A signed type needs the next width to hold the unsigned values.

@@ -278,7 +278,6 @@ final class ComparisonBinder {
       // MySQL then compares both bounds as text.
       throw SqlError.unsupported("a TIME BETWEEN bounds of different types; add a CAST");
     }
-<<<<<<< HEAD
     boolean hasVariableAndTime =
         unified.stream().skip(1).anyMatch(bound -> isTimeBesideVariable(value, bound))
             && unified.stream().skip(1).anyMatch(bound -> bound.type().kind() == TypeKind.TIME);
@@ -286,9 +285,6 @@ final class ComparisonBinder {
       // Both comparisons have one collation.
       return bindBetween(coercions.toStrings(unified));
     }
-||||||| 8202c94b
-=======
->>>>>>> patch
     return Call.of(
         Operator.AND,
         SqlType.TRUTH_VALUE,
@@ -308,21 +304,12 @@ final class ComparisonBinder {
     return unified.stream()
         .skip(1)
         .map(candidate ->
-<<<<<<< HEAD
             isTimeBesideVariable(candidate, unified.getFirst())
                 ? bindComparison(Operator.EQUAL, unified.getFirst(), candidate)
                 : convertOperands(
                     Operator.EQUAL,
                     (candidate.type().getFamily().isNumber() ? operands : unified).getFirst(),
                     candidate))
-||||||| 8202c94b
-        .map(candidate -> bindComparison(Operator.EQUAL, unified.getFirst(), candidate))
-=======
-            bindComparison(
-                Operator.EQUAL,
-                (candidate.type().getFamily().isNumber() ? operands : unified).getFirst(),
-                candidate))
->>>>>>> patch
         .toList();
   }
 

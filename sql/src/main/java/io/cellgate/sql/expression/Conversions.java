@@ -54,17 +54,9 @@ final class Conversions {
 
   /** Returns NULL for invalid text only where MySQL does, and refuses the rest. */
   static @Nullable Object convertToTemporal(SqlType target, Object value) {
-<<<<<<< HEAD
     if (target.kind() == TypeKind.TIME
         && value instanceof String text
         && Temporals.hasIsoSeparator(text)) {
-||||||| 8202c94b
-    if (target.kind() == TypeKind.TIME
-        && value instanceof String text
-        && text.matches(".*\\dT\\d.*")) {
-=======
-    if (target.kind() == TypeKind.TIME && value instanceof String text && hasIsoSeparator(text)) {
->>>>>>> patch
       // MySQL reads only the year of such text, as minutes and seconds.
       throw createInvalidTemporalError(target, value);
     }
@@ -82,9 +74,7 @@ final class Conversions {
     return result;
   }
 
-  static boolean hasIsoSeparator(String text) {
-    return text.matches(".*\\dT\\d.*");
-  }
+  
 
   /** MySQL compares invalid text as a zero date, which cellgate cannot represent. */
   static Object convertForComparison(Call call, Object[] values) {

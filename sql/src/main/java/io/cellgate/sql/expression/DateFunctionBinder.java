@@ -128,16 +128,11 @@ final class DateFunctionBinder {
           "EXTRACT from " + value.type().kind() + "; add CAST(... AS DATETIME)");
     }
     String unitName = getUnitName(arguments.get(0));
-<<<<<<< HEAD
     if (Coercions.isMalformedParameter(value) && ArgumentTypes.acceptsAnyTime(unitName)) {
       // MySQL reads text that is no date as a time.
       throw SqlError.unsupported(
           "EXTRACT from a string parameter that is not a date; use " + unitName + "()");
     }
-||||||| 8202c94b
-    return bindField(getUnitName(arguments.get(0)), value);
-=======
->>>>>>> patch
     Call field = bindField(unitName, value);
     return unitName.equals("MICROSECOND")
         ? new Call(

@@ -123,22 +123,12 @@ final class FunctionBinder {
     if (value.isConstant()
         && arguments.get(1) instanceof ColumnSlot column
         && (value.type().getFamily().isStringOrBytes()
-<<<<<<< HEAD
             || value.type().getFamily() == TypeFamily.FLOATING_POINT
-||||||| 8202c94b
-=======
->>>>>>> patch
             || (value.type().unsigned() && !column.type().unsigned()))
         && (column.type().kind() == TypeKind.BIGINT || column.type().kind() == TypeKind.TIME)) {
       // MySQL can return the constant converted to the type of the column.
       throw SqlError.unsupported(
-<<<<<<< HEAD
           "NULLIF of a string, floating-point or unsigned constant and a BIGINT or TIME column; add a CAST");
-||||||| 8202c94b
-          "NULLIF of a constant string and a BIGINT or TIME column; add a CAST");
-=======
-          "NULLIF of a string or unsigned constant and a BIGINT or TIME column; add a CAST");
->>>>>>> patch
     }
     // MySQL makes a date or time a string here.
     boolean isText = value.type().getFamily().isTemporal() || value.type().equals(SqlType.YEAR);

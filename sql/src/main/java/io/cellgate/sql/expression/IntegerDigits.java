@@ -38,14 +38,8 @@ final class IntegerDigits {
               : Math.min(
                   count(operands.getFirst()) + operands.getLast().type().scale(),
                   FUNCTION_DIGITS + 1);
-<<<<<<< HEAD
       case MODULO -> countForRemainder(call);
       case COALESCE, ANY_VALUE, GREATEST, LEAST -> countWidest(operands);
-||||||| 8202c94b
-      case MODULO, COALESCE, GREATEST, LEAST -> countWidest(operands);
-=======
-      case MODULO, COALESCE, ANY_VALUE, GREATEST, LEAST -> countWidest(operands);
->>>>>>> patch
       case CASE -> countWidest(Logic.getBranches(call));
       case NEGATE, ABS, CONVERT, BRANCH_CONVERT -> count(operands.getFirst());
       case ROUND, TRUNCATE, FLOOR, CEILING -> {
@@ -73,7 +67,6 @@ final class IntegerDigits {
     return SqlType.of(TypeKind.BIGINT, digitCount + 1, 0);
   }
 
-<<<<<<< HEAD
   /** A remainder has the larger precision and the larger scale of its operands. */
   private static int countForRemainder(Call call) {
     return call.operands().stream()
@@ -83,9 +76,6 @@ final class IntegerDigits {
         - call.type().scale();
   }
 
-||||||| 8202c94b
-=======
->>>>>>> patch
   private static int countForField(Constant fieldName) {
     return switch (DateField.valueOf(String.valueOf(fieldName.value()))) {
       case QUARTER, DAYOFWEEK, WEEKDAY -> 1;

@@ -69,21 +69,15 @@ public enum Operator {
   /** CONVERT to a date or time that refuses a malformed value. */
   COMPARISON_CONVERT(propagateNull(Conversions::convertForComparison)),
 
-<<<<<<< HEAD
-  /** The 64 bits of a parameter that is not a number, in a bit operation. */
+  /** The 64 bits of text in a bit operation. */
   TEXT_TO_BITS(propagateNull(Conversions::convertTextToBits)),
+  /** A string that is refused as text. See {@link MalformedText}. */
+  MALFORMED_TEXT(propagateNull(MalformedText::requireValidText)),
   /** DEFAULT for a column without one. The operands are its name and whether it is nullable. */
   MISSING_VALUE(
       propagateNull((call, values) ->
           ColumnDefinition.of((String) values[0], call.type(), Values.isTrue(values[1]))
               .substituteMissingValue())),
-||||||| 8202c94b
-=======
-  /** The 64 bits of text in a bit operation. */
-  TEXT_TO_BITS(propagateNull(Conversions::convertTextToBits)),
-  /** A string that is refused as text. See {@link MalformedText}. */
-  MALFORMED_TEXT(propagateNull(MalformedText::requireValidText)),
->>>>>>> patch
   /** Its operand, which is refused unless it is an integer. */
   REQUIRE_INTEGER(propagateNull(Conversions::requireInteger)),
   /** A negative number, 0 or a positive number, by the order of JSON values. */
@@ -154,13 +148,7 @@ public enum Operator {
   /** The name of a {@link DateField}, then the date or time. */
   EXTRACT(propagateNull((_, values) -> DateField.valueOf((String) values[0]).getValue(values[1]))),
   /** The name of an {@link IntervalUnit}, the amount and the date. */
-<<<<<<< HEAD
   DATE_ADD(DateFunctions::evaluateAddition),
-||||||| 8202c94b
-  DATE_ADD(propagateNull(DateFunctions::addInterval)),
-=======
-  DATE_ADD(propagateNull(DateFunctions::addInterval, 0, 2, 1)),
->>>>>>> patch
   TIMESTAMPDIFF(propagateNull(DateFunctions::getDifference)),
   /** Has the operands of TIMESTAMPDIFF. */
   DATEDIFF(evaluateAllOperands(DateFunctions::getDifference)),

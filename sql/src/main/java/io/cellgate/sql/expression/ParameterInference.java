@@ -3,11 +3,7 @@ package io.cellgate.sql.expression;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Parameter;
-<<<<<<< HEAD
 import io.cellgate.sql.ast.Literal;
-||||||| 8202c94b
-=======
->>>>>>> patch
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
@@ -57,12 +53,7 @@ public final class ParameterInference {
   public ParameterSignature createSignature() {
     return new ParameterSignature(
         IntStream.range(0, types.length).<BoundExpression>mapToObj(this::getSlot).toList(),
-<<<<<<< HEAD
         List.of(describedTypes),
-||||||| 8202c94b
-        List.of(modes));
-=======
->>>>>>> patch
         List.of(modes),
         Map.copyOf(siblings));
   }
@@ -99,7 +90,6 @@ public final class ParameterInference {
       }
       boolean isNumeric = !getDefaultType(node).equals(SqlType.STRING);
       SqlType operandType =
-<<<<<<< HEAD
           isNumeric && type.getFamily().isTemporal() ? getDefaultType(node) : type;
       List<Expression> operands = getTypeOperands(node);
       operands.forEach(operand -> assignType(operand, operandType));
@@ -112,22 +102,6 @@ public final class ParameterInference {
       if (node instanceof Expression.Aggregate) {
         describeAsStrings(node);
       }
-||||||| 8202c94b
-          isNumeric && type.getFamily().isTemporal() ? getDefaultType(node) : type;
-      getTypeOperands(node).forEach(operand -> assignType(operand, operandType));
-=======
-          isNumeric && (type.getFamily().isTemporal() || type.equals(SqlType.BYTES))
-              ? getDefaultType(node)
-              : type;
-      List<Expression> operands = getTypeOperands(node);
-      operands.forEach(operand -> assignType(operand, operandType));
-      List<Integer> indexes =
-          operands.stream()
-              .filter(Parameter.class::isInstance)
-              .map(operand -> ((Parameter) operand).index())
-              .toList();
-      indexes.forEach(index -> siblings.put(index, indexes));
->>>>>>> patch
     }
   }
 
@@ -157,7 +131,6 @@ public final class ParameterInference {
       }
       case Expression.Unary unary when unary.operator() == Expression.UnaryOperator.BIT_NOT ->
           assignType(unary.operand(), SqlType.BYTES);
-<<<<<<< HEAD
       case Expression.Unary unary when unary.operator() == Expression.UnaryOperator.IS_NULL ->
           assignType(unary.operand(), SqlType.STRING);
       case Expression.Aggregate(Expression.AggregateFunction function, _, Expression argument)
@@ -169,9 +142,6 @@ public final class ParameterInference {
         assignType(like.operand(), SqlType.STRING);
         assignType(like.pattern(), SqlType.STRING);
       }
-||||||| 8202c94b
-=======
->>>>>>> patch
       case Expression.Binary binary -> inferBinary(binary, getType);
       case Expression.In in ->
           shareRowTypes(
@@ -236,12 +206,8 @@ public final class ParameterInference {
         && arguments.getLast() instanceof Expression.Column) {
       modes[index] = ParameterSignature.Mode.COLUMN_COLLATION;
     }
-<<<<<<< HEAD
     boolean expectsText =
         call.name().equals("TIMEDIFF") && arguments.stream().allMatch(Parameter.class::isInstance);
-||||||| 8202c94b
-=======
->>>>>>> patch
     for (int index = 0; index < arguments.size(); index++) {
       Expression argument = arguments.get(index);
       if (call.name().equals("TIME") && isUntyped(argument)) {
@@ -251,17 +217,10 @@ public final class ParameterInference {
           argument instanceof Expression.Interval interval ? interval.amount() : argument,
           ArgumentTypes.getDefault(call, index));
       if (argument instanceof Parameter parameter && ArgumentTypes.acceptsAnyTime(call.name())) {
-<<<<<<< HEAD
         modes[parameter.index()] =
             expectsText
                 ? ParameterSignature.Mode.INHERITED_TEXT
                 : ParameterSignature.Mode.INHERITED;
-||||||| 8202c94b
-      if (argument instanceof Parameter parameter && call.name().equals("TIMEDIFF")) {
-        inheritType(parameter);
-=======
-        inheritType(parameter);
->>>>>>> patch
       } else if (ArgumentTypes.countsCharacters(call.name())) {
         markOperands(argument, ParameterSignature.Mode.CHARACTERS);
       }

@@ -80,29 +80,19 @@ public final class ParameterSignature {
       @Nullable Object[] values, List<BoundExpression> expressions, boolean usesDerivedTypes) {}
 
   ParameterSignature(
-<<<<<<< HEAD
       List<BoundExpression> slots,
       List<SqlType> describedTypes,
       List<Mode> modes,
       Map<Integer, List<Integer>> siblings) {
-||||||| 8202c94b
-  ParameterSignature(List<BoundExpression> slots, List<Mode> modes) {
-=======
-      List<BoundExpression> slots, List<Mode> modes, Map<Integer, List<Integer>> siblings) {
->>>>>>> patch
     this.slots = slots;
     this.describedTypes = describedTypes;
     this.modes = modes;
     this.siblings = siblings;
-<<<<<<< HEAD
   }
 
   /** Returns the types that PREPARE reports, from which drivers choose how to send each value. */
   public List<SqlType> getDescribedTypes() {
     return describedTypes;
-||||||| 8202c94b
-=======
->>>>>>> patch
   }
 
   /** Returns a value that a client sent as a value of an expression. */
@@ -130,7 +120,6 @@ public final class ParameterSignature {
         usesDerivedTypes &= acceptsYear(value);
       } else if (value != null && (mode != Mode.ACTUAL || isParsedBeforeAssignment(type, value))) {
         value = isText(value) ? parseText(type, value) : value;
-<<<<<<< HEAD
         // MySQL reads no further text after a value that does not fit.
         if (usesDerivedTypes
             && isText(value)
@@ -138,9 +127,6 @@ public final class ParameterSignature {
             && mode != Mode.INHERITED) {
           value = saturateOverflowingText(type, value);
         }
-||||||| 8202c94b
-=======
->>>>>>> patch
         if (value instanceof Number && type.getFamily().isTemporal() && mode != Mode.INHERITED) {
           Object number = requireNonNull(toValue(value));
           boolean isDate =
@@ -160,16 +146,10 @@ public final class ParameterSignature {
     List<BoundExpression> changedSlots = null;
     for (int index = 0; index < values.length; index++) {
       Object value = values[index];
-<<<<<<< HEAD
       if (isAssignedToString(index)) {
         value = truncateToSeconds(value);
       } else if (value != null && usesDerivedTypes && modes.get(index) == Mode.AGGREGATED) {
         value = parseAggregatedText(slots.get(index).type(), value);
-||||||| 8202c94b
-=======
-      if (usesDerivedTypes && isAssignedToString(index)) {
-        value = truncateToSeconds(value);
->>>>>>> patch
       }
       BoundExpression expression =
           value == null ? slots.get(index) : bindValue(index, value, usesDerivedTypes);
@@ -225,13 +205,7 @@ public final class ParameterSignature {
             });
       }
     }
-<<<<<<< HEAD
     return new ParameterSignature(newSlots, describedTypes, newModes, siblings);
-||||||| 8202c94b
-    return new ParameterSignature(newSlots, newModes);
-=======
-    return new ParameterSignature(newSlots, newModes, siblings);
->>>>>>> patch
   }
 
   /**
@@ -324,7 +298,6 @@ public final class ParameterSignature {
         && isText(value)) {
       // MySQL then keeps the column's collation, but with the coercibility of a literal.
       throw SqlError.unsupported(
-<<<<<<< HEAD
           "NULLIF or FIELD of a parameter and a string column while another parameter has an unexpected"
               + " type; add a CAST");
     }
@@ -345,14 +318,6 @@ public final class ParameterSignature {
           index, value instanceof Duration ? SqlType.ofTime(0) : SqlType.ofDateTime(0));
     }
     if (mode == Mode.INHERITED || mode == Mode.INHERITED_TEXT || !usesDerivedTypes) {
-||||||| 8202c94b
-    if (mode == Mode.INHERITED || !usesDerivedTypes) {
-=======
-          "NULLIF of a parameter and a string column while another parameter has an unexpected"
-              + " type; add a CAST");
-    }
-    if (mode == Mode.INHERITED || !usesDerivedTypes) {
->>>>>>> patch
       return new ParameterSlot(index, getActualType(value));
     }
     if (!isText(value)) {
@@ -419,12 +384,7 @@ public final class ParameterSignature {
       return value;
     }
     String text = TextFormat.toText(value);
-<<<<<<< HEAD
     if (family == TypeFamily.TIME && Temporals.hasIsoSeparator(text)) {
-||||||| 8202c94b
-=======
-    if (family == TypeFamily.TIME && Conversions.hasIsoSeparator(text)) {
->>>>>>> patch
       return value;
     }
     if (family.isTemporal()) {

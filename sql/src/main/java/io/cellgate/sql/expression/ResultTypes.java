@@ -124,7 +124,6 @@ public final class ResultTypes {
     }
     BoundExpression first = operands.getFirst();
     return switch (call.operator()) {
-<<<<<<< HEAD
       case CAST, USER_VARIABLE, CONVERT, BRANCH_CONVERT -> {
         if (call.type().kind() == TypeKind.CHAR || call.type().kind() == TypeKind.BINARY) {
           yield call.type().length();
@@ -143,28 +142,7 @@ public final class ResultTypes {
           RTRIM,
           SUBSTRING_INDEX,
           JSON_UNQUOTE,
-||||||| 8202c94b
-=======
-      case CAST, CONVERT, BRANCH_CONVERT -> {
-        if (call.type().kind() == TypeKind.CHAR || call.type().kind() == TypeKind.BINARY) {
-          yield call.type().length();
-        }
-        boolean isEncoded =
-            call.type().collation() == Collation.BINARY
-                && first.type().getFamily() == TypeFamily.STRING;
-        yield getLength(first) * (isEncoded ? first.type().collation().getMaxCharacterBytes() : 1);
-      }
-      case COLLATE,
-          UPPER,
-          LOWER,
-          REVERSE,
-          TRIM,
-          LTRIM,
-          RTRIM,
-          SUBSTRING_INDEX,
-          JSON_UNQUOTE,
           MALFORMED_TEXT,
->>>>>>> patch
           PLAIN_TEXT ->
           getLength(first);
       case CASE -> getMaxLength(Logic.getBranches(call));

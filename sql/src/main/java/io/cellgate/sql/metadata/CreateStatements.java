@@ -129,23 +129,11 @@ final class CreateStatements {
               || column.defaultKind() == DefaultKind.EXPRESSION
               || type.kind() == TypeKind.BIT
               || (type.getFamily() == TypeFamily.BYTES && !defaultText.isEmpty());
-<<<<<<< HEAD
       String value = literal ? defaultText : quoteString(defaultText);
       // MySQL accepts a default of these types only as an expression.
       boolean isExpression =
-          EnumSet.of(TypeKind.TEXT, TypeKind.BLOB, TypeKind.JSON).contains(type.kind());
-||||||| 8202c94b
-      text.append(" DEFAULT ").append(literal ? defaultText : quoteString(defaultText));
-=======
-      // Earlier releases stored literal defaults for these types, which MySQL takes only as
-      // expressions.
-      boolean isExpression =
           column.defaultKind() == DefaultKind.EXPRESSION
-              || type.kind() == TypeKind.TEXT
-              || type.kind() == TypeKind.BLOB
-              || type.kind() == TypeKind.JSON;
-      String value = literal ? defaultText : quoteString(defaultText);
->>>>>>> patch
+              || EnumSet.of(TypeKind.TEXT, TypeKind.BLOB, TypeKind.JSON).contains(type.kind());
       text.append(" DEFAULT ").append(isExpression ? "(" + value + ")" : value);
     } else if (column.nullable()
         && column.hasDefault()

@@ -22,16 +22,10 @@ final class OperandParser {
   private final QueryParser queries;
   private @Nullable String insertedRowAlias;
 
-<<<<<<< HEAD
   /** The columns of that alias; empty if it has all. */
   private List<String> insertedColumns = List.of();
 
-  OperandParser(Tokens tokens, ExpressionParser expressions, Supplier<Select> parseSelect) {
-||||||| 8202c94b
-  OperandParser(Tokens tokens, ExpressionParser expressions, Supplier<Select> parseSelect) {
-=======
   OperandParser(Tokens tokens, ExpressionParser expressions, QueryParser queries) {
->>>>>>> patch
     this.tokens = tokens;
     this.expressions = expressions;
     this.queries = queries;
@@ -65,13 +59,7 @@ final class OperandParser {
         tokens.advance();
         yield keyword.equals("NULL")
             ? Literal.NULL
-<<<<<<< HEAD
             : new Literal(Literal.Kind.BOOLEAN, keyword.equals("TRUE") ? 1L : 0L);
-||||||| 8202c94b
-            : Literal.ofLong(keyword.equals("TRUE") ? 1 : 0);
-=======
-            : keyword.equals("TRUE") ? Literal.TRUE : Literal.FALSE;
->>>>>>> patch
       }
       case "CASE" -> parseCase();
       case "INTERVAL" -> {

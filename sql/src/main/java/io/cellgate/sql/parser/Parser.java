@@ -62,7 +62,6 @@ public final class Parser {
                   ? new AccountParser(tokens).parseStatement()
                   : new DdlParser(tokens, expressions).parseStatement();
           case "GRANT", "REVOKE", "FLUSH" -> new AccountParser(tokens).parseStatement();
-          case "ANALYZE" -> skipHistogram(tokens);
           case "TABLE", "VALUES" -> throw tokens.createUnsupportedError("the statement ");
           default ->
               tokens.isAt("SET", "PASSWORD")
@@ -78,34 +77,28 @@ public final class Parser {
     return statement;
   }
 
-<<<<<<< HEAD
-  /**
-   * Ignores the statement with which a dump restores a histogram, since no plan uses statistics.
-   */
-  private static Statement skipHistogram(Tokens tokens) {
-    if (tokens.accept("ANALYZE", "TABLE") && tokens.isAtIdentifier()) {
-      tokens.readTableName();
-      if (tokens.accept("UPDATE", "HISTOGRAM", "ON")) {
-        tokens.readIdentifier();
-        if (tokens.accept("WITH")) {
-          tokens.readInteger(Integer.MAX_VALUE);
-          tokens.expect("BUCKETS");
-          return new SessionStatement.SetVariables(List.of());
-        }
-      }
-    }
-    throw SqlError.unsupported("ANALYZE");
-||||||| 8202c94b
-=======
   private static Statement parseAnalyze(Tokens tokens) {
     tokens.advance();
     tokens.acceptAny("LOCAL", "NO_WRITE_TO_BINLOG");
     tokens.expectAny("TABLE", "TABLES");
     List<TableName> tables = tokens.readList(tokens::readTableName);
+    if (tables.size() == 1 && tokens.accept("UPDATE", "HISTOGRAM", "ON")) {
+      return skipHistogram(tokens);
+    }
     tokens.refuse("UPDATE", "histograms");
     tokens.refuse("DROP", "histograms");
     return new DdlStatement.AnalyzeTables(tables, List.of());
->>>>>>> patch
+  }
+
+  /** Ignores the statement with which a dump restores a histogram, since no plan uses one. */
+  private static Statement skipHistogram(Tokens tokens) {
+    tokens.readIdentifier();
+    if (!tokens.accept("WITH")) {
+      throw SqlError.unsupported("histograms");
+    }
+    tokens.readInteger(Integer.MAX_VALUE);
+    tokens.expect("BUCKETS");
+    return new SessionStatement.SetVariables(List.of());
   }
 
   private static Statement parseExplain(Tokens tokens, QueryParser queries) {

@@ -64,7 +64,7 @@ final class WriteParser {
       }
     }
     if (!replace && query == null && tokens.accept("AS")) {
-      expressions.getOperandParser().setInsertedRowAlias(tokens.readIdentifier());
+      expressions.getOperandParser().setInsertedRowAlias(tokens.readIdentifier(), columns);
       tokens.refuse("(", "column aliases for the inserted row");
     }
     List<Assignment> onDuplicateKey =

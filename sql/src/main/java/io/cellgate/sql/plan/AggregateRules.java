@@ -1,5 +1,7 @@
 package io.cellgate.sql.plan;
 
+import java.util.stream.Stream;
+import java.util.BitSet;
 import io.cellgate.sql.expression.Aggregate;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
@@ -11,75 +13,47 @@ import java.util.List;
 final class AggregateRules {
   private AggregateRules() {}
 
-  /** {@code isSorted} is whether an index returns the rows in the order of their groups. */
-  static List<Aggregate> adjustAggregates(
-      List<Aggregate> aggregates,
-      FromClause from,
-      List<BoundExpression> groupKeys,
-      boolean isSorted) {
-    if (groupKeys.isEmpty()) {
-      return aggregates.stream()
-          .map(aggregate ->
-              isReadFromIndex(aggregate, from) ? aggregate.withIndexOrder() : aggregate)
-          .toList();
-    }
-<<<<<<< HEAD
-    boolean hasDistinct = aggregates.stream().anyMatch(Aggregate::distinct);
-    if (isSorted
-        || (hasDistinct && !readsOuterTable(groupKeys, from))
-        || SingleRowJoin.hasOnlyConstantTables(from)) {
-      return aggregates;
-    }
-    // MySQL keeps unordered groups in a temporary table, whose columns round each quotient. With
-    // DISTINCT it sorts the first table if it can, and else a temporary one that omits constants.
-    return aggregates.stream()
-        .map(aggregate ->
-            hasDistinct && aggregate.argument().isConstant()
-                ? aggregate
-                : aggregate.withRoundedArgument())
-        .toList();
-  }
+/** The arguments whose quotients MySQL's temporary table rounds, unless an index orders the groups. */
+enum Rounding {NONE, NON_CONSTANT, ALL}
 
-  private static boolean readsOuterTable(List<BoundExpression> groupKeys, FromClause from) {
-    int constantMask = findConstantTables(from);
-    return Expressions.findColumnSlots(groupKeys.stream())
-        .map(from::findTableIndex)
-        .anyMatch(
-            index -> from.getTables().get(index).outer() && (constantMask & (1 << index)) == 0);
-  }
+/** {@code isSorted} is whether an index returns the rows in the order of their groups. */
+static List<Aggregate> adjustAggregates(ShardQuery query, FromClause from, boolean isSorted) {
+if (query.groupKeys().isEmpty()) {
+return query.aggregates().stream().map(aggregate -> isReadFromIndex(aggregate, from) ? aggregate.withIndexOrder() : aggregate).toList();
+}
+return isSorted ? query.aggregates() : roundArguments(query.aggregates(), query.rounding());
+}
 
-  /** Returns a mask of the tables whose only row MySQL reads in advance, by a unique key. */
-  private static int findConstantTables(FromClause from) {
-    int constantMask = 0;
-    for (int index = 0; index < from.getTables().size(); index++) {
-      BoundTable table = from.getTables().get(index);
-      List<BoundExpression> conjuncts =
-          table.outer() ? from.getJoinConditions(index) : from.getFilters();
-      int knownMask = constantMask;
-      if (new FixedKeys(table, conjuncts, value -> (from.getTableMask(value) & ~knownMask) == 0)
-          .hasUniqueKey()) {
-        constantMask |= 1 << index;
-      }
-    }
-    return constantMask;
-||||||| 8202c94b
-    // MySQL keeps unordered groups in a temporary table, whose columns round each quotient.
-    return isSorted || aggregates.stream().anyMatch(Aggregate::distinct)
-        ? aggregates
-        : aggregates.stream().map(Aggregate::withRoundedArgument).toList();
-=======
-    return adjustGroups(aggregates, isSorted);
-  }
+/**
+ * MySQL keeps unordered groups in a temporary table. For DISTINCT, a list aggregate or ROLLUP it sorts the first table if it can,
+ * and else a temporary one that omits constants.
+ */
+static Rounding findRounding(QueryBlock block) {
+if (block.groupKeys.isEmpty() || SingleRowJoin.hasOnlyConstantTables(block.group)) {return Rounding.NONE;}
+boolean sortsRows = block.rollup != null || block.aggregates.stream().anyMatch(aggregate -> aggregate.distinct() || aggregate.concatenation() != null);
+if (!sortsRows) {return Rounding.ALL;}
+return readsOuterTable(block.groupKeys, block.group) ? Rounding.NON_CONSTANT : Rounding.NONE;
+}
 
-  /** MySQL keeps unordered groups in a temporary table, whose columns round each quotient. */
-  static List<Aggregate> adjustGroups(List<Aggregate> aggregates, boolean isSorted) {
-    return isSorted
-            || aggregates.stream()
-                .anyMatch(aggregate -> aggregate.distinct() || aggregate.concatenation() != null)
-        ? aggregates
-        : aggregates.stream().map(Aggregate::withRoundedArgument).toList();
->>>>>>> patch
-  }
+static List<Aggregate> roundArguments(List<Aggregate> aggregates, Rounding rounding) {
+return aggregates.stream().map(aggregate -> switch (rounding) {
+case NONE -> aggregate;
+case NON_CONSTANT -> aggregate.argument().isConstant() ? aggregate : aggregate.withRoundedArgument();
+case ALL -> aggregate.withRoundedArgument();
+}).toList();
+}
+
+/** A table whose only row MySQL reads in advance, by a unique key, does not count. */
+private static boolean readsOuterTable(List<BoundExpression> groupKeys, JoinGroup group) {
+BitSet constantSlots = new BitSet();
+BitSet outerSlots = new BitSet();
+for (JoinGroup.JoinedTable joined : group.getJoinedTables()) {
+var keys = new FixedKeys(joined.table(), joined.conditions(), value -> Expressions.findColumnSlots(Stream.of(value)).allMatch(constantSlots::get));
+if (keys.hasUniqueKey()) {constantSlots.or(joined.table().getSlots());}
+else if (joined.isOuter()) {outerSlots.or(joined.table().getSlots());}
+}
+return Expressions.findColumnSlots(groupKeys.stream()).anyMatch(outerSlots::get);
+}
 
   /**
    * MySQL takes MIN or MAX of an ENUM from one end of an index, if WHERE does nothing but fix the

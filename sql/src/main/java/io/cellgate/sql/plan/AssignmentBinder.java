@@ -9,12 +9,8 @@ import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.Constant;
-<<<<<<< HEAD
 import io.cellgate.sql.expression.Operator;
-||||||| 8202c94b
-=======
 import io.cellgate.sql.parser.Parser;
->>>>>>> patch
 import io.cellgate.sql.program.ColumnAssignment;
 import io.cellgate.sql.program.RowUpdate;
 import io.cellgate.sql.schema.ColumnDefinition;

@@ -74,6 +74,7 @@ final class BlockPlanner {
   }
 
   PlannedRows planBlock() {
+block.convertLookups(tree.binder.getTimeLookups());
     ShardJoin wholeJoin =
         bindings == null ? ShardJoin.findWholeJoin(block.group, slots, false) : null;
     PlannedRows rows = block.isGrouped() ? planGroups(wholeJoin) : planRows(wholeJoin);
@@ -214,9 +215,7 @@ final class BlockPlanner {
         new Aggregation(
             TreePlanner.toKeys(keys),
             Arrays.stream(rows.findLiveSlots(keptSlots)).boxed().toList(),
-            block.groupKeys.isEmpty()
-                ? block.aggregates
-                : AggregateRules.adjustGroups(block.aggregates, block.rollup != null),
+            AggregateRules.roundArguments(block.aggregates, AggregateRules.findRounding(block)),
             0,
             false,
             false);

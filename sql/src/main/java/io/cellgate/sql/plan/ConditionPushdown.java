@@ -24,7 +24,8 @@ final class ConditionPushdown {
             };
     List<BoundExpression> variables =
         conjunct.getOperands().stream().filter(operand -> !operand.isConstant()).toList();
-    if (isComparison
+    // A lookup would read malformed text as another number than the condition that stays outside.
+if (isComparison && !IntegerLookups.hasMalformedInteger(conjunct)
         && variables.size() == 1
         && variables.getFirst() instanceof ColumnSlot column
         && derived.table().containsSlot(column.slot())) {

@@ -67,7 +67,7 @@ final class IntegerLookups {
                 .anyMatch(index -> index.columns().contains(slot - table.firstSlot())));
   }
 
-  private static boolean hasMalformedInteger(BoundExpression expression) {
+  static boolean hasMalformedInteger(BoundExpression expression) {
     return IntegerKeys.isMalformedInteger(expression)
         || expression.getOperands().stream().anyMatch(IntegerLookups::hasMalformedInteger);
   }

@@ -30,6 +30,9 @@ final class JoinGroup {
   /** Contributes its matching rows, or else one row of NULLs. */
   record Outer(JoinGroup group) implements Member {}
 
+/** A table at any depth, with the filters of the innermost group that has it. */
+record JoinedTable(BoundTable table, List<BoundExpression> conditions, boolean isOuter) {}
+
   void addFilter(BoundExpression condition) {
     filters.addAll(Disjunctions.extractConjuncts(condition));
   }
@@ -43,6 +46,12 @@ final class JoinGroup {
   List<BoundTable> getTables() {
     return members.stream().flatMap(JoinGroup::getTables).toList();
   }
+
+List<JoinedTable> getJoinedTables() {return getJoinedTables(false).toList();}
+
+private Stream<JoinedTable> getJoinedTables(boolean isOuter) {
+return members.stream().flatMap(member -> member instanceof Outer(JoinGroup nested) ? nested.getJoinedTables(true) : getTables(member).map(table -> new JoinedTable(table, filters, isOuter)));
+}
 
   BitSet getSlots() {
     BitSet slots = new BitSet();
@@ -87,6 +96,16 @@ final class JoinGroup {
       }
     }
   }
+
+  /** {@code isOuterJoined} is whether this group is the right side of a LEFT JOIN. */
+void convertLookups(TimeLookups timeLookups, boolean isOuterJoined, boolean hasUsualPlan) {
+for (Member member : members) {
+getTables(member).forEach(table -> timeLookups.convertConjuncts(filters, table, isOuterJoined));
+if (member instanceof Stored(BoundTable table)) {
+IntegerLookups.convertConjuncts(filters, table, hasUsualPlan);
+} else if (member instanceof Outer(JoinGroup nested)) {
+nested.convertLookups(timeLookups, true, false);
+}}}
 
   private static Stream<BoundTable> getTables(Member member) {
     return switch (member) {

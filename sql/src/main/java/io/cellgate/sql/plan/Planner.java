@@ -7,13 +7,8 @@ import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.expression.ParameterInference;
-<<<<<<< HEAD
-||||||| 8202c94b
-import io.cellgate.sql.expression.ParameterSignature;
-=======
 import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.operator.TreeProfile;
->>>>>>> patch
 import io.cellgate.sql.type.SqlType;
 import java.util.List;
 

@@ -1,5 +1,8 @@
 package io.cellgate.sql.plan;
 
+import io.cellgate.sql.ast.Expression.AggregateFunction;
+import java.util.Set;
+import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.TableSource;
@@ -48,7 +51,7 @@ final class QueryBlock implements BoundQuery {
     AggregateBinder aggregateBinder = selectList.getAggregateBinder();
     boolean hasRollup = select.extensions().rollup();
     List<BoundExpression> keys = select.groupBy().stream().map(selectList::bindGroupKey).toList();
-    groupKeys = hasRollup ? keys : keys.stream().distinct().toList();
+    groupKeys = hasRollup ? keys : keys.stream().map(QueryBlock::replaceConstantKey).distinct().toList();
     BoundExpression boundHaving =
         select.having() == null ? null : selectList.bindHaving(select.having(), groupKeys);
     aggregates = aggregateBinder.getAggregates();
@@ -96,6 +99,20 @@ final class QueryBlock implements BoundQuery {
   @Override
   public BitSet outerSlots() {
     return outerSlots;
+  }
+
+  /** MySQL does not evaluate a constant grouping key, which therefore cannot fail. */
+  private static BoundExpression replaceConstantKey(BoundExpression key) {
+    return key.isConstant() ? Constant.of(0L) : key;
+  }
+
+  /**
+   * Applies {@link TimeLookups} and {@link IntegerLookups}, once no further condition can be merged into this block.
+   * With MIN or MAX, MySQL can take the result from an index and check no condition.
+   */
+  void convertLookups(TimeLookups timeLookups) {
+    boolean hasMinOrMax = aggregates.stream().map(Aggregate::function).anyMatch(Set.of(AggregateFunction.MIN, AggregateFunction.MAX)::contains);
+    group.convertLookups(timeLookups, false, !hasMinOrMax);
   }
 
   boolean isGrouped() {

@@ -25,28 +25,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shardKeyValues null if the conditions do not restrict the shard key, or if every span of
  *     {@code path} already determines it
-<<<<<<< HEAD
  * @param constantCondition has no columns, and is true if any row matches
-||||||| 8202c94b
-=======
  * @param lookup null unless a global index can narrow the shards of {@link #computeSpans}
->>>>>>> patch
  */
 public record Route(
     TableDefinition table,
     AccessPath path,
     @Nullable ShardKeyValues shardKeyValues,
-<<<<<<< HEAD
-    @Nullable BoundExpression constantCondition) {
-||||||| 8202c94b
-    TableDefinition table, AccessPath path, @Nullable ShardKeyValues shardKeyValues) {
-=======
+    @Nullable BoundExpression constantCondition,
     @Nullable GlobalRoute lookup) {
   public Route(TableDefinition table, AccessPath path, @Nullable ShardKeyValues shardKeyValues) {
-    this(table, path, shardKeyValues, null);
+    this(table, path, shardKeyValues, null, null);
   }
 
->>>>>>> patch
   /** Every row of the result has one of {@code values} in a shard key of type {@code type}. */
   public record ShardKeyValues(SqlType type, List<BoundExpression> values) {}
 
@@ -54,7 +45,7 @@ public record Route(
   Route withLookup(TableScan firstScan) {
     boolean needsLookup =
         shardKeyValues == null && ShardRouting.findShardKeyValueCount(firstScan) < 0;
-    return new Route(table, path, shardKeyValues, needsLookup ? GlobalRoute.find(firstScan) : null);
+    return new Route(table, path, shardKeyValues, constantCondition, needsLookup ? GlobalRoute.find(firstScan) : null);
   }
 
   public int getShard(@Nullable Object shardKey, int shardCount) {
@@ -64,28 +55,17 @@ public record Route(
   /** Returns, for each shard that can have a matching row, its spans in scan order. */
   public NavigableMap<Integer, List<KeySpan>> computeSpans(
       @Nullable Object[] parameters, int shardCount) {
-<<<<<<< HEAD
-||||||| 8202c94b
-    BitSet shards = findShards(parameters, shardCount);
-=======
     return computeSpans(Collections.<@Nullable Object[]>singletonList(parameters), shardCount);
   }
 
   /** Returns the union of the spans for each of {@code parameterSets}. */
   public NavigableMap<Integer, List<KeySpan>> computeSpans(
       List<@Nullable Object[]> parameterSets, int shardCount) {
->>>>>>> patch
     NavigableMap<Integer, List<KeySpan>> spansByShard = new TreeMap<>();
-    // A condition with a warning or an error does not fold, and is left to the scan.
-    if (constantCondition != null
-        && ConstantFolding.fold(constantCondition, parameters) instanceof Constant constant
-        && !Values.isTrue(constant.value())) {
-      return spansByShard;
-    }
-    BitSet shards = findShards(parameters, shardCount);
     List<KeySpan> commonSpans = new ArrayList<>();
     BitSet commonShards = new BitSet();
     for (@Nullable Object[] parameters : parameterSets) {
+if (isConditionFalse(parameters)) {continue;}
       BitSet shards = findShards(parameters, shardCount);
       commonShards.or(shards);
       path.computeSpans(
@@ -113,6 +93,11 @@ public record Route(
     }
     return spansByShard;
   }
+
+  /** A condition with a warning or an error does not fold, and is left to the scan. */
+private boolean isConditionFalse(@Nullable Object[] parameters) {
+return constantCondition != null && ConstantFolding.fold(constantCondition, parameters) instanceof Constant constant && !Values.isTrue(constant.value());
+}
 
   private BitSet findShards(@Nullable Object[] parameters, int shardCount) {
     BitSet shards = new BitSet(shardCount);

@@ -39,19 +39,10 @@ final class SelectList {
   private final List<String> names = new ArrayList<>();
   private final List<BoundExpression> outputs = new ArrayList<>();
 
-<<<<<<< HEAD
-  /** The expression of each output, or null for a column of {@code *}. */
-  private final List<@Nullable Expression> outputSyntax = new ArrayList<>();
-
-  private final List<Aggregate> aggregates = new ArrayList<>();
-||||||| 8202c94b
-  private final List<Aggregate> aggregates = new ArrayList<>();
-=======
   /** By index, the outputs that name a column, and the syntax of the others. */
   private final Map<Integer, BoundColumn> outputColumns = new HashMap<>();
 
   private final Map<Integer, Expression> outputSyntax = new HashMap<>();
->>>>>>> patch
   private long repeatedNodeCount;
 
   SelectList(Select select, FromBinder from, QueryContext context) {
@@ -64,29 +55,11 @@ final class SelectList {
       switch (item) {
         case Select.AllColumns all ->
             expandAllColumns(all)
-<<<<<<< HEAD
-                .forEach(column ->
-                    addOutput(column.getDefinition().name(), null, column.toExpression()));
-        case Select.Output output ->
-            addOutput(
-                output.name(),
-                output.expression(),
-                binder.bind(
-                    output.expression(), allowAggregates(scope.createResolver("field list"))));
-||||||| 8202c94b
-                .forEach(column -> addOutput(column.getDefinition().name(), column.toExpression()));
-        case Select.Output output ->
-            addOutput(
-                output.name(),
-                binder.bind(
-                    output.expression(), allowAggregates(scope.createResolver("field list"))));
-=======
                 .forEach(column -> {
                   outputColumns.put(outputs.size(), column);
                   addOutput(column.getDefinition().name(), column.toExpression());
                 });
         case Select.Output output -> bindOutput(output);
->>>>>>> patch
       }
     }
     if (select.distinct()) {
@@ -194,10 +167,9 @@ final class SelectList {
             output.expression(), createResolver(scope.createColumnResolver(clause), clause, true)));
   }
 
-  private void addOutput(String name, @Nullable Expression syntax, BoundExpression expression) {
+  private void addOutput(String name, BoundExpression expression) {
     checkItemCount(outputs.size() + 1);
     names.add(name);
-    outputSyntax.add(syntax);
     outputs.add(expression);
   }
 
@@ -215,21 +187,6 @@ final class SelectList {
   private ResultColumn describeColumn(int index, boolean hasEmptyGroup) {
     String name = names.get(index);
     BoundExpression output = outputs.get(index);
-<<<<<<< HEAD
-    if (!(output instanceof ColumnSlot slot) || slot.slot() >= from.getSlotCount()) {
-      Nullability nullability =
-          new Nullability(
-              reference -> hasEmptyGroup || isNullable(scope.getColumn(reference, "field list")));
-      return new ResultColumn(
-          name,
-          ResultTypes.describeType(output.mapColumns(this::expandExtreme)),
-          nullability.isNullable(requireNonNull(outputSyntax.get(index))),
-          null);
-||||||| 8202c94b
-  private ResultColumn describeColumn(String name, BoundExpression output, boolean hasEmptyGroup) {
-    if (!(output instanceof ColumnSlot slot) || slot.slot() >= from.getSlotCount()) {
-      return new ResultColumn(name, output.type(), true, null);
-=======
     BoundColumn column = outputColumns.get(index);
     BoundColumn source = context.slots().findColumn(output);
     ResultColumn.Origin origin =
@@ -245,7 +202,6 @@ final class SelectList {
           column.getDefinition().type(),
           hasEmptyGroup || context.slots().isNullable(column),
           origin);
->>>>>>> patch
     }
     Nullability nullability =
         new Nullability(reference -> {
@@ -254,21 +210,6 @@ final class SelectList {
         });
     return new ResultColumn(
         name,
-<<<<<<< HEAD
-        output.type(),
-        hasEmptyGroup || isNullable(column),
-        from.getInlineRows() == null
-            ? new ResultColumn.Origin(table.getDefinition(), table.alias(), column.column())
-            : null);
-||||||| 8202c94b
-        output.type(),
-        hasEmptyGroup
-            || scope.tables().get(from.findTableIndex(slot.slot())).outer()
-            || column.getDefinition().nullable(),
-        from.getInlineRows() == null
-            ? new ResultColumn.Origin(table.getDefinition(), table.alias(), column.column())
-            : null);
-=======
         source == null
             ? ResultTypes.describeType(output.mapColumns(this::expandExtreme))
             : output.type(),
@@ -285,22 +226,6 @@ final class SelectList {
         ? slot
         : Call.of(
             Operator.CONVERT, SqlType.ofString(slot.type().collation()), aggregate.argument());
->>>>>>> patch
-  }
-
-  private boolean isNullable(BoundColumn column) {
-    return scope.tables().get(from.findTableIndex(column.table().firstSlot())).outer()
-        || column.getDefinition().nullable();
-  }
-
-  /** Returns the argument of MIN or MAX of strings, which has its length, or else {@code slot}. */
-  private BoundExpression expandExtreme(ColumnSlot slot) {
-    return slot.slot() < from.getSlotCount() || !slot.type().getFamily().isStringOrBytes()
-        ? slot
-        : Call.of(
-            Operator.CONVERT,
-            SqlType.ofString(slot.type().collation()),
-            aggregates.get(slot.slot() - from.getSlotCount()).argument());
   }
 
   /** Resolves a name to a table's column, and otherwise to a result column. */

@@ -85,7 +85,7 @@ final class ShardQueryPlanner {
         new Aggregation(
             orderedGroupKeys,
             columns.stream().map(ColumnSlot::slot).toList(),
-            AggregateRules.adjustAggregates(aggregates, from, !groupKeys.isEmpty(), join.sorted()),
+            AggregateRules.adjustAggregates(query, from, join.sorted()),
             from.getSlotCount(),
             join.sorted() && !groupKeys.isEmpty(),
             join.sorted() && extremeKey != null);
@@ -112,13 +112,10 @@ final class ShardQueryPlanner {
       Projection projection) {
     List<TableScan> scans =
         join.scans().stream().map(scan -> scan.withLocking(fragment.findLocking(scan))).toList();
-    boolean mergesByKey =
-        scans.size() == 1
-            && scans.getFirst().locking() != null
-            && query.limit() != null
-            && rowOutput instanceof Projection
-            && projection.sorted()
-            && !projection.distinct()
+    // Without LIMIT, sql_select_limit or a later operator can end the query early.
+boolean mergesByKey =scans.size() == 1
+&& scans.getFirst().locking() != null
+&& (rowOutput instanceof Aggregation aggregation ? aggregation.firstRowOnly() : projection.sorted())
             && !ShardRouting.isSingleShard(route, scans.getFirst());
     SelectProgram program = new SelectProgram(scans, mergesByKey, rowOutput);
     return new Operation.Query(

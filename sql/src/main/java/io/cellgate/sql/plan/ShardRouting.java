@@ -18,14 +18,14 @@ final class ShardRouting {
   static Route createRoute(FromClause from, TableScan firstScan) {
     TableDefinition table = firstScan.getDefinition();
     if (from.getInlineRows() != null) {
-      return new Route(table, firstScan.path(), null, null);
+      return new Route(table, firstScan.path(), null);
     }
     boolean isRoutedByPath = findShardKeyValueCount(firstScan) >= 0;
     return new Route(
         table,
         firstScan.path(),
         isRoutedByPath ? null : findShardKeyValues(from),
-        ConstantConditions.findImplied(from, from.getFilters()));
+        ConstantConditions.findImplied(from, from.getFilters()), null);
   }
 
   /** Returns whether the statement runs on at most one shard, whatever its parameters are. */

@@ -1,5 +1,8 @@
 package io.cellgate.sql.plan;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.BitSet;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ColumnSlot;
@@ -10,63 +13,40 @@ import java.util.Set;
 
 /** Recognizes a join of which MySQL reads every table in advance, by a constant unique key. */
 final class SingleRowJoin {
-  private final FromClause from;
+/** The columns that a chain of equalities in the filters connects to a constant. */
+private final BitSet fixedSlots = new BitSet();
 
-  /** The columns that a chain of equalities in the filters connects to a constant. */
-  private final Set<Integer> fixedSlots = new HashSet<>();
+/** The columns of the tables that have a constant unique key. */
+private final BitSet constantSlots = new BitSet();
 
-  /** Bit i is set if table i has a constant unique key. */
-  private int tableMask;
+private SingleRowJoin() {}
 
-  private SingleRowJoin(FromClause from) {
-    this.from = from;
-  }
+static boolean hasOnlyConstantTables(JoinGroup group) {
+SingleRowJoin join = new SingleRowJoin();
+List<BoundExpression> equalities = selectEqualities(group.filters);
+List<JoinGroup.JoinedTable> remaining = new ArrayList<>(group.getJoinedTables());
+boolean hasChanged = true;
+while (hasChanged) {hasChanged = join.addFixedSlots(equalities) || remaining.removeIf(join::addIfConstant);}
+return remaining.isEmpty();
+}
 
-  static boolean hasOnlyConstantTables(FromClause from) {
-    SingleRowJoin join = new SingleRowJoin(from);
-    List<BoundExpression> equalities = selectEqualities(from.getFilters());
-    boolean hasChanged = true;
-    while (hasChanged) {
-      hasChanged = join.addFixedSlots(equalities) || join.addTables(equalities);
-    }
-    return Integer.bitCount(join.tableMask) == from.getTables().size();
-  }
+private boolean isConstant(BoundExpression expression) {
+return Expressions.findColumnSlots(Stream.of(expression)).allMatch(constantSlots::get)
+|| (expression instanceof ColumnSlot column && fixedSlots.get(column.slot()));}
 
-  private boolean isConstant(BoundExpression expression) {
-    return (from.getTableMask(expression) & ~tableMask) == 0
-        || (expression instanceof ColumnSlot column && fixedSlots.contains(column.slot()));
-  }
+private boolean addFixedSlots(List<BoundExpression> equalities) {int previousCount = fixedSlots.cardinality();
+for (BoundExpression equality : equalities) {for (BoundExpression operand : equality.getOperands()) {if (operand instanceof ColumnSlot column
+&& !fixedSlots.get(column.slot()) && new ColumnPredicates(column.slot(), this::isConstant).findValues(equality) != null) {fixedSlots.set(column.slot());}}}
+return fixedSlots.cardinality() > previousCount;}
 
-  private boolean addFixedSlots(List<BoundExpression> equalities) {
-    int previousCount = fixedSlots.size();
-    for (BoundExpression equality : equalities) {
-      for (BoundExpression operand : equality.getOperands()) {
-        if (operand instanceof ColumnSlot column
-            && new ColumnPredicates(column.slot(), this::isConstant).findValues(equality) != null) {
-          fixedSlots.add(column.slot());
-        }
-      }
-    }
-    return fixedSlots.size() > previousCount;
-  }
-
-  private boolean addTables(List<BoundExpression> equalities) {
-    int previousMask = tableMask;
-    for (int index = 0; index < from.getTables().size(); index++) {
-      BoundTable table = from.getTables().get(index);
-      List<BoundExpression> joinConditions = from.getJoinConditions(index);
-      List<BoundExpression> conjuncts =
-          table.outer() ? selectEqualities(joinConditions) : equalities;
-      int extendedMask = tableMask | (1 << index);
-      // The right side of a LEFT JOIN depends on every table in its ON.
-      if (joinConditions.stream()
-              .allMatch(condition -> (from.getTableMask(condition) & ~extendedMask) == 0)
-          && new FixedKeys(table, conjuncts, this::isConstant).hasUniqueKey()) {
-        tableMask = extendedMask;
-      }
-    }
-    return tableMask != previousMask;
-  }
+private boolean addIfConstant(JoinGroup.JoinedTable joined) {
+BitSet extendedSlots = SlotSets.unite(constantSlots, joined.table().getSlots());
+// The right side of a LEFT JOIN depends on every table in its ON.
+boolean isConstant = (!joined.isOuter() || Expressions.findColumnSlots(joined.conditions().stream()).allMatch(extendedSlots::get))
+&& new FixedKeys(joined.table(), selectEqualities(joined.conditions()), this::isConstant).hasUniqueKey();
+if (isConstant) {constantSlots.or(extendedSlots);}
+return isConstant;
+}
 
   /** Omits IS NULL, which several rows of a unique key can satisfy. */
   private static List<BoundExpression> selectEqualities(List<BoundExpression> conjuncts) {

@@ -34,15 +34,12 @@ final class StatementBinder {
   private final @Nullable ParameterInference inference;
   private final List<SessionValue> sessionValues = new ArrayList<>();
   private final List<GuardedTable> tables = new ArrayList<>();
+  private final TimeLookups timeLookups = new TimeLookups();
   private boolean cacheable = true;
-<<<<<<< HEAD
   private int variableCount;
-||||||| 8202c94b
-=======
   private boolean readsViews;
   private Collation literalCollation;
   private @Nullable List<String> resolvedNames;
->>>>>>> patch
 
   /** {@code inference} is null unless the binding only derives the types of parameters. */
   StatementBinder(PlanContext context, @Nullable ParameterInference inference) {
@@ -134,8 +131,13 @@ final class StatementBinder {
   }
 
   BoundExpression bindCondition(Expression node, NameResolver resolver) {
-    return createBinder(resolver).bindCondition(node);
-  }
+    Binder clauseBinder = createBinder(resolver);
+BoundExpression condition = clauseBinder.bindCondition(node);
+timeLookups.recordCondition(node, condition, clauseBinder);
+return condition;
+}
+
+TimeLookups getTimeLookups() {return timeLookups;}
 
   /** Binds LIMIT or OFFSET. */
   @Nullable BoundExpression bindRowCount(@Nullable Expression node) {
@@ -202,7 +204,7 @@ final class StatementBinder {
         call.arguments()
             .forEach(
                 argument -> createBinder(_ -> null).bindWithActualType(argument, SqlType.STRING));
-        yield new Constant(context.variables().readVariable(call), SqlType.BIGINT);
+        yield context.variables().bindVariable(call);
       }
       case SystemVariable _, UserVariable _ -> {
         cacheable = false;

@@ -106,7 +106,6 @@ public final class ValueBudget {
     }
   }
 
-<<<<<<< HEAD
   /** Throws error 9002 or 3170 unless the process has memory for a value that is about to exist. */
   public static void reserveBytes(long byteCount) {
     if (byteCount >= MIN_COUNTED_BYTES && CURRENT.isBound()) {
@@ -150,13 +149,15 @@ public final class ValueBudget {
   /** Returns the steps that the current budget has counted. */
   public static long getStepCount() {
     return CURRENT.get().stepCount;
-||||||| 8202c94b
-=======
+  }
+
   /** Returns an action that gives the running work a new budget, as for each row of a long one. */
   public static Runnable getResetAction() {
     ValueBudget budget = CURRENT.get();
-    return () -> budget.usedBytes = 0;
->>>>>>> patch
+    return () -> {
+      budget.usedBytes = 0;
+      budget.stepCount = 0;
+    };
   }
 
   /** Returns a test of whether the running program should end its page. */
