@@ -30,7 +30,6 @@ public interface CommandHandler {
   /** Called before each command, with the time since the end of the previous one. */
   default void recordThinkTime(long thinkTimeNanos) {}
 
-<<<<<<< HEAD
   /** Returns the owner that a {@link SharedBudget} charges for this connection's memory. */
   long getBudgetOwner();
 
@@ -39,13 +38,11 @@ public interface CommandHandler {
 
   /** Called when a command has its whole response, before the next one starts. */
   default void finishCommand() {}
-||||||| 8202c94b
-=======
+
   /** Returns an error that closes the connection in place of the next command, or null. */
   default @Nullable DatabaseException findCommandRefusal(boolean isPing) {
     return null;
   }
->>>>>>> patch
 
   /** Runs the statements in {@code payload} from {@code offset}. The handler may keep the array. */
   void executeQuery(byte[] payload, int offset);

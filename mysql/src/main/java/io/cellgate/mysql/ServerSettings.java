@@ -1,11 +1,7 @@
 package io.cellgate.mysql;
 
-<<<<<<< HEAD
 import io.cellgate.core.runtime.SharedBudget;
-||||||| 8202c94b
-=======
 import io.netty.channel.EventLoopGroup;
->>>>>>> patch
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -28,16 +24,9 @@ public record ServerSettings(
     int maxPreparedStatements,
     Duration loginTimeout,
     Duration writeTimeout,
-<<<<<<< HEAD
     SharedBudget memoryBudget,
     SharedBudget outputBudget,
     SharedBudget bufferBudget,
-    CursorStorage cursorStorage) {}
-||||||| 8202c94b
-    MemoryBudget memoryBudget,
-    CursorStorage cursorStorage) {}
-=======
-    MemoryBudget memoryBudget,
     CursorStorage cursorStorage) {
   /**
    * How a server offers TLS.
@@ -46,4 +35,3 @@ public record ServerSettings(
    */
   public record Tls(SslContext context, EventLoopGroup handshakeLoops) {}
 }
->>>>>>> patch
