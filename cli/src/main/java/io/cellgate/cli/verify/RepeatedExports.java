@@ -39,7 +39,6 @@ public record RepeatedExports(ClusterConfig config) implements Recording.Activit
     long listCount = 0;
     while (recording.getRemainingNanos() > PAUSE.toNanos()) {
       Thread.sleep(PAUSE);
-
       try {
         listCount = recordExport(recording, getBytesPerSecond(listCount));
       } catch (CommandException e) {

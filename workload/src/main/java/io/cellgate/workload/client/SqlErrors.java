@@ -2,13 +2,9 @@ package io.cellgate.workload.client;
 
 import java.sql.SQLException;
 import java.util.Set;
-<<<<<<< HEAD
+import java.util.concurrent.CompletionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-||||||| 8202c94b
-=======
-import java.util.concurrent.CompletionException;
->>>>>>> patch
 
 /** Classifies errors by the codes that cellgate documents. */
 public final class SqlErrors {
@@ -35,18 +31,16 @@ public final class SqlErrors {
     return REFUSAL_CODES.contains(error.getErrorCode());
   }
 
-<<<<<<< HEAD
   /** Returns whether the transaction has ended. Connector/J gives 1205 the same SQLSTATE. */
   public static boolean isRollback(SQLException error) {
     return String.valueOf(error.getSQLState()).startsWith("40")
         && error.getErrorCode() != LOCK_WAIT_TIMEOUT_CODE;
-||||||| 8202c94b
-=======
+  }
+
   /** Returns the cause of a future's {@code failure}, which a dependent stage wraps. */
   public static Throwable unwrapFailure(Throwable failure) {
     Throwable cause = failure.getCause();
     return failure instanceof CompletionException && cause != null ? cause : failure;
->>>>>>> patch
   }
 
   public static boolean isDuplicateKey(SQLException error) {
