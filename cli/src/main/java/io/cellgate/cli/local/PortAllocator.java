@@ -5,12 +5,14 @@ import io.cellgate.server.config.Placement;
 import io.cellgate.server.config.PortSource;
 import io.cellgate.server.config.TopologyFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** Chooses free loopback ports for a local cluster. */
@@ -25,8 +27,11 @@ public final class PortAllocator implements PortSource {
   private static final int BLOCK_SIZE = 64;
 
   /** A bound first port reserves its block against other JVMs, also while a node is stopped. */
-  private static final List<ServerSocket> BLOCK_RESERVATIONS =
-      Collections.synchronizedList(new ArrayList<>());
+  private static final Map<Integer, ServerSocket> RESERVATIONS_BY_BLOCK = new ConcurrentHashMap<>();
+
+  /** Only increases, so a released block is reused last, long after its clients have stopped. */
+  private static final AtomicInteger NEXT_BLOCK_INDEX =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(BLOCK_COUNT));
 
   private final int firstMysqlPort;
   private final boolean usesBlocks;
@@ -51,10 +56,18 @@ public final class PortAllocator implements PortSource {
     return new PortAllocator(mysqlPort, mysqlPort + INTERNAL_PORT_OFFSET, false);
   }
 
-  /** Uses blocks of ports that stay reserved until this JVM exits. */
+  /** Uses blocks of ports that stay reserved until {@link #releaseBlocks} or the JVM's exit. */
   public static PortAllocator reserveBlocks() {
     int block = reserveBlock();
     return new PortAllocator(block + 1, block + Placement.SITE_COUNT, true);
+  }
+
+  /** Ends this JVM's reservation of each block that contains one of {@code ports}. */
+  public static void releaseBlocks(Collection<Integer> ports) {
+    ports.stream()
+        .map(port -> port - port % BLOCK_SIZE)
+        .distinct()
+        .forEach(PortAllocator::releaseBlock);
   }
 
   public static boolean isFree(int port) {
@@ -86,20 +99,32 @@ public final class PortAllocator implements PortSource {
   }
 
   private static int reserveBlock() {
-    int firstIndex = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
     for (int count = 0; count < BLOCK_COUNT; count++) {
-      int block = FIRST_BLOCK_PORT + (firstIndex + count) % BLOCK_COUNT * BLOCK_SIZE;
+      int block = FIRST_BLOCK_PORT + NEXT_BLOCK_INDEX.getAndIncrement() % BLOCK_COUNT * BLOCK_SIZE;
       try {
-        BLOCK_RESERVATIONS.add(bindSocket(block));
+        RESERVATIONS_BY_BLOCK.put(block, bindSocket(block));
       } catch (IOException _) {
         continue;
       }
       if (IntStream.range(block + 1, block + BLOCK_SIZE).allMatch(PortAllocator::isFree)) {
         return block;
       }
+      releaseBlock(block);
     }
     throw new CommandException(
         "no block of " + BLOCK_SIZE + " free ports is left from port " + FIRST_BLOCK_PORT);
+  }
+
+  private static void releaseBlock(int block) {
+    ServerSocket reservation = RESERVATIONS_BY_BLOCK.remove(block);
+    if (reservation == null) {
+      return;
+    }
+    try {
+      reservation.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static ServerSocket bindSocket(int port) throws IOException {

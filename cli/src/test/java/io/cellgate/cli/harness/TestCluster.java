@@ -1,6 +1,7 @@
 package io.cellgate.cli.harness;
 
 import io.cellgate.cli.local.LocalCluster;
+import io.cellgate.cli.local.PortAllocator;
 import io.cellgate.cli.local.ProcessLauncher;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
@@ -47,12 +48,14 @@ public final class TestCluster implements AutoCloseable {
   }
 
   private final ClusterAdmin admin;
+  private final List<Integer> initialPorts;
   private final Thread shutdownHook = new Thread(this::destroyCluster);
   private final AtomicBoolean destroyed = new AtomicBoolean();
 
   private TestCluster(ClusterConfig config) {
-
     this.admin = new ClusterAdmin(config);
+    this.initialPorts =
+        config.getProcesses().stream().flatMap(process -> process.getPorts().stream()).toList();
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
@@ -234,6 +237,7 @@ public final class TestCluster implements AutoCloseable {
     getLauncher().killProcesses(getConfig().getProcessIds());
     getLauncher().releaseResources(getConfig().getProcessIds());
     admin.close();
+    PortAllocator.releaseBlocks(initialPorts);
     Path logDirectory =
         Path.of("target", "cluster-logs", getDataDirectory().getFileName().toString());
     DurableFiles.createDirectories(logDirectory);
