@@ -15,13 +15,8 @@ import io.cellgate.storage.Engine;
 import io.cellgate.storage.Eviction;
 import io.cellgate.storage.VersionStore;
 import java.io.UncheckedIOException;
-<<<<<<< HEAD
-||||||| 8202c94b
-import java.util.function.LongSupplier;
-=======
 import java.util.Optional;
 import java.util.stream.LongStream;
->>>>>>> patch
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,13 +49,9 @@ final class EngineWriter {
   private final StateTransfer transfer;
   private final SliceQueue queue;
   private final MemoryBudget.Account unflushedLog;
-<<<<<<< HEAD
   private final MemoryBudget.Account backlogMemory;
   private final MemoryBudget.Account fragmentMemory;
-||||||| 8202c94b
-=======
   private final HistoryLeases historyLeases;
->>>>>>> patch
   private long evictionTarget;
   private boolean evicting;
   private boolean flushing;
@@ -138,8 +129,11 @@ final class EngineWriter {
       long lowestPinned =
           Math.max(versions.getFloorPosition(), closedPosition - limits.maxPinnedHistoryNanos());
       LongStream openSnapshots = primary == null ? LongStream.empty() : primary.getOpenSnapshots();
+      // A lease also stands for the younger snapshots of its router, so it is never too old.
+      LongStream leasedSnapshots =
+          historyLeases.getSnapshots().map(snapshot -> Math.max(snapshot, lowestPinned));
       evictionTarget =
-          LongStream.concat(openSnapshots, historyLeases.getSnapshots())
+          LongStream.concat(openSnapshots, leasedSnapshots)
               .filter(snapshot -> snapshot >= lowestPinned)
               .reduce(evictionTarget, Math::min);
     }

@@ -76,16 +76,10 @@ public final class Node {
             new SliceQueue(loop),
             new SliceQueue(loop),
             new RowCache(limits.historyBytes()),
-<<<<<<< HEAD
-            NodeBudgets.create(limits.historyBytes(), loop.nanoTime()),
+            NodeBudgets.create(limits.historyBytes(), limits.maxWaitingReads(), loop, counters),
             new GrowthLimit(
                 limits.getOpenTransactionBytes() / TRANSACTION_GROWTH_DIVISOR,
                 this::limitTransactionMemory),
-||||||| 8202c94b
-            NodeBudgets.create(limits.historyBytes(), loop.nanoTime()),
-=======
-            NodeBudgets.create(limits.historyBytes(), limits.maxWaitingReads(), loop, counters),
->>>>>>> patch
             new RecoveryBudget(),
             new NodeReporter(loop, clock),
             new CoalescedTimer(
@@ -165,24 +159,11 @@ public final class Node {
 
   /** Rolls back open transactions until the rest fit, beginning with the shard that holds most. */
   private void limitTransactionMemory() {
-<<<<<<< HEAD
     if (getExcessTransactionBytes() <= 0) {
-||||||| 8202c94b
-    long excessBytes = -resources.limits().getOpenTransactionBytes();
-    for (Replica replica : replicasById.values()) {
-      excessBytes += replica.getTransactionBytes();
-    }
-    if (excessBytes <= 0) {
-=======
-    long excessBytes = -resources.limits().getOpenTransactionBytes();
-    for (Replica replica : replicasById.values()) {
-      excessBytes += replica.getTransactionBytes();
-    }
-    if (excessBytes <= 0 || resources.budgets().bulkTransactions().abortWaiting(excessBytes)) {
->>>>>>> patch
       return;
     }
     abortOversizedTransactions();
+    resources.budgets().bulkTransactions().abortWaiting(getExcessTransactionBytes());
     long excessBytes = getExcessTransactionBytes();
     List<Replica> bySize =
         replicasById.values().stream()

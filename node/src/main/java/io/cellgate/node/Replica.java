@@ -23,6 +23,7 @@ import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.node.service.RequestMemory;
 import io.cellgate.node.service.SliceQueue;
 import io.cellgate.node.state.EntryDecoder;
+import io.cellgate.node.state.Fragments;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.StateTransfer;
 import io.cellgate.replication.EntryId;
@@ -42,11 +43,7 @@ import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.util.List;
 import java.util.function.Consumer;
-<<<<<<< HEAD
-||||||| 8202c94b
-=======
 import java.util.function.Supplier;
->>>>>>> patch
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +74,7 @@ public final class Replica {
   private final SnapshotReads snapshotReads;
   private final EngineWriter engineWriter;
   private final CommitNotifier commitNotifier;
+  private final DecodingPermit decodingPermit;
   private final NodeReporter reporter;
   private final RequestMemory requestMemory;
   private final MemoryBudget.Account outcomeMemory;
@@ -115,16 +113,11 @@ public final class Replica {
     this.recoveryBudget = node.recoveryBudget();
     this.maintenanceTask = scope.guardTask(this::runMaintenance);
     this.state =
-<<<<<<< HEAD
-        new ShardState(engine, node.rowCache(), scope.openAccount(node.budgets().preparedWrites()));
-||||||| 8202c94b
-    this.state = new ShardState(engine, node.rowCache());
-=======
         new ShardState(
             engine,
             node.rowCache(),
+            scope.openAccount(node.budgets().preparedWrites()),
             new EntryDecoder(limits.getMaxInlineCodecBytes(), this::decodeInBackground));
->>>>>>> patch
     clock.observe(state.getClosedPosition());
     state.getProofs().trackMissedTime(clock);
     this.transfer = new StateTransfer(loop, engine, state, this::scheduleApply);
@@ -151,25 +144,12 @@ public final class Replica {
             log.isVerified());
     RetainedSnapshots retainedSnapshots = new RetainedSnapshots(context, engine);
     this.reads = new ReadService(context, node.readQueue(), retainedSnapshots);
-<<<<<<< HEAD
-    this.snapshotReads =
-        new SnapshotReads(
-            context, retainedSnapshots, reads, engine, topology.getReplicas(spec.shard()), network);
-    this.engineWriter = new EngineWriter(context, engine, transfer, applyQueue, retainedSnapshots);
-||||||| 8202c94b
-    this.snapshotReads =
-        new SnapshotReads(
-            context, retainedSnapshots, reads, engine, topology.getReplicas(spec.shard()), network);
-    this.engineWriter =
-        new EngineWriter(
-            context, engine, transfer, applyQueue, retainedSnapshots::getEvictionLimit);
-=======
     this.changeService = node.changeService();
     changeService.addReplica(spec.shard(), reads);
     this.snapshotReads = new SnapshotReads(context, retainedSnapshots, reads, engine, network);
     this.engineWriter = new EngineWriter(context, engine, transfer, applyQueue, retainedSnapshots);
     this.commitNotifier = new CommitNotifier(context);
->>>>>>> patch
+    this.decodingPermit = new DecodingPermit(scope, this::scheduleApply);
     this.reporter = node.reporter();
     this.primaryQueue = node.primaryQueue();
     this.requestMemory = new RequestMemory(scope.openAccount(node.budgets().requests()));
@@ -298,15 +278,9 @@ public final class Replica {
     return new ReplicaReport(
         !draining && !membership.isRemoved() && reads.isReadable(),
         log.getTerm(),
-<<<<<<< HEAD
-        log.getPrimaryIndex(),
-        Math.max(log.getLastAppended().position(), log.getClosedPosition().position()),
-||||||| 8202c94b
-        log.getPrimaryIndex(),
-=======
         membership.getPrimaryNumber(),
         log.hasPrimaryContact(),
->>>>>>> patch
+        Math.max(log.getLastAppended().position(), log.getClosedPosition().position()),
         state.getClosedPosition(),
         state.getResolvedPosition(),
         getRecoveryEpoch());
@@ -320,7 +294,12 @@ public final class Replica {
   }
 
   private <T> void decodeInBackground(Supplier<T> work, Consumer<T> callback) {
-    loop.executeBlocking(work::get, callback.andThen(_ -> scheduleApply()));
+    loop.executeBlocking(
+        work::get,
+        callback.andThen(_ -> {
+          decodingPermit.releaseIfGranted();
+          scheduleApply();
+        }));
   }
 
   private void continueApplyLater() {
@@ -339,6 +318,9 @@ public final class Replica {
         continueApplyLater();
         break;
       }
+    }
+    if (!state.isDecoding()) {
+      decodingPermit.releaseIfGranted();
     }
     // While the history is over its limit, almost every entry makes a new backlog.
     if (!transfer.isInstalling() && engineWriter.evictBacklog() && !applyScheduled) {
@@ -373,6 +355,11 @@ public final class Replica {
     if (entry == null
         || (applyDelayNanos > 0
             && context.clock().getPosition() - entry.position() < applyDelayNanos)) {
+      return false;
+    }
+    if (state.findUnfinishedEntry() == null
+        && Fragments.isLastFragment(entry.payload())
+        && !decodingPermit.tryAcquire()) {
       return false;
     }
     if (!state.apply(entry)) {
@@ -424,13 +411,7 @@ public final class Replica {
     }
     // A primary acknowledges a write only after applying it, so a slow applier gives up the role.
     laggingRunCount = isApplyBehind() ? Math.min(laggingRunCount + 1, MAX_LAGGING_RUNS) : 0;
-<<<<<<< HEAD
-    log.setDraining(draining || !primaryEligible || isApplyLagging());
-||||||| 8202c94b
-    log.setDraining(draining || isApplyLagging());
-=======
-    log.setDraining(draining || membership.isOutgoing() || isApplyLagging());
->>>>>>> patch
+    log.setDraining(draining || !primaryEligible || membership.isOutgoing() || isApplyLagging());
     if (primary != null) {
       primary.runMaintenance(recoveryBudget);
     }
@@ -517,7 +498,7 @@ public final class Replica {
         decoded =
             decodeMessage(
                 message,
-                reader -> Request.readFrom(reader).checkReceiver(topology, context.spec()));
+                reader -> Request.readFrom(reader).checkReceiver(topology.get(), context.spec()));
       } catch (MalformedMessageException e) {
         releaseMemory.run();
         throw e;

@@ -17,15 +17,12 @@ public final class Eviction {
   /** The newest write of each key, once {@link #tryWrite} has run. */
   private SortedWrites sortedWrites = new SortedWrites(List.of());
 
-
   /** {@code marker} is written atomically with the changes, and names the last. */
   Eviction(Engine engine, List<VersionStore.Change> changes, Write marker) {
     this.engine = engine;
     this.changes = changes;
     this.marker = marker;
   }
-
-  
 
   SortedWrites getSortedWrites() {
     return sortedWrites;

@@ -15,12 +15,7 @@ import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.RowLoader;
 import io.cellgate.node.state.Suspension;
-<<<<<<< HEAD
 import io.cellgate.transport.protocol.Guard;
-||||||| 8202c94b
-import io.cellgate.transport.protocol.NodeLink;
-=======
->>>>>>> patch
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
@@ -36,14 +31,7 @@ final class BatchRun {
   private static final long MIN_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
   private static final long MAX_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(800);
-<<<<<<< HEAD
   private static final String NO_QUORUM_CAUSE = "has no primary with a quorum";
-||||||| 8202c94b
-  private static final long FIRST_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(30);
-  private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
-  private static final int MAX_PROBE_HOPS = 32;
-=======
->>>>>>> patch
 
   /** After so many lock waits a batch keeps every lock that it got, so that it makes progress. */
   private static final int MAX_WAITS_WITH_RELEASE = 8;
@@ -65,16 +53,8 @@ final class BatchRun {
   private long snapshot;
   private @Nullable LockRequest awaitedLock;
   private int lockWaitCount;
-<<<<<<< HEAD
   private int gapWaitCount;
   private int quorumPollCount;
-||||||| 8202c94b
-=======
-
-  /** The probes that have passed the present wait. */
-  private final RecentProbes probes = new RecentProbes();
-
->>>>>>> patch
   private @Nullable SplitPage split;
   private long firstPartPosition;
   private Cancellable wakeup = Cancellable.NONE;
@@ -172,23 +152,11 @@ final class BatchRun {
           timer = context.loop().schedule(getRemainingNanos(), this::failLockWait);
         }
         case Suspension.OnLock onLock ->
-<<<<<<< HEAD
             awaitLock(
                 new LockRequest(
                     onLock.getKey(), onLock.getMode(), onLock.isInsert(), onLock.isGapCheck()));
         case Suspension.OnMemory onMemory -> awaitMemory(onMemory);
-||||||| 8202c94b
-            awaitLock(new LockRequest(onLock.getKey(), onLock.getMode(), onLock.isInsert()));
-        case Suspension.OnMemory _ ->
-            scheduleRetry(
-                ClusterError.OVERLOADED, "is receiving more writes than its memory holds");
-=======
-            awaitLock(new LockRequest(onLock.getKey(), onLock.getMode(), onLock.isInsert()));
-        case Suspension.OnDisk miss -> loadRows(miss, this::runBatch);
-        case Suspension.OnMemory _ ->
-            scheduleRetry(
-                ClusterError.OVERLOADED, "is receiving more writes than its memory holds");
->>>>>>> patch
+        case Suspension.OnDisk miss -> loadRows(miss, this::runFromStart);
       }
     }
   }
@@ -212,7 +180,10 @@ final class BatchRun {
         request.works(),
         miss,
         RowLoader.LONG_WAIT_NANOS,
-        () -> context.primaryQueue().submit(context.loop().guardTask(() -> runIfCurrent(onLoaded))),
+        () ->
+            context
+                .primaryQueue()
+                .submit(context.loop().guardTask(() -> runWithinBudget(onLoaded))),
         refusal -> runIfCurrent(() -> term.abort(transaction, refusal)));
   }
 
@@ -248,16 +219,7 @@ final class BatchRun {
             });
     scheduleProbe(MIN_PROBE_DELAY_NANOS);
     // The usual waiter for a hot row holds no lock on any shard, and so closes no cycle.
-<<<<<<< HEAD
     if (!request.ends() || transaction.hasLocks()) {
-||||||| 8202c94b
-    timer =
-        context
-            .loop()
-            .schedule(Math.min(FIRST_PROBE_DELAY_NANOS, getRemainingNanos()), this::checkLockWait);
-=======
-    if (request.commitId() == null || transaction.hasLocks()) {
->>>>>>> patch
       term.getDeadlockDetector().startProbe(transaction);
     }
   }
@@ -478,34 +440,12 @@ final class BatchRun {
             Reply.CurrentReads.NONE));
   }
 
-<<<<<<< HEAD
   private List<Guard> listGuards() {
     List<Guard> guards = new ArrayList<>(transaction.guards.size());
     transaction.guards.forEach((key, value) -> guards.add(new Guard(key.bytes(), value)));
     return guards;
-||||||| 8202c94b
-  /** Passes a probe for {@code initiator} to the owners that this batch waits for. */
-  void sendProbe(TransactionId initiator, int hopCount) {
-    if (awaitedLock == null || hopCount >= MAX_PROBE_HOPS) {
-      return;
-    }
-    for (LockOwner blocker : term.getLocks().findBlockers(awaitedLock, transaction.owner)) {
-      // Only the youngest transaction of a cycle gets its probe back, so only that one is aborted.
-      if (blocker.connection != null && blocker.id.compareTo(initiator) <= 0) {
-        NodeLink.writeFrame(
-            blocker.connection,
-            NodeLink.ONE_WAY,
-            context.clock(),
-            new Request.DeadlockProbe(initiator, blocker.id, hopCount + 1));
-      }
-    }
-=======
-  boolean isWaitingForLock() {
-    return awaitedLock != null;
->>>>>>> patch
   }
 
-<<<<<<< HEAD
   LockRequest getAwaitedLock() {
     return requireNonNull(awaitedLock);
   }
@@ -515,16 +455,6 @@ final class BatchRun {
     return awaitedLock == null
         ? List.of()
         : term.getLocks().findAwaitedOwners(awaitedLock, transaction.owner);
-||||||| 8202c94b
-  private void checkLockWait() {
-=======
-  /** Returns the owners that this batch waits for, or none if {@code probeId} has asked before. */
-  List<LockOwner> findBlockersOnce(long probeId) {
-    if (awaitedLock == null || !probes.addProbe(probeId)) {
-      return List.of();
-    }
-    return term.getLocks().findBlockers(awaitedLock, transaction.owner);
->>>>>>> patch
   }
 
   private void scheduleProbe(long delayNanos) {

@@ -44,6 +44,7 @@ final class CommitEncoder {
     context
         .loop()
         .executeBlocking(
+            context.loop().getBudgets().commandEncodings(),
             () -> encodeCommand(transaction, id, participants, output),
             encoded -> {
               transactionBytes -= byteCount;

@@ -48,16 +48,13 @@ final class CommitParticipant {
    */
   private static final long CLOSE_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
-<<<<<<< HEAD
+  /** The same for PREPAREs in other sites, which follow by half of the usual round trip. */
+  private static final long REMOTE_CLOSE_DELAY_NANOS = MILLISECONDS.toNanos(25);
+
   /** No forced recovery ends this soon after a PREPARE that it discards. */
   private static final long MIN_RECOVERY_NANOS = SECONDS.toNanos(5);
 
   static final String CHANGED_TABLE_REASON = "a table definition changed during the transaction";
-||||||| 8202c94b
-=======
-  /** The same for PREPAREs in other sites, which follow by half of the usual round trip. */
-  private static final long REMOTE_CLOSE_DELAY_NANOS = MILLISECONDS.toNanos(25);
->>>>>>> patch
 
   /** Work that waits for the entry {@code index} to be applied. */
   private record Continuation(long index, long sequence, Runnable onApplied, Runnable onDeposed)
@@ -78,53 +75,31 @@ final class CommitParticipant {
   private record UnappliedEntry(
       long index, @Nullable TransactionId recordId, @Nullable Intent intent, long byteCount) {}
 
-<<<<<<< HEAD
   /**
-   * An appended PREPARE with no appended RESOLVE. It holds its locks. {@code writes} is null if
-   * their values are not in memory.
+   * An appended PREPARE with no appended RESOLVE. It holds its locks. {@code writeSet} is null if
+   * its values are not in memory.
    */
   private record Unresolved(
-      LockOwner owner, @Nullable List<Write> writes, long position, Cancellable reservation) {}
-||||||| 8202c94b
-  /** An appended PREPARE with no appended RESOLVE. It holds its locks. */
-  private record Unresolved(LockOwner owner, List<Write> writes, long position) {}
-=======
-  /** An appended PREPARE with no appended RESOLVE. It holds its locks. */
-  private record Unresolved(LockOwner owner, Command.WriteSet writeSet, long position) {}
->>>>>>> patch
+      LockOwner owner,
+      Command.@Nullable WriteSet writeSet,
+      long position,
+      Cancellable reservation) {}
 
   private final NodeContext context;
   private final ShardState state;
   private final LockTable locks;
-<<<<<<< HEAD
   private final PrepareBudget prepareBudget;
-||||||| 8202c94b
-=======
   private final CommitEncoder encoder;
->>>>>>> patch
   private final IntentIndex unapplied = new IntentIndex();
   private final Map<TransactionId, Long> unappliedIndexes = new HashMap<>();
   private final Map<TransactionId, Unresolved> unresolved = new HashMap<>();
 
-<<<<<<< HEAD
   /** Those of {@link #unresolved} that have an appended seal. */
   private final Set<TransactionId> sealedIds = new HashSet<>();
 
-  private final PriorityQueue<Continuation> continuations =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Continuation::index).thenComparingLong(Continuation::sequence));
-  private final PendingReplies pendingReplies;
-||||||| 8202c94b
-  private final PriorityQueue<Continuation> continuations =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Continuation::index).thenComparingLong(Continuation::sequence));
-=======
-  /** Those of {@link #unresolved} that have an appended fence. */
-  private final Set<TransactionId> withdrawnIds = new HashSet<>();
-
   private final PriorityQueue<Continuation> continuations = new PriorityQueue<>();
   private final Deque<UnappliedEntry> unappliedEntries = new ArrayDeque<>();
->>>>>>> patch
+  private final PendingReplies pendingReplies;
   private final LongAdder singleShardCommits;
   private final LongAdder prepares;
   private long lastSequence;
@@ -141,13 +116,9 @@ final class CommitParticipant {
     this.context = context;
     this.state = context.state();
     this.locks = locks;
-<<<<<<< HEAD
     this.prepareBudget = context.loop().getBudgets().ownPrepares();
     this.pendingReplies = new PendingReplies(context.loop());
-||||||| 8202c94b
-=======
     this.encoder = new CommitEncoder(context);
->>>>>>> patch
     this.appendedWatermark = state.getOutcomes().getWatermark();
     this.singleShardCommits = context.counters().getCounter("node_single_shard_commits_total");
     this.prepares = context.counters().getCounter("node_prepares_total");
@@ -158,50 +129,28 @@ final class CommitParticipant {
       writes.forEach(write -> locks.grant(write.key(), LockMode.EXCLUSIVE, owner));
       command.lockedKeys().forEach(key -> locks.grant(key, LockMode.EXCLUSIVE, owner));
       command.rangeLocks().forEach(lock -> locks.grant(lock, owner));
-<<<<<<< HEAD
       addUnresolved(command, prepared.hasValues(), owner, prepared.intent().getPosition());
       if (state.isSealed(command.id())) {
         sealedIds.add(command.id());
-||||||| 8202c94b
-      addUnresolved(command.id(), owner, writes, prepared.intent().getPosition());
-=======
-      addUnresolved(command.id(), owner, command.writeSet(), prepared.intent().getPosition());
-      if (state.isWithdrawn(command.id())) {
-        withdrawnIds.add(command.id());
->>>>>>> patch
       }
     }
     this.releasePosition = state.getClosedPosition();
   }
 
   private void addUnresolved(
-<<<<<<< HEAD
       Command.Prepare prepare, boolean hasValues, LockOwner owner, long position) {
-    List<Write> writes = hasValues ? prepare.writeSet().writes() : null;
-||||||| 8202c94b
-  private void addUnresolved(TransactionId id, LockOwner owner, List<Write> writes, long position) {
-=======
-      TransactionId id, LockOwner owner, Command.WriteSet writeSet, long position) {
->>>>>>> patch
+    Command.WriteSet writeSet = hasValues ? prepare.writeSet() : null;
     owner.connection = null;
-<<<<<<< HEAD
     owner.prepare =
-        writes == null
+        writeSet == null
             ? Intent.createUnreadable(position)
-            : new Intent(writes, position, Intent.UNDECIDED, 0);
+            : new Intent(writeSet.writes(), position, Intent.UNDECIDED, 0);
     Cancellable reservation =
         context
             .loop()
             .holdReservation(
                 prepareBudget.reserve(prepare.id(), prepare.getMemoryBytes(), position));
-    unresolved.put(prepare.id(), new Unresolved(owner, writes, position, reservation));
-||||||| 8202c94b
-    owner.prepare = new Intent(writes, position, Intent.UNDECIDED, 0);
-    unresolved.put(id, new Unresolved(owner, writes, position));
-=======
-    owner.prepare = new Intent(writeSet.writes(), position, Intent.UNDECIDED, 0);
-    unresolved.put(id, new Unresolved(owner, writeSet, position));
->>>>>>> patch
+    unresolved.put(prepare.id(), new Unresolved(owner, writeSet, position, reservation));
   }
 
   long getReleasePosition() {
@@ -214,6 +163,13 @@ final class CommitParticipant {
 
   long getUnappliedBytes() {
     return unappliedBytes + encoder.getTransactionBytes();
+  }
+
+  /**
+   * Returns whether the commit {@code id} is being encoded. If so, {@code task} runs afterwards.
+   */
+  boolean tryDeferUntilEncoded(TransactionId id, Runnable task) {
+    return encoder.tryDefer(id, task);
   }
 
   boolean isEncoding() {
@@ -274,10 +230,10 @@ final class CommitParticipant {
       call.reply(new Reply.Unavailable(false));
       return;
     }
-    String abortReason = findAbortReason(transaction, id);
-    if (abortReason != null) {
+    Reply refusal = findRefusal(transaction, id, encoded.command());
+    if (refusal != null) {
       locks.releaseAll(transaction.owner);
-      call.reply(createRollback(abortReason));
+      call.reply(refusal);
       return;
     }
     Command.WriteSet writeSet = encoded.writeSet();
@@ -292,64 +248,31 @@ final class CommitParticipant {
       locks.releaseAll(transaction.owner);
       singleShardCommits.increment();
     } else {
-<<<<<<< HEAD
-      Command.Prepare prepare = transaction.createPrepare(id, writeSet, participants, locks);
-      DatabaseException refusal =
-          prepareBudget.findRefusal(id, prepare.getMemoryBytes(), context.clock().getPosition());
-      if (refusal != null) {
-        locks.releaseAll(transaction.owner);
-        call.reply(new Reply.Failed(refusal));
-        return;
-      }
-      LogEntry entry = appendRecord(id, prepare);
-||||||| 8202c94b
-      LogEntry entry =
-          appendRecord(id, transaction.createPrepare(id, writeSet, participants, locks));
-=======
->>>>>>> patch
       addUnapplied(
           entry,
           new Intent(writeSet.writes(), entry.position(), Intent.UNDECIDED, entry.index()),
-<<<<<<< HEAD
-          writeSet.writes());
-      addUnresolved(prepare, /* hasValues= */ true, transaction.owner, entry.position());
-||||||| 8202c94b
-          writeSet.writes());
-      addUnresolved(id, transaction.owner, writeSet.writes(), entry.position());
-=======
           writeSet);
-      addUnresolved(id, transaction.owner, writeSet, entry.position());
->>>>>>> patch
+      addUnresolved(
+          (Command.Prepare) encoded.command(),
+          /* hasValues= */ true,
+          transaction.owner,
+          entry.position());
       prepares.increment();
       context.loop().schedule(CLOSE_DELAY_NANOS, this::requestRecentClosedPosition);
       context.loop().schedule(REMOTE_CLOSE_DELAY_NANOS, this::requestRecentClosedPosition);
       whenApplied(entry.index(), this::requestRecentClosedPosition, () -> {});
     }
-<<<<<<< HEAD
     replyWithOutcome(call, id, collectKeyHashes(transaction));
   }
 
   /** Returns what the router remembers of a write, so that its later reads see it. */
   private int @Nullable [] collectKeyHashes(OpenTransaction transaction) {
     int maxCount = context.limits().keyLists().maxTransactionKeys();
-    transaction.writes.keySet().forEach(key -> transaction.unreportedKeys.add(key, maxCount));
-    return transaction.unreportedKeys.removeAll();
-||||||| 8202c94b
-    replyWithOutcome(call, id, computeKeyHashes(writeSet));
-  }
-
-  /** Returns what the router remembers of a write, so that its later reads see it. */
-  private static int @Nullable [] computeKeyHashes(Command.WriteSet writeSet) {
-    List<Write> writes = writeSet.writes();
-    if (writes.size() > Outcome.MAX_KEY_HASHES) {
+    if (transaction.writes.size() > maxCount) {
       return null;
     }
-    int[] keyHashes = new int[writes.size()];
-    Arrays.setAll(keyHashes, index -> ByteKey.computeHash(writes.get(index).key()));
-    return keyHashes;
-=======
-    replyWithOutcome(call, id, writeSet.computeKeyHashes());
->>>>>>> patch
+    transaction.writes.keySet().forEach(key -> transaction.unreportedKeys.add(key, maxCount));
+    return transaction.unreportedKeys.removeAll();
   }
 
   /**
@@ -360,11 +283,22 @@ final class CommitParticipant {
     context.log().requestClosedPosition(context.clock().getPosition() - CLOSE_DELAY_NANOS / 2);
   }
 
-  private @Nullable String findAbortReason(OpenTransaction transaction, TransactionId id) {
+  /**
+   * Runs in the task that appends {@code command}, since any of this can change during encoding.
+   */
+  private @Nullable Reply findRefusal(
+      OpenTransaction transaction, TransactionId id, Command command) {
     if (hasRecord(id) || id.position() < appendedWatermark) {
-      return "the commit arrived after recovery had fenced it";
+      return createRollback("the commit arrived after recovery had fenced it");
     }
-    return hasChangedGuard(transaction) ? CHANGED_TABLE_REASON : null;
+    if (hasChangedGuard(transaction)) {
+      return createRollback(CHANGED_TABLE_REASON);
+    }
+    DatabaseException error =
+        command instanceof Command.Prepare prepare
+            ? prepareBudget.findRefusal(id, prepare.getMemoryBytes(), context.clock().getPosition())
+            : null;
+    return error == null ? null : new Reply.Failed(error);
   }
 
   static Reply createRollback(String reason) {
@@ -380,28 +314,18 @@ final class CommitParticipant {
   boolean hasChangedGuard(OpenTransaction transaction) {
     for (Map.Entry<ByteKey, byte[]> guard : transaction.guards.entrySet()) {
       byte[] key = guard.getKey().bytes();
-<<<<<<< HEAD
       IntentIndex.Entry last = unapplied.findLastWrite(key);
       if (last == null) {
         last = state.getInDoubt().findLastWrite(key);
       }
-      byte[] value =
-          last == null ? state.getVersions().get(key, Long.MAX_VALUE) : last.write().value();
-      if (!Arrays.equals(value, guard.getValue())) {
+      boolean hasExpectedValue =
+          last == null
+              ? state
+                  .getVersions()
+                  .hasKeptValue(key, guard.getValue(), transaction.guardSnapshot, Long.MAX_VALUE)
+              : Arrays.equals(last.write().value(), guard.getValue());
+      if (!hasExpectedValue) {
         return true;
-||||||| 8202c94b
-      if (unapplied.findBlocking(key, Long.MAX_VALUE) != null
-          || state.getInDoubt().findBlocking(key, Long.MAX_VALUE) != null
-          || !Arrays.equals(state.getVersions().get(key, Long.MAX_VALUE), guard.getValue())) {
-        return "a table definition changed during the transaction";
-=======
-      if (unapplied.findBlocking(key, Long.MAX_VALUE) != null
-          || state.getInDoubt().findBlocking(key, Long.MAX_VALUE) != null
-          || !state
-              .getVersions()
-              .hasKeptValue(key, guard.getValue(), transaction.guardSnapshot, Long.MAX_VALUE)) {
-        return "a table definition changed during the transaction";
->>>>>>> patch
       }
     }
     return false;
@@ -414,6 +338,9 @@ final class CommitParticipant {
    */
   void resolveForRouter(Request.Resolve request) {
     TransactionId id = request.commitId();
+    if (deposed || encoder.tryDefer(id, () -> resolveForRouter(request))) {
+      return;
+    }
     if (!isSealed(id) && id.position() >= appendedWatermark) {
       resolve(id, request.commitPosition());
     }
@@ -422,7 +349,7 @@ final class CommitParticipant {
   /** Logs a fence after the PREPARE of {@code id}, unless it has a RESOLVE. Idempotent. */
   void sealVote(TransactionId id) {
     if (isUnresolved(id) && sealedIds.add(id)) {
-      appendRecord(id, new Command.Fence(id));
+      appendFence(id);
     }
   }
 
@@ -431,70 +358,30 @@ final class CommitParticipant {
     return sealedIds.contains(id);
   }
 
-  /**
-   * Applies a router's decision, unless its votes may be older than a forced recovery: that of
-   * another participant, which made this shard withdraw its vote, or that of this shard, which
-   * raised the watermark. {@link InDoubtRecovery} then decides.
-   */
-  void resolveForRouter(Request.Resolve request) {
-    TransactionId id = request.commitId();
-    if (deposed || encoder.tryDefer(id, () -> resolveForRouter(request))) {
-      return;
-    }
-    if (!isWithdrawn(id) && id.position() >= appendedWatermark) {
-      resolve(id, request.commitPosition());
-    }
-  }
-
-  /** Logs a fence after the PREPARE of {@code id}, unless it has a RESOLVE. Idempotent. */
-  void withdrawVote(TransactionId id) {
-    if (isUnresolved(id) && withdrawnIds.add(id)) {
-      appendFence(id);
-    }
-  }
-
-  boolean isWithdrawn(TransactionId id) {
-    return withdrawnIds.contains(id);
-  }
-
   /** Appends the RESOLVE of a decided transaction and passes its locks on. Idempotent. */
   void resolve(TransactionId id, long commitPosition) {
     Unresolved transaction = unresolved.remove(id);
     if (transaction == null) {
       return;
     }
-<<<<<<< HEAD
     sealedIds.remove(id);
-||||||| 8202c94b
-=======
-    withdrawnIds.remove(id);
->>>>>>> patch
     // The next writer of these rows must land above their commit position.
     context.clock().observe(commitPosition);
     LogEntry entry = context.log().append(new Command.Resolve(id, commitPosition).encode());
     whenApplied(
         entry.index(), transaction.reservation()::cancel, transaction.reservation()::cancel);
-    List<Write> writes = transaction.writes();
-    if (writes == null) {
+    Command.WriteSet writeSet = transaction.writeSet();
+    if (writeSet == null) {
       // The next holder of these locks must find the values, which only the apply loads.
       whenApplied(entry.index(), () -> releaseLocks(transaction, commitPosition), () -> {});
       return;
     }
     if (commitPosition != Request.Resolve.ABORTED) {
       // The outcome is already final, so no reader depends on this entry.
-<<<<<<< HEAD
-      addUnapplied(entry, new Intent(writes, transaction.position(), commitPosition, 0), writes);
-||||||| 8202c94b
       addUnapplied(
           entry,
-          new Intent(transaction.writes(), transaction.position(), commitPosition, 0),
-          transaction.writes());
-=======
-      addUnapplied(
-          entry,
-          new Intent(transaction.writeSet().writes(), transaction.position(), commitPosition, 0),
-          transaction.writeSet());
->>>>>>> patch
+          new Intent(writeSet.writes(), transaction.position(), commitPosition, 0),
+          writeSet);
     }
     releaseLocks(transaction, commitPosition);
   }
@@ -515,20 +402,12 @@ final class CommitParticipant {
       return;
     }
     if (!hasRecord(id) && !state.getOutcomes().mayBeExpired(id, request.crossShard())) {
-<<<<<<< HEAD
       if (request.crossShard() && mayPrecedeRecovery(id)) {
         awaitRecord(id, expireOutcomes(new Command.ExpireOutcomes(id.position() + 1, List.of())));
       } else {
-        appendRecord(id, new Command.Fence(id));
+        appendFence(id);
         context.counters().getCounter("node_fences_total").increment();
       }
-||||||| 8202c94b
-      appendRecord(id, new Command.Fence(id));
-      context.counters().getCounter("node_fences_total").increment();
-=======
-      appendFence(id);
-      context.counters().getCounter("node_fences_total").increment();
->>>>>>> patch
     }
     replyWithOutcome(call, id);
   }
@@ -642,34 +521,18 @@ final class CommitParticipant {
       context.log().append(payloads.get(index));
     }
     LogEntry entry = context.log().append(payloads.getLast());
-<<<<<<< HEAD
     awaitRecord(id, entry.index());
-||||||| 8202c94b
-    unappliedIndexes.put(id, entry.index());
-    whenApplied(entry.index(), () -> unappliedIndexes.remove(id), () -> {});
-=======
-    unappliedIndexes.put(id, entry.index());
-    unappliedEntries.addLast(new UnappliedEntry(entry.index(), id, null, 0));
->>>>>>> patch
     return entry;
   }
 
-<<<<<<< HEAD
   /** Delays the answers about {@code id} until the entry {@code index} is applied. */
   private void awaitRecord(TransactionId id, long index) {
     unappliedIndexes.put(id, index);
-    whenApplied(index, () -> unappliedIndexes.remove(id, index), () -> {});
+    unappliedEntries.addLast(new UnappliedEntry(index, id, null, 0));
   }
 
-  private void addUnapplied(LogEntry entry, Intent intent, List<Write> writes) {
-    long byteCount = Write.sumMemoryBytes(writes);
-||||||| 8202c94b
-  private void addUnapplied(LogEntry entry, Intent intent, List<Write> writes) {
-    long byteCount = Write.sumMemoryBytes(writes);
-=======
   private void addUnapplied(LogEntry entry, Intent intent, Command.WriteSet writeSet) {
     long byteCount = writeSet.memoryBytes();
->>>>>>> patch
     unapplied.add(intent);
     unappliedBytes += byteCount;
     unappliedEntries.addLast(new UnappliedEntry(entry.index(), null, intent, byteCount));

@@ -281,7 +281,6 @@ final class CurrentReader implements LockingReader {
     for (VersionChain chain : versions.findChainsAbove(range, transaction.snapshot)) {
       requireSnapshot(chain.getNewest().commitPosition());
     }
-<<<<<<< HEAD
     if (locksRanges && locks.grant(new RangeLock(range, locking.mode()), transaction.owner)) {
       coverPreviousHolders();
     }
@@ -294,15 +293,6 @@ final class CurrentReader implements LockingReader {
   private void lockCheckedRange(KeyRange range, Locking locking) {
     if (transaction.locksCheckedRows && !locksRanges && locking.waitPolicy() == WaitPolicy.WAIT) {
       locks.grant(new RangeLock(range, locking.mode()), transaction.owner);
-||||||| 8202c94b
-    if (locksRanges) {
-      locks.grant(new RangeLock(range, locking.mode()), transaction.owner);
-=======
-    if (locksRanges
-        && locks.grant(new RangeLock(range, locking.mode()), transaction.owner)
-        && !isReadCommitted) {
-      coverPreviousHolders();
->>>>>>> patch
     }
   }
 
@@ -326,14 +316,8 @@ final class CurrentReader implements LockingReader {
 
   /** A previous holder may have written on other shards, which the statement must then see. */
   private void coverPreviousHolders() {
-<<<<<<< HEAD
     transaction.previousHolderPosition = commits.getReleasePosition();
     if (isReadCommitted && hasUnlockedReads) {
-||||||| 8202c94b
-    if (isReadCommitted && hasUnlockedReads) {
-=======
-    if ((isReadCommitted && hasUnlockedReads) || transaction.statement.followsLocks()) {
->>>>>>> patch
       requireSnapshot(commits.getReleasePosition());
     }
   }

@@ -4,16 +4,13 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
-<<<<<<< HEAD
 import io.cellgate.node.service.RequestMemory;
-||||||| 8202c94b
-=======
 import io.cellgate.node.service.RowLoader;
->>>>>>> patch
 import io.cellgate.node.state.Suspension;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,12 +44,8 @@ final class DirectPrepare {
     this.term = term;
     this.commits = term.getCommits();
     this.locks = term.getLocks();
-<<<<<<< HEAD
     this.requestMemory = requestMemory;
-||||||| 8202c94b
-=======
     this.loader = new RowLoader(context);
->>>>>>> patch
     this.call = call;
     this.request = request;
     this.transaction =
@@ -67,30 +60,21 @@ final class DirectPrepare {
     try {
       runPage(pageIndex);
     } catch (Suspension.OnDisk miss) {
-      loader.load(
-          request.works().subList(pageIndex, request.works().size()),
-          miss,
-          RowLoader.SHORT_WAIT_NANOS,
-          () -> runPagesFrom(pageIndex),
-          _ -> abortWithFence());
+      suspendBeforePage(
+          pageIndex,
+          (resume, abort) ->
+              loader.load(
+                  request.works().subList(pageIndex, request.works().size()),
+                  miss,
+                  RowLoader.SHORT_WAIT_NANOS,
+                  resume,
+                  _ -> abort.run()));
     }
   }
 
   private void abortWithFence() {
     if (commits.isDeposed()) {
       call.reply(new Reply.Unavailable(false));
-<<<<<<< HEAD
-    } else if (commits.hasRecord(id) || !tryExecute(request.works().get(pageIndex))) {
-      abortAttempt();
-    } else if (pageIndex + 1 < request.works().size()) {
-      schedulePage(pageIndex + 1);
-||||||| 8202c94b
-    } else if (commits.hasRecord(id) || !tryExecute(request.works().get(pageIndex))) {
-      locks.releaseAll(transaction.owner);
-      commits.queryStatus(call, new Request.GetTransactionStatus(id, true));
-    } else if (pageIndex + 1 < request.works().size()) {
-      context.loop().executeAfterIo(() -> runPagesFrom(pageIndex + 1));
-=======
     } else {
       locks.releaseAll(transaction.owner);
       commits.queryStatus(call, new Request.GetTransactionStatus(request.commitId(), true));
@@ -104,33 +88,35 @@ final class DirectPrepare {
         || !tryExecute(request.works().get(pageIndex))) {
       abortWithFence();
     } else if (split != null || pageIndex + 1 < request.works().size()) {
-      int nextIndex = split == null ? pageIndex + 1 : pageIndex;
-      context.primaryQueue().enqueue(context.loop().guardTask(() -> runPagesFrom(nextIndex)));
->>>>>>> patch
+      suspendBeforePage(
+          split == null ? pageIndex + 1 : pageIndex,
+          (resume, _) -> context.primaryQueue().enqueue(context.loop().guardTask(resume)));
     } else {
       commits.commit(call, transaction, id, request.participants(), new byte[0]);
     }
   }
 
-  /** The transaction is not among the open ones, so its writes count as part of its request. */
-  private void schedulePage(int pageIndex) {
+  /**
+   * Passes two tasks to {@code startWait}, which must run one later: the first resumes at {@code
+   * pageIndex}, and the second aborts. The transaction is not among the open ones, so meanwhile its
+   * writes count as part of its request.
+   */
+  private void suspendBeforePage(int pageIndex, BiConsumer<Runnable, Runnable> startWait) {
     Runnable releaseMemory =
         requestMemory.tryReserve(Math.toIntExact(transaction.getRetainedBytes()));
     if (releaseMemory == null) {
-      abortAttempt();
+      abortWithFence();
       return;
     }
-    context
-        .loop()
-        .executeAfterIo(() -> {
+    startWait.accept(
+        () -> {
           releaseMemory.run();
           runPagesFrom(pageIndex);
+        },
+        () -> {
+          releaseMemory.run();
+          abortWithFence();
         });
-  }
-
-  private void abortAttempt() {
-    locks.releaseAll(transaction.owner);
-    commits.queryStatus(call, new Request.GetTransactionStatus(request.commitId(), true));
   }
 
   private boolean tryExecute(ShardRequest work) {

@@ -18,28 +18,15 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-<<<<<<< HEAD
 import java.util.SequencedSet;
-||||||| 8202c94b
-import java.util.Queue;
-=======
-import java.util.Queue;
 import java.util.function.Supplier;
->>>>>>> patch
 
 /**
  * Decides the transactions whose RESOLVE is overdue by asking their other participants.
  *
  * <p>A participant that no longer knows a transaction may have lost its PREPARE in a forced
-<<<<<<< HEAD
  * recovery, after someone counted that vote. So the others first seal their votes, and abort only
- * once all have: from then on none can be the first to commit.
-||||||| 8202c94b
-/** Decides the transactions whose RESOLVE is overdue by asking their other participants. */
-=======
- * recovery, after someone counted that vote. So the others first withdraw their votes, and abort
- * only once all have: from then on none can be the first to commit. See journal/forced-recovery.md.
->>>>>>> patch
+ * once all have: from then on none can be the first to commit. See journal/forced-recovery.md.
  */
 final class InDoubtRecovery {
   private static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(100);
@@ -66,14 +53,8 @@ final class InDoubtRecovery {
   private static final class StatusQuery {
     final List<Integer> participants;
 
-<<<<<<< HEAD
     /** Whether this shard's seal was applied before the query sent any request. */
     final boolean isSealed;
-||||||| 8202c94b
-=======
-    /** Whether this shard had withdrawn its vote before it sent any request of this query. */
-    final boolean isWithdrawn;
->>>>>>> patch
 
     PrepareVotes votes;
     long votesExpiryNanoTime;
@@ -87,15 +68,8 @@ final class InDoubtRecovery {
     /** The shards that the present attempt has yet to ask. */
     final SequencedSet<Integer> unaskedShards = new LinkedHashSet<>();
 
-<<<<<<< HEAD
     StatusQuery(List<Integer> participants, boolean isSealed, long nextAttemptNanoTime) {
       this.isSealed = isSealed;
-||||||| 8202c94b
-    StatusQuery(List<Integer> participants, long nextAttemptNanoTime) {
-=======
-    StatusQuery(List<Integer> participants, boolean isWithdrawn, long nextAttemptNanoTime) {
-      this.isWithdrawn = isWithdrawn;
->>>>>>> patch
       this.participants = participants;
       this.votes = new PrepareVotes(participants);
       this.votesExpiryNanoTime = nextAttemptNanoTime + maxVoteAgeNanos;
@@ -183,19 +157,10 @@ final class InDoubtRecovery {
     List<Integer> participants = prepared.command().participants();
     List<Integer> deciders = participants.subList(0, Math.min(DECIDER_COUNT, participants.size()));
     long delayNanos = (participants.size() - deciders.size()) * DELAY_PER_EXTRA_PARTICIPANT_NANOS;
-<<<<<<< HEAD
     boolean isSealed = context.state().isSealed(id);
     StatusQuery statusQuery = statusQueries.get(id);
     if (statusQuery == null || statusQuery.isSealed != isSealed) {
       statusQuery = new StatusQuery(participants, isSealed, now + delayNanos);
-||||||| 8202c94b
-    StatusQuery statusQuery =
-        statusQueries.computeIfAbsent(id, _ -> new StatusQuery(participants, now + delayNanos));
-=======
-    StatusQuery statusQuery = statusQueries.get(id);
-    if (statusQuery == null || statusQuery.isWithdrawn != commits.isWithdrawn(id)) {
-      statusQuery = new StatusQuery(participants, commits.isWithdrawn(id), now + delayNanos);
->>>>>>> patch
       statusQueries.put(id, statusQuery);
     }
     boolean isWide = participants.size() > deciders.size();
@@ -204,20 +169,7 @@ final class InDoubtRecovery {
         return;
       }
       recordOutcome(
-<<<<<<< HEAD
           id, statusQuery, context.spec().shard(), requireNonNull(context.state().findOutcome(id)));
-||||||| 8202c94b
-          id,
-          context.spec().shard(),
-          new Outcome(Outcome.State.PREPARED, prepared.intent().getPosition()));
-=======
-          id,
-          statusQuery,
-          context.spec().shard(),
-          new Outcome(
-              statusQuery.isWithdrawn ? Outcome.State.WITHDRAWN : Outcome.State.PREPARED,
-              prepared.intent().getPosition()));
->>>>>>> patch
       // After a failover the other decider usually has the decision, so it is asked alone at first.
       boolean asksAll =
           isSealed
@@ -231,7 +183,7 @@ final class InDoubtRecovery {
       statusQuery.unaskedShards.remove(context.spec().shard());
       statusQuery.isFirstAttempt = false;
     }
-    int replicaCount = topology.getReplicas(context.spec().shard()).size();
+    int replicaCount = topology.get().getReplicas(context.spec().shard()).size();
     while (!statusQuery.unaskedShards.isEmpty() && (!isWide || budget.hasCapacity(replicaCount))) {
       int shard = statusQuery.unaskedShards.removeFirst();
       int oldLinkCount = links.size();
@@ -250,25 +202,11 @@ final class InDoubtRecovery {
    * nothing.
    */
   private void askShard(TransactionId id, StatusQuery statusQuery, int shard) {
-<<<<<<< HEAD
-    for (ReplicaSpec replica : topology.getReplicas(shard)) {
-||||||| 8202c94b
-  private void askShard(TransactionId id, int shard) {
-    for (ReplicaSpec replica : topology.getReplicas(shard)) {
-=======
     for (ReplicaSpec replica : topology.get().getReplicas(shard)) {
->>>>>>> patch
       getLink(replica.id())
           .call(
-<<<<<<< HEAD
               statusQuery.isSealed
                   ? new Request.SealVote(id)
-||||||| 8202c94b
-              new Request.GetTransactionStatus(id, true),
-=======
-              statusQuery.isWithdrawn
-                  ? new Request.WithdrawVote(id)
->>>>>>> patch
                   : new Request.GetTransactionStatus(id, true),
               reply -> {
                 if (reply instanceof Outcome outcome) {
@@ -280,7 +218,6 @@ final class InDoubtRecovery {
 
   private void recordOutcome(
       TransactionId id, StatusQuery statusQuery, int shard, Outcome outcome) {
-<<<<<<< HEAD
     // An answer to a request from before the seal may be older than the forced recovery.
     if (!statusQueries.containsKey(id) || statusQuery.isSealed != commits.isSealed(id)) {
       return;
@@ -291,24 +228,6 @@ final class InDoubtRecovery {
     }
     if (!statusQuery.isSealed && outcome.state() == Outcome.State.EXPIRED) {
       commits.sealVote(id);
-||||||| 8202c94b
-  private void recordOutcome(TransactionId id, int shard, Outcome outcome) {
-    StatusQuery statusQuery = statusQueries.get(id);
-    if (statusQuery == null) {
-=======
-    // An answer to a request from before the withdrawal may be older than the forced recovery.
-    if (!statusQueries.containsKey(id) || statusQuery.isWithdrawn != commits.isWithdrawn(id)) {
-      return;
-    }
-    if (statusQuery.isWithdrawn && outcome.state() == Outcome.State.PREPARED) {
-      // That shard has appended a RESOLVE, and answers with its outcome at the next attempt.
-      return;
-    }
-    if (!statusQuery.isWithdrawn
-        && (outcome.state() == Outcome.State.EXPIRED
-            || outcome.state() == Outcome.State.WITHDRAWN)) {
-      commits.withdrawVote(id);
->>>>>>> patch
       return;
     }
     statusQuery.votes.record(shard, outcome);

@@ -97,22 +97,15 @@ final class LockTable {
   }
 
   private boolean isHolder(byte[] key, LockOwner owner) {
-<<<<<<< HEAD
+    LockOwner exclusiveHolder = exclusiveHolders.get(key);
     return hasKeyLock(key, owner)
-        || ranges.isHeld(owner, new RangeLock(KeyRange.ofKey(key), LockMode.GAP));
+        || ranges.isHeld(owner, new RangeLock(KeyRange.ofKey(key), LockMode.GAP))
+        || (exclusiveHolder != null && exclusiveHolder.isReservationOf(owner));
   }
 
   /** Returns whether a range lock of {@code owner} covers the row {@code key}, not only its gap. */
   boolean hasRangeLock(byte[] key, LockOwner owner) {
     return ranges.isHeld(owner, new RangeLock(KeyRange.ofKey(key), LockMode.SHARED));
-||||||| 8202c94b
-    return hasKeyLock(key, owner) || ranges.getHolders(key).containsKey(owner);
-=======
-    LockOwner exclusiveHolder = exclusiveHolders.get(key);
-    return hasKeyLock(key, owner)
-        || ranges.getHolders(key).containsKey(owner)
-        || (exclusiveHolder != null && exclusiveHolder.isReservationOf(owner));
->>>>>>> patch
   }
 
   boolean hasKeyLock(byte[] key, LockOwner owner) {
@@ -168,16 +161,8 @@ final class LockTable {
   }
 
   /**
-<<<<<<< HEAD
    * Gives {@code owner} a lock on a range in which nothing blocks it. Returns whether it is new to
    * {@code owner}.
-||||||| 8202c94b
-  /** Gives {@code owner} a lock on a range in which nothing blocks it. */
-  void grant(RangeLock lock, LockOwner owner) {
-    if (!lock.range().isEmpty() && !ranges.isHeld(owner, lock)) {
-=======
-   * Gives {@code owner} a lock on a range in which nothing blocks it. Returns whether it is new.
->>>>>>> patch
    */
   boolean grant(RangeLock lock, LockOwner owner) {
     boolean isNew = !lock.range().isEmpty() && !ranges.isHeld(owner, lock);

@@ -8,6 +8,7 @@ import io.cellgate.node.state.Command;
 import io.cellgate.node.state.RangeLock;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.Connection;
+import io.cellgate.transport.protocol.Guard;
 import io.cellgate.transport.protocol.StatementOptions;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
@@ -62,7 +63,6 @@ final class OpenTransaction {
   final ArrayList<Batched<KeyRange>> reads = new ArrayList<>();
   final Map<ByteKey, byte[]> guards = new LinkedHashMap<>();
 
-<<<<<<< HEAD
   /** The keys whose current rows were read since the last reply. */
   final KeyHashSet unreportedKeys = new KeyHashSet();
 
@@ -77,11 +77,11 @@ final class OpenTransaction {
 
   /** Whether the running batch locks the rows that it has checked, matching or not. */
   boolean locksCheckedRows;
-||||||| 8202c94b
-=======
-  /** The lowest snapshot at which one of the {@link #guards} was read. */
+
+  /**
+   * The lowest snapshot at which one of the {@link #guards} was read here, or -1 if one was not.
+   */
   long guardSnapshot = Long.MAX_VALUE;
->>>>>>> patch
 
   private final List<Batched<Undo>> undoLog = new ArrayList<>();
   private final List<Batched<KeyRange>> discardedRanges = new ArrayList<>();
@@ -89,9 +89,6 @@ final class OpenTransaction {
 
   /** Locks that the running batch got by waiting, and has not asked for again. */
   private final Set<ByteKey> unclaimedKeys = new LinkedHashSet<>(0);
-
-  /** The probes sent to its router. Many waiters can lead one probe to this transaction. */
-  final RecentProbes forwardedProbes = new RecentProbes();
 
   private int statementRangeIndex;
   private long writeBytes;
@@ -138,6 +135,18 @@ final class OpenTransaction {
   /** Returns the index of the running statement's first lock in {@link LockOwner#ranges}. */
   int getStatementRangeIndex() {
     return Math.min(statementRangeIndex, owner.ranges.size());
+  }
+
+  /** Adds a guard whose key had {@code value} on this shard at {@code position}. */
+  void addGuard(ByteKey key, byte[] value, long position) {
+    if (guards.putIfAbsent(key, value) == null) {
+      guardSnapshot = Math.min(guardSnapshot, position);
+    }
+  }
+
+  /** Adds a guard that was read on another shard, so that this shard's stored value is unknown. */
+  void addRemoteGuard(Guard guard) {
+    addGuard(new ByteKey(guard.key()), guard.value(), -1);
   }
 
   void addScanLock(byte[] scanKey, byte[] key) {

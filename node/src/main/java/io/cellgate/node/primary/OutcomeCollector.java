@@ -46,12 +46,7 @@ final class OutcomeCollector {
       if (!outcome.isBelow(watermark) || ids.size() == MAX_IDS_PER_ENTRY) {
         break;
       }
-<<<<<<< HEAD
       if (context.state().isSealed(outcome.id())) {
-||||||| 8202c94b
-=======
-      if (context.state().isWithdrawn(outcome.id())) {
->>>>>>> patch
         continue;
       }
       if (!outcome.isCommitted() || checkResolves(outcome, unconfirmedShards)) {

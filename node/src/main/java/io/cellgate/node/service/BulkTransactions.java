@@ -69,8 +69,8 @@ public final class BulkTransactions {
     entries.remove(key);
   }
 
-  /** Rolls back waiting transactions, youngest first, and returns whether there was one. */
-  public boolean abortWaiting(long excessBytes) {
+  /** Rolls back waiting transactions, youngest first, until {@code excessBytes} are free. */
+  public void abortWaiting(long excessBytes) {
     List<Map.Entry<Object, Entry>> waiting =
         entries.entrySet().stream()
             .filter(entry -> entry.getValue().abort() != null)
@@ -83,6 +83,5 @@ public final class BulkTransactions {
       excessBytes -= entry.byteCount();
       requireNonNull(entry.abort()).run();
     }
-    return !waiting.isEmpty();
   }
 }

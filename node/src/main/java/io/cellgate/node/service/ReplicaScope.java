@@ -149,6 +149,19 @@ public final class ReplicaScope implements EventLoop {
         });
   }
 
+  /** Like {@link #executeBlocking(Callable, Consumer)}, with a permit of {@code limit}. */
+  public <T> void executeBlocking(ConcurrencyLimit limit, Callable<T> work, Consumer<T> callback) {
+    acquirePermit(
+        limit,
+        permit ->
+            executeBlocking(
+                work,
+                result -> {
+                  permit.cancel();
+                  callback.accept(result);
+                }));
+  }
+
   /** Like {@link #executeBlocking}, in turn with the other reads of {@code queue}. */
   public <T> void readDisk(
       DiskQueue queue,
