@@ -104,14 +104,8 @@ record ClientRequest(String sql, boolean prepared, List<WireParameter> parameter
    * returning 0.
    */
   private static boolean isMisreadAsParameter(String prefix, String literal) {
-<<<<<<< HEAD
     return (literal.matches(".*'(100:00:00|\\d+\\.\\d+)'")
             && prefix.matches(".*(CAST|HOUR|MINUTE|SECOND)\\("))
-||||||| 8202c94b
-    return (literal.endsWith("'100:00:00'") && prefix.matches(".*(CAST|HOUR)\\("))
-=======
-    return (literal.matches(".*'(100:00:00|\\d+\\.\\d+)'") && prefix.matches(".*(CAST|HOUR)\\("))
->>>>>>> patch
         || (prefix.endsWith("JSON_VALID(") && !literal.matches("'[\\[{\"].*"));
   }
 

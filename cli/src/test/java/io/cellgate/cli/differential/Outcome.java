@@ -52,12 +52,7 @@ record Outcome(
       return new Outcome(
           response.errorCode(),
           response.message(),
-<<<<<<< HEAD
           parameterTypes,
-||||||| 8202c94b
-      return new Outcome(response.errorCode(), response.message(), List.of(), rowCount, List.of());
-=======
->>>>>>> patch
           List.of(),
           rowCount,
           List.of(),
@@ -78,12 +73,7 @@ record Outcome(
     return new Outcome(
         0,
         "",
-<<<<<<< HEAD
         parameterTypes,
-||||||| 8202c94b
-        response.columns().stream().map(column -> describeType(column, kind)).toList(),
-=======
->>>>>>> patch
         response.columns().stream()
             .map(column -> describeType(column, kind) + describeNullability(column))
             .toList(),
@@ -93,7 +83,6 @@ record Outcome(
             ? warningCodes
             : hasTwoUnparsedBytes(response) ? List.of("1292") : List.of(),
         request.prepared() ? List.of() : findExceededColumns(response));
-<<<<<<< HEAD
   }
 
   /** Describes what drivers choose the wire type and the sign of a parameter by. */
@@ -113,16 +102,6 @@ record Outcome(
     return description.matches("VAR_STRING|LONG_BLOB|JSON|DATE|TIME|DATETIME")
         ? "NOT NUMERIC"
         : description;
-||||||| 8202c94b
-        kind == Kind.SINGLE_OPERATION
-                && !request.isConvertedWhenPrepared()
-                && response.warningCount() > 0
-                && !hasNullOperand(request, response)
-                && !hasOnlyTwoByteValues(response)
-            ? readWarningCodes(client)
-            : List.of());
-=======
->>>>>>> patch
   }
 
   boolean isRefused() {
@@ -148,17 +127,9 @@ record Outcome(
     other.rows.forEach(ownRows::remove);
     return errorCode != 0
         ? "error " + errorCode + " " + message
-<<<<<<< HEAD
         : "parameters %s, columns %s, exceeded lengths %s, warnings %s, %d rows, of which these differ: %s"
             .formatted(
                 parameterTypes,
-||||||| 8202c94b
-        : "%s, warnings %s, %d rows, of which these differ: %s"
-            .formatted(columnTypes, warningCodes, rows.size(), ownRows.stream().limit(3).toList());
-=======
-        : "%s, exceeded lengths %s, warnings %s, %d rows, of which these differ: %s"
-            .formatted(
->>>>>>> patch
                 columnTypes,
                 exceededColumns,
                 warningCodes,

@@ -51,7 +51,6 @@ class ValuesIT {
   }
 
   @Test
-<<<<<<< HEAD
   void parameterTypesDoNotDependOnAnotherConnection() throws Exception {
     TestCluster cluster = TestCluster.getShared();
     try (ProtocolClient first = new ProtocolClient(cluster.getPort("a"), cluster.getPassword());
@@ -146,8 +145,10 @@ class ValuesIT {
       assertThat(runStatement(client, statement + "1.9.3")).isEqualTo("error 1235");
       assertThat(runStatement(client, statement + "1.2.3")).isEqualTo("1 warning 1292");
       assertThat(runStatement(client, statement + "1")).isEqualTo("1");
-||||||| 8202c94b
-=======
+    }
+  }
+
+  @Test
   void fourByteCharactersInPreparedUtf8mb3StatementsAreValidOnlyAsBytes() throws Exception {
     try (ProtocolClient client = connectToNewDatabase()) {
       client.requireSuccess("CREATE TABLE t (name VARCHAR(4), content BLOB)");
@@ -164,7 +165,6 @@ class ValuesIT {
       }
       assertThat(runStatement(client, "SELECT DISTINCT HEX(name), HEX(content) FROM t"))
           .isEqualTo("C3A9, F09F9880");
->>>>>>> patch
     }
   }
 
@@ -205,13 +205,7 @@ class ValuesIT {
   /** Runs a statement in the format of values.txt. */
   static String runStatement(ProtocolClient client, String line) {
     boolean showsTypes = line.startsWith("types ");
-<<<<<<< HEAD
     String[] parts = line.replaceFirst("^(types|describe|parameters) ", "").split(" with ", 2);
-||||||| 8202c94b
-    String[] parts = line.replaceFirst("^types ", "").split(" with ", 2);
-=======
-    String[] parts = line.replaceFirst("^(types|describe) ", "").split(" with ", 2);
->>>>>>> patch
     ProtocolClient.Response response =
         parts.length == 1
             ? client.query(parts[0])

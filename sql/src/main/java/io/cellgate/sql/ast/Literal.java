@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 public record Literal(Kind kind, @Nullable Object value) implements Expression {
   public static final Literal NULL = new Literal(Kind.NULL, null);
 
-  
-
   /** The lexical type, which determines the class of {@code value}. */
   public enum Kind {
     NULL,
@@ -42,7 +40,9 @@ public record Literal(Kind kind, @Nullable Object value) implements Expression {
     return new Literal(Kind.STRING, value.getBytes(UTF_8));
   }
 
-  public boolean isTruthKeyword() {return kind == Kind.BOOLEAN;}
+  public boolean isTruthKeyword() {
+    return kind == Kind.BOOLEAN;
+  }
 
   public long getLong() {
     return (Long) requireNonNull(value);

@@ -74,8 +74,6 @@ final class Conversions {
     return result;
   }
 
-  
-
   /** MySQL compares invalid text as a zero date, which cellgate cannot represent. */
   static Object convertForComparison(Call call, Object[] values) {
     if (call.type().kind() == TypeKind.TIME && Temporals.hasDatePart(values[0])) {

@@ -1,59 +1,87 @@
 package io.cellgate.sql.plan;
 
-import java.util.stream.Stream;
-import java.util.BitSet;
 import io.cellgate.sql.expression.Aggregate;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.type.TypeKind;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Follows MySQL where the result of an aggregate depends on how its plan computes it. */
 final class AggregateRules {
   private AggregateRules() {}
 
-/** The arguments whose quotients MySQL's temporary table rounds, unless an index orders the groups. */
-enum Rounding {NONE, NON_CONSTANT, ALL}
+  /**
+   * The arguments whose quotients MySQL's temporary table rounds, unless an index orders the
+   * groups.
+   */
+  enum Rounding {
+    NONE,
+    NON_CONSTANT,
+    ALL
+  }
 
-/** {@code isSorted} is whether an index returns the rows in the order of their groups. */
-static List<Aggregate> adjustAggregates(ShardQuery query, FromClause from, boolean isSorted) {
-if (query.groupKeys().isEmpty()) {
-return query.aggregates().stream().map(aggregate -> isReadFromIndex(aggregate, from) ? aggregate.withIndexOrder() : aggregate).toList();
-}
-return isSorted ? query.aggregates() : roundArguments(query.aggregates(), query.rounding());
-}
+  /** {@code isSorted} is whether an index returns the rows in the order of their groups. */
+  static List<Aggregate> adjustAggregates(ShardQuery query, FromClause from, boolean isSorted) {
+    if (query.groupKeys().isEmpty()) {
+      return query.aggregates().stream()
+          .map(aggregate ->
+              isReadFromIndex(aggregate, from) ? aggregate.withIndexOrder() : aggregate)
+          .toList();
+    }
+    return isSorted ? query.aggregates() : roundArguments(query.aggregates(), query.rounding());
+  }
 
-/**
- * MySQL keeps unordered groups in a temporary table. For DISTINCT, a list aggregate or ROLLUP it sorts the first table if it can,
- * and else a temporary one that omits constants.
- */
-static Rounding findRounding(QueryBlock block) {
-if (block.groupKeys.isEmpty() || SingleRowJoin.hasOnlyConstantTables(block.group)) {return Rounding.NONE;}
-boolean sortsRows = block.rollup != null || block.aggregates.stream().anyMatch(aggregate -> aggregate.distinct() || aggregate.concatenation() != null);
-if (!sortsRows) {return Rounding.ALL;}
-return readsOuterTable(block.groupKeys, block.group) ? Rounding.NON_CONSTANT : Rounding.NONE;
-}
+  /**
+   * MySQL keeps unordered groups in a temporary table. For DISTINCT, a list aggregate or ROLLUP it
+   * sorts the first table if it can, and else a temporary one that omits constants.
+   */
+  static Rounding findRounding(QueryBlock block) {
+    if (block.groupKeys.isEmpty() || SingleRowJoin.hasOnlyConstantTables(block.group)) {
+      return Rounding.NONE;
+    }
+    boolean sortsRows =
+        block.rollup != null
+            || block.aggregates.stream()
+                .anyMatch(aggregate -> aggregate.distinct() || aggregate.concatenation() != null);
+    if (!sortsRows) {
+      return Rounding.ALL;
+    }
+    return readsOuterTable(block.groupKeys, block.group) ? Rounding.NON_CONSTANT : Rounding.NONE;
+  }
 
-static List<Aggregate> roundArguments(List<Aggregate> aggregates, Rounding rounding) {
-return aggregates.stream().map(aggregate -> switch (rounding) {
-case NONE -> aggregate;
-case NON_CONSTANT -> aggregate.argument().isConstant() ? aggregate : aggregate.withRoundedArgument();
-case ALL -> aggregate.withRoundedArgument();
-}).toList();
-}
+  static List<Aggregate> roundArguments(List<Aggregate> aggregates, Rounding rounding) {
+    return aggregates.stream()
+        .map(aggregate ->
+            switch (rounding) {
+              case NONE -> aggregate;
+              case NON_CONSTANT ->
+                  aggregate.argument().isConstant() ? aggregate : aggregate.withRoundedArgument();
+              case ALL -> aggregate.withRoundedArgument();
+            })
+        .toList();
+  }
 
-/** A table whose only row MySQL reads in advance, by a unique key, does not count. */
-private static boolean readsOuterTable(List<BoundExpression> groupKeys, JoinGroup group) {
-BitSet constantSlots = new BitSet();
-BitSet outerSlots = new BitSet();
-for (JoinGroup.JoinedTable joined : group.getJoinedTables()) {
-var keys = new FixedKeys(joined.table(), joined.conditions(), value -> Expressions.findColumnSlots(Stream.of(value)).allMatch(constantSlots::get));
-if (keys.hasUniqueKey()) {constantSlots.or(joined.table().getSlots());}
-else if (joined.isOuter()) {outerSlots.or(joined.table().getSlots());}
-}
-return Expressions.findColumnSlots(groupKeys.stream()).anyMatch(outerSlots::get);
-}
+  /** A table whose only row MySQL reads in advance, by a unique key, does not count. */
+  private static boolean readsOuterTable(List<BoundExpression> groupKeys, JoinGroup group) {
+    BitSet constantSlots = new BitSet();
+    BitSet outerSlots = new BitSet();
+    for (JoinGroup.JoinedTable joined : group.getJoinedTables()) {
+      var keys =
+          new FixedKeys(
+              joined.table(),
+              joined.conditions(),
+              value -> Expressions.findColumnSlots(Stream.of(value)).allMatch(constantSlots::get));
+      if (keys.hasUniqueKey()) {
+        constantSlots.or(joined.table().getSlots());
+      } else if (joined.isOuter()) {
+        outerSlots.or(joined.table().getSlots());
+      }
+    }
+    return Expressions.findColumnSlots(groupKeys.stream()).anyMatch(outerSlots::get);
+  }
 
   /**
    * MySQL takes MIN or MAX of an ENUM from one end of an index, if WHERE does nothing but fix the

@@ -74,7 +74,7 @@ final class BlockPlanner {
   }
 
   PlannedRows planBlock() {
-block.convertLookups(tree.binder.getTimeLookups());
+    block.convertLookups(tree.binder.getTimeLookups());
     ShardJoin wholeJoin =
         bindings == null ? ShardJoin.findWholeJoin(block.group, slots, false) : null;
     PlannedRows rows = block.isGrouped() ? planGroups(wholeJoin) : planRows(wholeJoin);

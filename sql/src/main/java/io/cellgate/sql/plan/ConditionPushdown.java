@@ -25,7 +25,8 @@ final class ConditionPushdown {
     List<BoundExpression> variables =
         conjunct.getOperands().stream().filter(operand -> !operand.isConstant()).toList();
     // A lookup would read malformed text as another number than the condition that stays outside.
-if (isComparison && !IntegerLookups.hasMalformedInteger(conjunct)
+    if (isComparison
+        && !IntegerLookups.hasMalformedInteger(conjunct)
         && variables.size() == 1
         && variables.getFirst() instanceof ColumnSlot column
         && derived.table().containsSlot(column.slot())) {

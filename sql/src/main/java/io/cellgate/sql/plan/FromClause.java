@@ -2,7 +2,6 @@ package io.cellgate.sql.plan;
 
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.TableSource;
-import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Operator;
 import java.util.ArrayList;

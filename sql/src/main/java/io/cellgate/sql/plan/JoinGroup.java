@@ -30,8 +30,8 @@ final class JoinGroup {
   /** Contributes its matching rows, or else one row of NULLs. */
   record Outer(JoinGroup group) implements Member {}
 
-/** A table at any depth, with the filters of the innermost group that has it. */
-record JoinedTable(BoundTable table, List<BoundExpression> conditions, boolean isOuter) {}
+  /** A table at any depth, with the filters of the innermost group that has it. */
+  record JoinedTable(BoundTable table, List<BoundExpression> conditions, boolean isOuter) {}
 
   void addFilter(BoundExpression condition) {
     filters.addAll(Disjunctions.extractConjuncts(condition));
@@ -47,11 +47,17 @@ record JoinedTable(BoundTable table, List<BoundExpression> conditions, boolean i
     return members.stream().flatMap(JoinGroup::getTables).toList();
   }
 
-List<JoinedTable> getJoinedTables() {return getJoinedTables(false).toList();}
+  List<JoinedTable> getJoinedTables() {
+    return getJoinedTables(false).toList();
+  }
 
-private Stream<JoinedTable> getJoinedTables(boolean isOuter) {
-return members.stream().flatMap(member -> member instanceof Outer(JoinGroup nested) ? nested.getJoinedTables(true) : getTables(member).map(table -> new JoinedTable(table, filters, isOuter)));
-}
+  private Stream<JoinedTable> getJoinedTables(boolean isOuter) {
+    return members.stream()
+        .flatMap(member ->
+            member instanceof Outer(JoinGroup nested)
+                ? nested.getJoinedTables(true)
+                : getTables(member).map(table -> new JoinedTable(table, filters, isOuter)));
+  }
 
   BitSet getSlots() {
     BitSet slots = new BitSet();
@@ -98,14 +104,17 @@ return members.stream().flatMap(member -> member instanceof Outer(JoinGroup nest
   }
 
   /** {@code isOuterJoined} is whether this group is the right side of a LEFT JOIN. */
-void convertLookups(TimeLookups timeLookups, boolean isOuterJoined, boolean hasUsualPlan) {
-for (Member member : members) {
-getTables(member).forEach(table -> timeLookups.convertConjuncts(filters, table, isOuterJoined));
-if (member instanceof Stored(BoundTable table)) {
-IntegerLookups.convertConjuncts(filters, table, hasUsualPlan);
-} else if (member instanceof Outer(JoinGroup nested)) {
-nested.convertLookups(timeLookups, true, false);
-}}}
+  void convertLookups(TimeLookups timeLookups, boolean isOuterJoined, boolean hasUsualPlan) {
+    for (Member member : members) {
+      getTables(member)
+          .forEach(table -> timeLookups.convertConjuncts(filters, table, isOuterJoined));
+      if (member instanceof Stored(BoundTable table)) {
+        IntegerLookups.convertConjuncts(filters, table, hasUsualPlan);
+      } else if (member instanceof Outer(JoinGroup nested)) {
+        nested.convertLookups(timeLookups, true, false);
+      }
+    }
+  }
 
   private static Stream<BoundTable> getTables(Member member) {
     return switch (member) {

@@ -40,7 +40,9 @@ final class JoinedModifyPlanner {
     this.where = where;
     this.binder = binder;
     values = new SourceValues(tables, QueryContext.ofStatement(binder, null));
-if (where != null && tables instanceof TableSource.Table) {binder.getTimeLookups().excludeCondition(where);}
+    if (where != null && tables instanceof TableSource.Table) {
+      binder.getTimeLookups().excludeCondition(where);
+    }
   }
 
   static Plan planDelete(Statement.Delete delete, StatementBinder binder) {

@@ -7,7 +7,6 @@ import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.expression.ParameterInference;
-import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.operator.TreeProfile;
 import io.cellgate.sql.type.SqlType;
 import java.util.List;

@@ -1,20 +1,20 @@
 package io.cellgate.sql.plan;
 
-import io.cellgate.sql.ast.Expression.AggregateFunction;
-import java.util.Set;
-import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.Expression.AggregateFunction;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.expression.Aggregate;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.operator.Rollup;
 import io.cellgate.sql.program.SortKey;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeKind;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,8 @@ final class QueryBlock implements BoundQuery {
     AggregateBinder aggregateBinder = selectList.getAggregateBinder();
     boolean hasRollup = select.extensions().rollup();
     List<BoundExpression> keys = select.groupBy().stream().map(selectList::bindGroupKey).toList();
-    groupKeys = hasRollup ? keys : keys.stream().map(QueryBlock::replaceConstantKey).distinct().toList();
+    groupKeys =
+        hasRollup ? keys : keys.stream().map(QueryBlock::replaceConstantKey).distinct().toList();
     BoundExpression boundHaving =
         select.having() == null ? null : selectList.bindHaving(select.having(), groupKeys);
     aggregates = aggregateBinder.getAggregates();
@@ -107,11 +108,15 @@ final class QueryBlock implements BoundQuery {
   }
 
   /**
-   * Applies {@link TimeLookups} and {@link IntegerLookups}, once no further condition can be merged into this block.
-   * With MIN or MAX, MySQL can take the result from an index and check no condition.
+   * Applies {@link TimeLookups} and {@link IntegerLookups}, once no further condition can be merged
+   * into this block. With MIN or MAX, MySQL can take the result from an index and check no
+   * condition.
    */
   void convertLookups(TimeLookups timeLookups) {
-    boolean hasMinOrMax = aggregates.stream().map(Aggregate::function).anyMatch(Set.of(AggregateFunction.MIN, AggregateFunction.MAX)::contains);
+    boolean hasMinOrMax =
+        aggregates.stream()
+            .map(Aggregate::function)
+            .anyMatch(Set.of(AggregateFunction.MIN, AggregateFunction.MAX)::contains);
     group.convertLookups(timeLookups, false, !hasMinOrMax);
   }
 

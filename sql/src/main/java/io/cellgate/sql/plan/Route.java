@@ -45,7 +45,12 @@ public record Route(
   Route withLookup(TableScan firstScan) {
     boolean needsLookup =
         shardKeyValues == null && ShardRouting.findShardKeyValueCount(firstScan) < 0;
-    return new Route(table, path, shardKeyValues, constantCondition, needsLookup ? GlobalRoute.find(firstScan) : null);
+    return new Route(
+        table,
+        path,
+        shardKeyValues,
+        constantCondition,
+        needsLookup ? GlobalRoute.find(firstScan) : null);
   }
 
   public int getShard(@Nullable Object shardKey, int shardCount) {
@@ -65,7 +70,9 @@ public record Route(
     List<KeySpan> commonSpans = new ArrayList<>();
     BitSet commonShards = new BitSet();
     for (@Nullable Object[] parameters : parameterSets) {
-if (isConditionFalse(parameters)) {continue;}
+      if (isConditionFalse(parameters)) {
+        continue;
+      }
       BitSet shards = findShards(parameters, shardCount);
       commonShards.or(shards);
       path.computeSpans(
@@ -95,9 +102,11 @@ if (isConditionFalse(parameters)) {continue;}
   }
 
   /** A condition with a warning or an error does not fold, and is left to the scan. */
-private boolean isConditionFalse(@Nullable Object[] parameters) {
-return constantCondition != null && ConstantFolding.fold(constantCondition, parameters) instanceof Constant constant && !Values.isTrue(constant.value());
-}
+  private boolean isConditionFalse(@Nullable Object[] parameters) {
+    return constantCondition != null
+        && ConstantFolding.fold(constantCondition, parameters) instanceof Constant constant
+        && !Values.isTrue(constant.value());
+  }
 
   private BitSet findShards(@Nullable Object[] parameters, int shardCount) {
     BitSet shards = new BitSet(shardCount);

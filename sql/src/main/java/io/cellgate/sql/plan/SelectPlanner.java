@@ -2,7 +2,6 @@ package io.cellgate.sql.plan;
 
 import io.cellgate.core.shard.Locking;
 import io.cellgate.sql.SqlError;
-import io.cellgate.sql.ast.Expression.AggregateFunction;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
@@ -35,7 +34,7 @@ final class SelectPlanner {
   }
 
   Plan createPlan() {
-block.convertLookups(binder.getTimeLookups());
+    block.convertLookups(binder.getTimeLookups());
     ShardJoin join = findWholeJoin();
     if (join == null) {
       return createTreePlan();

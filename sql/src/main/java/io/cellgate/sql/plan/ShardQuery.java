@@ -16,7 +16,8 @@ record ShardQuery(
     List<BoundExpression> outputs,
     List<BoundExpression> groupKeys,
     List<Aggregate> aggregates,
-    int[] aggregateSlots, AggregateRules.Rounding rounding,
+    int[] aggregateSlots,
+    AggregateRules.Rounding rounding,
     @Nullable BoundExpression having,
     List<SortKey> sortKeys,
     boolean distinct,
@@ -28,7 +29,9 @@ record ShardQuery(
         block.outputs(),
         block.groupKeys,
         block.aggregates,
-        block.aggregateSlots, AggregateRules.findRounding(block), block.having,
+        block.aggregateSlots,
+        AggregateRules.findRounding(block),
+        block.having,
         block.sortKeys,
         block.distinct,
         block.limit,
@@ -39,7 +42,17 @@ record ShardQuery(
   static ShardQuery ofRows(
       List<BoundExpression> columns, List<SortKey> sortKeys, boolean distinct) {
     return new ShardQuery(
-        columns, List.of(), List.of(), new int[0], AggregateRules.Rounding.NONE, null, sortKeys, distinct, null, null, false);
+        columns,
+        List.of(),
+        List.of(),
+        new int[0],
+        AggregateRules.Rounding.NONE,
+        null,
+        sortKeys,
+        distinct,
+        null,
+        null,
+        false);
   }
 
   static ShardQuery ofGroups(List<BoundExpression> columns, QueryBlock block) {
@@ -47,7 +60,9 @@ record ShardQuery(
         columns,
         block.groupKeys,
         block.aggregates,
-        block.aggregateSlots, AggregateRules.findRounding(block), null,
+        block.aggregateSlots,
+        AggregateRules.findRounding(block),
+        null,
         List.of(),
         false,
         null,
@@ -64,7 +79,9 @@ record ShardQuery(
         outputs.stream().map(mapping).toList(),
         groupKeys.stream().map(mapping).toList(),
         aggregates.stream().map(aggregate -> aggregate.mapExpressions(mapping)).toList(),
-        aggregateSlots, rounding, having == null ? null : mapping.apply(having),
+        aggregateSlots,
+        rounding,
+        having == null ? null : mapping.apply(having),
         sortKeys.stream().map(key -> key.mapExpression(mapping)).toList(),
         distinct,
         limit,

@@ -113,9 +113,12 @@ final class ShardQueryPlanner {
     List<TableScan> scans =
         join.scans().stream().map(scan -> scan.withLocking(fragment.findLocking(scan))).toList();
     // Without LIMIT, sql_select_limit or a later operator can end the query early.
-boolean mergesByKey =scans.size() == 1
-&& scans.getFirst().locking() != null
-&& (rowOutput instanceof Aggregation aggregation ? aggregation.firstRowOnly() : projection.sorted())
+    boolean mergesByKey =
+        scans.size() == 1
+            && scans.getFirst().locking() != null
+            && (rowOutput instanceof Aggregation aggregation
+                ? aggregation.firstRowOnly()
+                : projection.sorted())
             && !ShardRouting.isSingleShard(route, scans.getFirst());
     SelectProgram program = new SelectProgram(scans, mergesByKey, rowOutput);
     return new Operation.Query(

@@ -25,7 +25,8 @@ final class ShardRouting {
         table,
         firstScan.path(),
         isRoutedByPath ? null : findShardKeyValues(from),
-        ConstantConditions.findImplied(from, from.getFilters()), null);
+        ConstantConditions.findImplied(from, from.getFilters()),
+        null);
   }
 
   /** Returns whether the statement runs on at most one shard, whatever its parameters are. */

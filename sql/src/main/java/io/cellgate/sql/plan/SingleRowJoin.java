@@ -1,52 +1,69 @@
 package io.cellgate.sql.plan;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.BitSet;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.Operator;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.Stream;
 
 /** Recognizes a join of which MySQL reads every table in advance, by a constant unique key. */
 final class SingleRowJoin {
-/** The columns that a chain of equalities in the filters connects to a constant. */
-private final BitSet fixedSlots = new BitSet();
+  /** The columns that a chain of equalities in the filters connects to a constant. */
+  private final BitSet fixedSlots = new BitSet();
 
-/** The columns of the tables that have a constant unique key. */
-private final BitSet constantSlots = new BitSet();
+  /** The columns of the tables that have a constant unique key. */
+  private final BitSet constantSlots = new BitSet();
 
-private SingleRowJoin() {}
+  private SingleRowJoin() {}
 
-static boolean hasOnlyConstantTables(JoinGroup group) {
-SingleRowJoin join = new SingleRowJoin();
-List<BoundExpression> equalities = selectEqualities(group.filters);
-List<JoinGroup.JoinedTable> remaining = new ArrayList<>(group.getJoinedTables());
-boolean hasChanged = true;
-while (hasChanged) {hasChanged = join.addFixedSlots(equalities) || remaining.removeIf(join::addIfConstant);}
-return remaining.isEmpty();
-}
+  static boolean hasOnlyConstantTables(JoinGroup group) {
+    SingleRowJoin join = new SingleRowJoin();
+    List<BoundExpression> equalities = selectEqualities(group.filters);
+    List<JoinGroup.JoinedTable> remaining = new ArrayList<>(group.getJoinedTables());
+    boolean hasChanged = true;
+    while (hasChanged) {
+      hasChanged = join.addFixedSlots(equalities) || remaining.removeIf(join::addIfConstant);
+    }
+    return remaining.isEmpty();
+  }
 
-private boolean isConstant(BoundExpression expression) {
-return Expressions.findColumnSlots(Stream.of(expression)).allMatch(constantSlots::get)
-|| (expression instanceof ColumnSlot column && fixedSlots.get(column.slot()));}
+  private boolean isConstant(BoundExpression expression) {
+    return Expressions.findColumnSlots(Stream.of(expression)).allMatch(constantSlots::get)
+        || (expression instanceof ColumnSlot column && fixedSlots.get(column.slot()));
+  }
 
-private boolean addFixedSlots(List<BoundExpression> equalities) {int previousCount = fixedSlots.cardinality();
-for (BoundExpression equality : equalities) {for (BoundExpression operand : equality.getOperands()) {if (operand instanceof ColumnSlot column
-&& !fixedSlots.get(column.slot()) && new ColumnPredicates(column.slot(), this::isConstant).findValues(equality) != null) {fixedSlots.set(column.slot());}}}
-return fixedSlots.cardinality() > previousCount;}
+  private boolean addFixedSlots(List<BoundExpression> equalities) {
+    int previousCount = fixedSlots.cardinality();
+    for (BoundExpression equality : equalities) {
+      for (BoundExpression operand : equality.getOperands()) {
+        if (operand instanceof ColumnSlot column
+            && !fixedSlots.get(column.slot())
+            && new ColumnPredicates(column.slot(), this::isConstant).findValues(equality) != null) {
+          fixedSlots.set(column.slot());
+        }
+      }
+    }
+    return fixedSlots.cardinality() > previousCount;
+  }
 
-private boolean addIfConstant(JoinGroup.JoinedTable joined) {
-BitSet extendedSlots = SlotSets.unite(constantSlots, joined.table().getSlots());
-// The right side of a LEFT JOIN depends on every table in its ON.
-boolean isConstant = (!joined.isOuter() || Expressions.findColumnSlots(joined.conditions().stream()).allMatch(extendedSlots::get))
-&& new FixedKeys(joined.table(), selectEqualities(joined.conditions()), this::isConstant).hasUniqueKey();
-if (isConstant) {constantSlots.or(extendedSlots);}
-return isConstant;
-}
+  private boolean addIfConstant(JoinGroup.JoinedTable joined) {
+    BitSet extendedSlots = SlotSets.unite(constantSlots, joined.table().getSlots());
+    // The right side of a LEFT JOIN depends on every table in its ON.
+    boolean isConstant =
+        (!joined.isOuter()
+                || Expressions.findColumnSlots(joined.conditions().stream())
+                    .allMatch(extendedSlots::get))
+            && new FixedKeys(
+                    joined.table(), selectEqualities(joined.conditions()), this::isConstant)
+                .hasUniqueKey();
+    if (isConstant) {
+      constantSlots.or(extendedSlots);
+    }
+    return isConstant;
+  }
 
   /** Omits IS NULL, which several rows of a unique key can satisfy. */
   private static List<BoundExpression> selectEqualities(List<BoundExpression> conjuncts) {

@@ -132,12 +132,14 @@ final class StatementBinder {
 
   BoundExpression bindCondition(Expression node, NameResolver resolver) {
     Binder clauseBinder = createBinder(resolver);
-BoundExpression condition = clauseBinder.bindCondition(node);
-timeLookups.recordCondition(node, condition, clauseBinder);
-return condition;
-}
+    BoundExpression condition = clauseBinder.bindCondition(node);
+    timeLookups.recordCondition(node, condition, clauseBinder);
+    return condition;
+  }
 
-TimeLookups getTimeLookups() {return timeLookups;}
+  TimeLookups getTimeLookups() {
+    return timeLookups;
+  }
 
   /** Binds LIMIT or OFFSET. */
   @Nullable BoundExpression bindRowCount(@Nullable Expression node) {

@@ -1,14 +1,14 @@
 package io.cellgate.sql.plan;
 
 import io.cellgate.sql.ast.Expression;
-import io.cellgate.sql.expression.Operator;
-import java.util.Collections;
-import java.util.Set;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.expression.TimeTextEquality;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -20,15 +20,23 @@ final class TimeLookups {
   private final IdentityHashMap<BoundExpression, TimeTextEquality> equalities =
       new IdentityHashMap<>();
 
-  private final Set<Expression> excludedConditions = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<Expression> excludedConditions =
+      Collections.newSetFromMap(new IdentityHashMap<>());
 
-/** Keeps the text comparisons of {@code syntax}, as the WHERE of a single-table write does. */
-void excludeCondition(Expression syntax) {excludedConditions.add(syntax);}
+  /** Keeps the text comparisons of {@code syntax}, as the WHERE of a single-table write does. */
+  void excludeCondition(Expression syntax) {
+    excludedConditions.add(syntax);
+  }
 
-/** Records the candidates for a lookup in {@code condition}, which {@code binder} bound from {@code syntax}. */
-void recordCondition(Expression syntax, BoundExpression condition, Binder binder) {
-if (excludedConditions.contains(syntax)) {return;}
-for (BoundExpression conjunct : Expressions.flattenOperands(condition, Operator.AND)) {
+  /**
+   * Records the candidates for a lookup in {@code condition}, which {@code binder} bound from
+   * {@code syntax}.
+   */
+  void recordCondition(Expression syntax, BoundExpression condition, Binder binder) {
+    if (excludedConditions.contains(syntax)) {
+      return;
+    }
+    for (BoundExpression conjunct : Expressions.flattenOperands(condition, Operator.AND)) {
       TimeTextEquality equality = binder.findTimeTextEquality(conjunct);
       if (equality != null) {
         equalities.put(conjunct, equality);

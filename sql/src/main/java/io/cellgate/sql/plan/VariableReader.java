@@ -7,7 +7,8 @@ import io.cellgate.sql.expression.BoundExpression;
 @FunctionalInterface
 public interface VariableReader {
   /**
-   * Returns the value of a {@link Expression.SystemVariable}, a {@link Expression.UserVariable} or a call of a named-lock function.
+   * Returns the value of a {@link Expression.SystemVariable}, a {@link Expression.UserVariable} or
+   * a call of a named-lock function.
    */
   BoundExpression bindVariable(Expression variable);
 }
