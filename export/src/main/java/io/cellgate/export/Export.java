@@ -1,5 +1,6 @@
 package io.cellgate.export;
 
+import io.cellgate.export.cut.NamedCutIds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.DatabaseException;
@@ -156,27 +157,10 @@ public final class Export {
     String token = definition.minToken();
     long minPosition = token == null ? 0 : PositionToken.decode(topology.getClusterId(), token);
     directory.claimForNewExport();
-<<<<<<< HEAD
-    // The cut has every write that was acknowledged before this time, and lacks some later ones.
-    Instant startTime = Instant.now();
-    DurableCut cut =
-        new SnapshotRetainer(
-                client,
-                "export to " + directory.getRoot(),
-                options.lease(),
-                options.diskBudgetBytes())
-            .retainSnapshot(minPosition, options.timeout());
-||||||| 8202c94b
-    DurableCut cut =
-        new SnapshotRetainer(
-                client,
-                "export to " + directory.getRoot(),
-                options.lease(),
-                options.diskBudgetBytes())
-            .retainSnapshot(minPosition, options.timeout());
-=======
     DurableCut sinceCut = findNamedCut(definition.sinceCutName());
     DurableCut cut = findNamedCut(definition.cutName());
+    // The cut has every write that was acknowledged before this time, and lacks some later ones.
+    Instant startTime = cut == null ? Instant.now() : NamedCutIds.decodeTime(cut.snapshotId());
     if (cut == null) {
       cut =
           new SnapshotRetainer(
@@ -198,26 +182,11 @@ public final class Export {
         new ExportJob(
             ExportJob.VERSION,
             topology.getClusterId(),
-            Instant.now().toString(),
+            startTime.toString(),
             definition,
             cut,
             sinceCut);
->>>>>>> patch
     try {
-<<<<<<< HEAD
-      ExportJob job =
-          new ExportJob(
-              ExportJob.VERSION, topology.getClusterId(), startTime.toString(), definition, cut);
-||||||| 8202c94b
-      ExportJob job =
-          new ExportJob(
-              ExportJob.VERSION,
-              topology.getClusterId(),
-              Instant.now().toString(),
-              definition,
-              cut);
-=======
->>>>>>> patch
       // A mistyped name must not leave a job that can be neither resumed nor replaced.
       var _ = createPlans(job);
       directory.writeJob(job);
@@ -269,14 +238,8 @@ public final class Export {
         "Exporting at %s, retained on %s replicas as cut %s.%n",
         PositionToken.encode(job.clusterId(), job.cut().position()),
         job.cut().countOriginalHolders(),
-<<<<<<< HEAD
-        HexFormat.of().toHexDigits(snapshotId));
-    progress.println("The export started at " + job.startTime() + ".");
-||||||| 8202c94b
-        HexFormat.of().toHexDigits(snapshotId));
-=======
         Objects.requireNonNullElse(definition.cutName(), HexFormat.of().toHexDigits(snapshotId)));
->>>>>>> patch
+    progress.println("The export started at " + job.startTime() + ".");
     progress.flush();
     // Two threads, so that a slow progress report cannot delay a renewal.
     try (ScheduledExecutorService timer = Executors.newScheduledThreadPool(2)) {
@@ -391,6 +354,9 @@ public final class Export {
     }
     // After the last read, and also for the shards of earlier runs and other workers.
     new RecoveryCheck(client, job.cut()).confirmCut(options.timeout());
+    if (job.sinceCut() != null) {
+      new RecoveryCheck(client, job.sinceCut()).confirmCut(options.timeout());
+    }
     // Worker 0 of the same command may have been refused since this worker started.
     checkResumeOption();
     Manifest manifest = Manifest.create(job, plans, states);

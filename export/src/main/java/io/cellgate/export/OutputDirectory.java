@@ -185,7 +185,6 @@ final class OutputDirectory implements AutoCloseable {
     return openTemporaryFile(getTemporaryFile(shard));
   }
 
-<<<<<<< HEAD
   private OutputStream openTemporaryFile(Path file) throws IOException {
     requireSameDirectory();
     OutputStream output = PrivateFiles.openOutput(file, CREATE_NEW);
@@ -220,12 +219,6 @@ final class OutputDirectory implements AutoCloseable {
 
   void deleteFile(String relativePath) throws IOException {
     requireSameDirectory();
-||||||| 8202c94b
-  void deleteFile(Manifest.DataFile file) throws IOException {
-    Path path = root.resolve(file.path());
-=======
-  void deleteFile(String relativePath) throws IOException {
->>>>>>> patch
     Path path = root.resolve(relativePath);
     if (Files.deleteIfExists(path)) {
       syncPath(requireNonNull(path.getParent()));
@@ -238,32 +231,12 @@ final class OutputDirectory implements AutoCloseable {
 
   /** Gives the shard's temporary file its final name, and returns that relative to the root. */
   String publishFile(String table, int shard, int part, FileFormat format) throws IOException {
-<<<<<<< HEAD
     requireSameDirectory();
     String path = formatFilePath(table, shard, part, format);
     PrivateFiles.createDirectories(root.resolve(encodeDirectoryName(table)));
-||||||| 8202c94b
-    // A table can have any name, such as "../x" or "manifest.json".
-    String directory = URLEncoder.encode(table, UTF_8).replace(".", "%2E").replace("*", "%2A");
-    String path =
-        String.format(
-            Locale.ROOT, "%s/shard-%04d-%05d.%s", directory, shard, part, format.getExtension());
-    PrivateFiles.createDirectories(root.resolve(directory));
-=======
-    String path = formatFilePath(table, shard, part, format);
-    PrivateFiles.createDirectories(requireNonNull(root.resolve(path).getParent()));
->>>>>>> patch
     syncPath(root);
     moveDurably(getTemporaryFile(shard), root.resolve(path));
     return path;
-  }
-
-  /** Returns the final name of a data file, relative to the root. */
-  static String formatFilePath(String table, int shard, int part, FileFormat format) {
-    // A table can have any name, such as "../x" or "manifest.json".
-    String directory = URLEncoder.encode(table, UTF_8).replace(".", "%2E").replace("*", "%2A");
-    return String.format(
-        Locale.ROOT, "%s/shard-%04d-%05d.%s", directory, shard, part, format.getExtension());
   }
 
   @Override
@@ -273,6 +246,7 @@ final class OutputDirectory implements AutoCloseable {
     }
   }
 
+  /** Returns the final name of a data file, relative to the root. */
   static String formatFilePath(String table, int shard, int part, FileFormat format) {
     return String.format(
         Locale.ROOT,

@@ -81,14 +81,8 @@ final class ShardExporter {
         context.directory().deleteFile(completed.file().path());
       }
     }
-<<<<<<< HEAD
     // A crash can leave one more file than the state lists, which a rewrite need not replace.
     if (stored.tableIndex() < context.plans().size()) {
-||||||| 8202c94b
-=======
-    if (stored.version() != upgraded.version() && stored.tableIndex() < context.plans().size()) {
-      // A crash can leave the next file unrecorded, and a repeated table may not reach its name.
->>>>>>> patch
       String table = context.plans().get(stored.tableIndex()).getName();
       int part = stored.getFiles(stored.tableIndex()).size();
       context

@@ -11,11 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-<<<<<<< HEAD
-||||||| 8202c94b
-=======
 import java.util.Map;
->>>>>>> patch
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +80,7 @@ public record DurableCut(
       long snapshotId, List<ReplicaSpec> replicas, Map<ReplicaSpec, Reply.SnapshotList> lists) {
     List<String> holderIds = new ArrayList<>();
     long logIndex = 0;
+    long recoveryEpoch = Long.MAX_VALUE;
     for (ReplicaSpec replica : replicas) {
       Reply.SnapshotList list = lists.get(replica);
       for (RetainedSnapshotStatus cut :
@@ -91,10 +88,11 @@ public record DurableCut(
         if (cut.id() == snapshotId && cut.durable()) {
           holderIds.add(replica.id());
           logIndex = cut.logIndex();
+          recoveryEpoch = Math.min(recoveryEpoch, cut.recoveryEpoch());
         }
       }
     }
-    return holderIds.isEmpty() ? null : new Shard(logIndex, holderIds);
+    return holderIds.isEmpty() ? null : new Shard(logIndex, holderIds, recoveryEpoch);
   }
 
   /** Returns all replicas of {@code shard}, with the likeliest to serve the cut first. */

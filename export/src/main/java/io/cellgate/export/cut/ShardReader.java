@@ -22,12 +22,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-<<<<<<< HEAD
-import java.util.concurrent.atomic.AtomicInteger;
-||||||| 8202c94b
-=======
 import java.util.concurrent.CopyOnWriteArrayList;
->>>>>>> patch
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -59,14 +55,10 @@ public final class ShardReader {
   /** It only grows, as moves add replicas, so every index stays valid. */
   private final List<ReplicaSpec> replicas;
 
-<<<<<<< HEAD
   /** A replica of the policy's site that has just reported that it can serve, or -1. */
   private final AtomicInteger availableLocalIndex = new AtomicInteger(-1);
 
   private long lastProbeNanoTime = System.nanoTime();
-||||||| 8202c94b
-=======
->>>>>>> patch
   private volatile int replicaIndex;
 
   /**
@@ -125,7 +117,6 @@ public final class ShardReader {
     return new PendingPage(work);
   }
 
-<<<<<<< HEAD
   /** Probes in the background, so that an unreachable site delays no page. */
   private void returnToSite() {
     int availableIndex = availableLocalIndex.getAndSet(-1);
@@ -146,22 +137,19 @@ public final class ShardReader {
             .thenAccept(reply -> {
               if (reply instanceof Reply.SnapshotList list
                   && !list.primary()
-                  && list.cuts().stream()
-                      .anyMatch(cut -> cut.id() == snapshotId && cut.durable())) {
+                  && holdsCut(list, snapshotId)
+                  && (sinceCut == null || holdsCut(list, sinceCut.snapshotId()))) {
                 availableLocalIndex.set(replicas.indexOf(replica));
               }
             });
   }
 
-  /** Returns the disk size of {@code range}, or 0 if no holder tells it. Thread-safe. */
-  public long estimateBytes(KeyRange range) {
-||||||| 8202c94b
-  /** Returns the disk size of {@code range}, or 0 if no holder tells it. Thread-safe. */
-  public long estimateBytes(KeyRange range) {
-=======
+  private static boolean holdsCut(Reply.SnapshotList list, long snapshotId) {
+    return list.cuts().stream().anyMatch(cut -> cut.id() == snapshotId && cut.durable());
+  }
+
   /** Returns the disk size of {@code range}, unless no holder tells it. Thread-safe. */
   public OptionalLong estimateBytes(KeyRange range) {
->>>>>>> patch
     for (int offset = 0; offset < replicas.size(); offset++) {
       ReplicaSpec replica = replicas.get((replicaIndex + offset) % replicas.size());
       if (client.call(replica, new Request.MeasureSnapshot(snapshotId, range)).join()

@@ -1,5 +1,6 @@
 package io.cellgate.export.cut;
 
+import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -111,8 +112,11 @@ public final class SnapshotRetainer {
             .mapToObj(shard -> chooseHolders(shard, roles))
             .toList();
     List<ReplicaSpec> nodes = candidates.stream().flatMap(List::stream).toList();
-    long snapshotId = isNamed ? client.getPosition() : new SecureRandom().nextLong();
     Request.ReadOptions options = chooseCut.get();
+    long snapshotId =
+        isNamed
+            ? NamedCutIds.createId(owner, computeCutTime(options, isExact), roles.values())
+            : new SecureRandom().nextLong();
     Map<ReplicaSpec, Reply> replies =
         client.callAll(
             nodes,
@@ -135,6 +139,15 @@ public final class SnapshotRetainer {
       }
       throw e;
     }
+  }
+
+  /** Returns a time before which the cut of {@code options} lacks no acknowledged write. */
+  private Instant computeCutTime(Request.ReadOptions options, boolean isExact) {
+    return Instant.now()
+        .minusNanos(
+            isExact
+                ? Math.max(0, client.getPosition() - options.position())
+                : options.maxStalenessNanos());
   }
 
   private static long findNewestNamedCutId(Reply.@Nullable SnapshotList list) {

@@ -37,17 +37,6 @@ public final class AccessControl {
     }
   }
 
-  /** Returns whether {@code statement} depends on the cached accounts, whose lease has expired. */
-  static boolean needsLeaseRenewal(Statement statement, SessionState state) {
-    return needsLeaseRenewal(state.getUser(), state)
-        && (getRequiredLevel(statement, state.getUser()) != null
-            || statement instanceof SessionStatement.ShowProcessList);
-  }
-
-  static boolean needsLeaseRenewal(String user, SessionState state) {
-    return !user.equals(Account.ROOT_USER) && !state.server.accountLease.isValid();
-  }
-
   /**
    * Returns whether the client's token may cover a change of rights that the cached accounts lack.
    * A permitted read is exempt, since the check would double its cost and involve another shard.

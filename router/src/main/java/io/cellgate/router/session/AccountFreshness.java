@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class AccountFreshness {
   private static final long MAX_AGE_NANOS = SECONDS.toNanos(2);
 
+  /** How long after a change the previous accounts can still authorize a request. */
+  static final long MAX_LAG_NANOS = MAX_AGE_NANOS + Cluster.MAX_STALENESS_NANOS;
+
   /** The periodic refresh is overdue. A request starts another read, and does not wait for it. */
   private static final long REFRESH_AGE_NANOS =
       CatalogRefresher.INTERVAL_NANOS + MILLISECONDS.toNanos(250);

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.mysql.ProtocolError;
 import io.cellgate.sql.ast.AccessLevel;
-import io.cellgate.sql.catalog.Account;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +44,7 @@ public final class ClientGate {
   private volatile long drainStartNanoTime;
   private volatile long stopStartNanoTime;
 
-  /** A copy of {@link #clusterProblem} for the check of each command. */
+  /** Whether {@link #getClusterProblem} was nonempty, for the check of each command. */
   private volatile boolean isUnavailable;
 
   ClientGate(ServerState server) {
@@ -53,22 +52,21 @@ public final class ClientGate {
   }
 
   /**
-   * Closes connections and refuses logins while {@code problem} returns a nonempty string. Call it
-   * once, before the server listens.
+   * Closes connections and refuses logins while {@code problem} returns a nonempty string, as the
+   * gate does while the router is cut off.
    */
   public void watchCluster(Supplier<String> problem) {
     clusterProblem = problem;
-    server.loops.getFirst().loop.execute(this::checkCluster);
   }
 
   /** Returns why the router takes no new client, apart from a drain, or an empty string. */
   public String getProblem() {
-    return isStopping ? "it is stopping" : clusterProblem.get();
+    return isStopping ? "it is stopping" : getClusterProblem();
   }
 
   /** Returns whether existing connections are served, even if new ones are refused. */
   public boolean canServeConnections() {
-    return clusterProblem.get().isEmpty();
+    return getClusterProblem().isEmpty();
   }
 
   /** Returns whether the router is drained or stopping. */
@@ -100,14 +98,17 @@ public final class ClientGate {
     LOGGER.info("Stopping with {} active connections", activeCount);
   }
 
-  /** Returns the error for a login of {@code user}, or null. It precedes the password check. */
-  @Nullable DatabaseException findLoginRefusal(String user) {
-    String problem = clusterProblem.get();
+  /**
+   * Returns the error for a login, or null.
+   *
+   * @param isAdministrator whether the client has the password of a cached administrator account
+   */
+  @Nullable DatabaseException findLoginRefusal(boolean isAdministrator) {
+    String problem = getClusterProblem();
     if (problem.isEmpty() && !isNoticeOver()) {
       return null;
     }
-    Account account = server.findAccount(server.catalogs.getCatalog(), user);
-    if (account != null && account.level() == AccessLevel.ADMIN && !isStopping) {
+    if (isAdministrator && !isStopping) {
       return null;
     }
     server.counters.redirectedClients.increment();
@@ -150,8 +151,16 @@ public final class ClientGate {
             .formatted(server.options.routerId(), problem.isEmpty() ? "it is drained" : problem));
   }
 
-  private void checkCluster() {
+  private String getClusterProblem() {
     String problem = clusterProblem.get();
+    return problem.isEmpty() && server.loops.getFirst().cluster.isCutOff()
+        ? "it reaches no readable replica"
+        : problem;
+  }
+
+  /** Repeats. Pools move to another router only when a connection fails, and not for a refusal. */
+  void checkCluster() {
+    String problem = getClusterProblem();
     if (isUnavailable == problem.isEmpty()) {
       LOGGER.info(problem.isEmpty() ? "Taking clients" : "Taking no clients, because " + problem);
       isUnavailable = !problem.isEmpty();
@@ -164,8 +173,7 @@ public final class ClientGate {
 
   private void evictSessions(LoopState loop) {
     for (Session session : List.copyOf(loop.sessions.values())) {
-      String user = session.getPendingLoginUser();
-      DatabaseException refusal = user == null ? null : findLoginRefusal(user);
+      DatabaseException refusal = session.hasRefusableLogin() ? findLoginRefusal(false) : null;
       if (refusal != null) {
         session.getState().connection.closeWithError(refusal);
       } else if (isEvictable(session.getState())) {

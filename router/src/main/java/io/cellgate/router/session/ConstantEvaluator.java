@@ -2,15 +2,11 @@ package io.cellgate.router.session;
 
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
-<<<<<<< HEAD
+import io.cellgate.sql.ast.LockFunction;
 import io.cellgate.sql.ast.SessionStatement.NamesSetting;
 import io.cellgate.sql.ast.SessionStatement.Setting;
 import io.cellgate.sql.ast.SessionStatement.SystemVariableSetting;
 import io.cellgate.sql.ast.SessionStatement.UserVariableSetting;
-||||||| 8202c94b
-=======
-import io.cellgate.sql.ast.LockFunction;
->>>>>>> patch
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Constant;
@@ -22,16 +18,12 @@ import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.HexadecimalValue;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
-<<<<<<< HEAD
 import io.cellgate.sql.type.TextFormat;
 import io.cellgate.sql.type.TypeFamily;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
-||||||| 8202c94b
-=======
-import java.util.function.Function;
->>>>>>> patch
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the expressions of SET, DO and KILL, which can use variables but no table. */
@@ -40,28 +32,15 @@ public final class ConstantEvaluator implements Scope {
   private final @Nullable ParameterInference inference;
   private final IntFunction<BoundExpression> getParameter;
   private final @Nullable Object[] values;
+  private final Function<Expression, BoundExpression> bindLockCall;
 
-<<<<<<< HEAD
   private ConstantEvaluator(
       SessionState state,
       @Nullable ParameterInference inference,
       IntFunction<BoundExpression> getParameter,
-      @Nullable Object[] values) {
-||||||| 8202c94b
-  public ConstantEvaluator(SessionState state, @Nullable Object[] parameters) {
-=======
-  private final Function<Expression, BoundExpression> bindLockCall;
-
-  public ConstantEvaluator(SessionState state, @Nullable Object[] parameters) {
-    this(state, parameters, call -> new Constant(state.readVariable(call), SqlType.BIGINT));
-  }
-
-  ConstantEvaluator(
-      SessionState state,
-      @Nullable Object[] parameters,
+      @Nullable Object[] values,
       Function<Expression, BoundExpression> bindLockCall) {
     this.bindLockCall = bindLockCall;
->>>>>>> patch
     this.state = state;
     this.inference = inference;
     this.getParameter = getParameter;
@@ -70,11 +49,19 @@ public final class ConstantEvaluator implements Scope {
 
   /** Each of {@code parameters} has the type of its value. */
   ConstantEvaluator(SessionState state, @Nullable Object[] parameters) {
+    this(state, parameters, state::bindVariable);
+  }
+
+  ConstantEvaluator(
+      SessionState state,
+      @Nullable Object[] parameters,
+      Function<Expression, BoundExpression> bindLockCall) {
     this(
         state,
         null,
         index -> Constant.of(ParameterSignature.toValue(parameters[index])),
-        parameters);
+        parameters,
+        bindLockCall);
   }
 
   /**
@@ -84,7 +71,7 @@ public final class ConstantEvaluator implements Scope {
       List<Setting> settings, @Nullable Object[] parameters, SessionState state) {
     ParameterSignature.Binding binding =
         deriveSignature(settings, parameters.length, state).bindValues(parameters);
-    return new ConstantEvaluator(state, null, binding.expressions()::get, binding.values());
+    return new ConstantEvaluator(state, null, binding.expressions()::get, binding.values(), state::bindVariable);
   }
 
   /** A parameter outside the values of {@code settings} is a string. */
@@ -93,7 +80,7 @@ public final class ConstantEvaluator implements Scope {
     ParameterInference inference = new ParameterInference(parameterCount);
     if (parameterCount > 0) {
       Binder binder =
-          new Binder(new ConstantEvaluator(state, inference, inference::getSlot, new Object[0]));
+          new Binder(new ConstantEvaluator(state, inference, inference::getSlot, new Object[0], _ -> new Constant(null, SqlType.BIGINT)));
       settings.stream()
           .flatMap(ConstantEvaluator::getValues)
           .filter(value -> !(value instanceof Expression.Default))
@@ -116,8 +103,11 @@ public final class ConstantEvaluator implements Scope {
   }
 
   public @Nullable Object evaluate(Expression expression) {
-<<<<<<< HEAD
-    return new Binder(this).bind(expression).evaluate(Row.EMPTY, values);
+    return evaluate(expression, Row.EMPTY);
+  }
+
+  @Nullable Object evaluate(Expression expression, Row row) {
+    return new Binder(this).bind(expression).evaluate(row, values);
   }
 
   /** As in MySQL, a user variable holds only an integer, a decimal, a double or a string. */
@@ -136,28 +126,14 @@ public final class ConstantEvaluator implements Scope {
       case null -> Constant.of(null);
       case Object value -> Constant.of(value);
     };
-||||||| 8202c94b
-    return new Binder(this).bind(expression).evaluate(Row.EMPTY, parameters);
-=======
-    return evaluate(expression, Row.EMPTY);
-  }
-
-  @Nullable Object evaluate(Expression expression, Row row) {
-    return new Binder(this).bind(expression).evaluate(row, parameters);
->>>>>>> patch
   }
 
   @Override
-<<<<<<< HEAD
   public @Nullable ParameterInference getParameterInference() {
     return inference;
   }
 
   @Override
-||||||| 8202c94b
-  public @Nullable Constant resolve(Expression node) {
-=======
->>>>>>> patch
   public @Nullable BoundExpression resolve(Expression node) {
     return switch (node) {
       case Expression.Parameter(int index) -> getParameter.apply(index);

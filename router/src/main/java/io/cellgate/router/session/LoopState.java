@@ -21,7 +21,6 @@ import java.util.Map;
 /** What the sessions of one event loop share. Only that loop uses its mutable members. */
 final class LoopState {
   private static final long CLIENT_CHECK_INTERVAL_NANOS = SECONDS.toNanos(5);
-  private static final long CUT_OFF_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   final EventLoop loop;
   final LoopPacer pacer;
@@ -73,14 +72,6 @@ final class LoopState {
         .toList()
         .forEach(Session::disconnect);
     loop.schedule(CLIENT_CHECK_INTERVAL_NANOS, this::checkClients);
-  }
-
-  /** Repeats. Pools move to another router only when a connection fails, and not for a refusal. */
-  void closeSessionsIfCutOff() {
-    if (cluster.isCutOff()) {
-      sessions.values().stream().filter(Session::isEvictable).toList().forEach(Session::disconnect);
-    }
-    loop.schedule(CUT_OFF_CHECK_INTERVAL_NANOS, this::closeSessionsIfCutOff);
   }
 
   void closeSessions() {

@@ -21,12 +21,8 @@ import io.cellgate.sql.execution.Execution;
 import io.cellgate.sql.execution.ExecutionContext;
 import io.cellgate.sql.execution.RowSink;
 import io.cellgate.sql.execution.StatementResult;
-<<<<<<< HEAD
-import io.cellgate.sql.metadata.MetadataQueries;
-||||||| 8202c94b
-=======
 import io.cellgate.sql.expression.MalformedText;
->>>>>>> patch
+import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.type.TypeFamily;
 import java.time.Duration;
@@ -114,7 +110,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
           template =
               StatementTemplate.of(
                   MetadataQueries.rewrite(
-                      statement.getStatement(), catalog, statement.getDatabase(), state.getUser()));
+                      statement.getStatement(), catalog, statement.getDatabase(), state.getUser()), statement.getDatabase());
           startAttempt();
         };
     AutoIncrementStatements counters = new AutoIncrementStatements(state, responder);

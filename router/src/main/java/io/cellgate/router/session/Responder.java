@@ -218,7 +218,6 @@ public final class Responder {
         this::sendError);
   }
 
-<<<<<<< HEAD
   /** Like {@link #continueWith}, for a read that uses no session of the open transaction. */
   <T> Callback<T> continueUnlessAbandoned(Consumer<T> step) {
     Object read = new Object();
@@ -251,12 +250,6 @@ public final class Responder {
     hasBegunResultSet = false;
     isStatementInterrupted = false;
     statementText = null;
-||||||| 8202c94b
-=======
-  /** Runs {@code step} once the router's account lease is valid again, or sends error 9001. */
-  void continueAfterLeaseRenewal(Runnable step) {
-    state.server.accountLease.waitUntilValid(state.loop.loop, continueWith(_ -> step.run()));
->>>>>>> patch
   }
 
   private long finishDiagnostics(long affectedRows) {

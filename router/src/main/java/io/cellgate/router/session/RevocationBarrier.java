@@ -9,16 +9,19 @@ import io.cellgate.sql.catalog.Catalog;
 
 /**
  * Delays the answer to a committed account statement until no router can use the previous accounts:
- * all have confirmed the new catalog, or their {@link AccountLease}s from before it have expired.
+ * all have confirmed the new catalog, or {@link AccountFreshness} refuses every earlier one.
  */
 final class RevocationBarrier {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+
+  /** The rate of another router's clock can differ by 2% in each direction. */
+  private static final long MAX_WAIT_NANOS = AccountFreshness.MAX_LAG_NANOS * 105 / 100;
 
   private final EventLoop loop;
   private final RouterPeers peers;
   private final Catalog catalog;
   private final Runnable onCompletion;
-  private Cancellable leaseExpiry = Cancellable.NONE;
+  private Cancellable timeout = Cancellable.NONE;
   private long pollDelayNanos = POLL_INTERVAL_NANOS;
   private boolean isComplete;
 
@@ -38,7 +41,7 @@ final class RevocationBarrier {
   }
 
   void start() {
-    leaseExpiry = loop.schedule(AccountLease.MAX_REMOTE_DURATION_NANOS, this::complete);
+    timeout = loop.schedule(MAX_WAIT_NANOS, this::complete);
     pollPeers();
   }
 
@@ -61,7 +64,7 @@ final class RevocationBarrier {
   private void complete() {
     if (!isComplete) {
       isComplete = true;
-      leaseExpiry.cancel();
+      timeout.cancel();
       onCompletion.run();
     }
   }

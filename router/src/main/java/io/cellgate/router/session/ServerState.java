@@ -29,7 +29,6 @@ final class ServerState {
   final SqlServerOptions options;
   final List<LoopState> loops;
   final SessionCounters counters;
-  final AccountLease accountLease;
   final ClientGate gate = new ClientGate(this);
   final CatalogCache catalogs = new CatalogCache();
   final AutoIncrementAllocator allocator = new AutoIncrementAllocator(catalogs);
@@ -58,7 +57,6 @@ final class ServerState {
       RouterLinks links,
       Counters processCounters) {
     this.options = options;
-    accountLease = new AccountLease(options.proofClock());
     rootAccount = new Account(Account.ROOT_USER, 0, options.rootPassword(), AccessLevel.ADMIN);
     loops =
         sqlLoops.stream().map(loop -> new LoopState(loop, options.clusterId(), catalogs)).toList();

@@ -11,7 +11,6 @@ import io.cellgate.mysql.ClientCharacterSet;
 import io.cellgate.mysql.CommandHandler;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.PreparedStatement;
-import io.cellgate.mysql.ProtocolError;
 import io.cellgate.mysql.StateChange;
 import io.cellgate.mysql.StatementDescription;
 import io.cellgate.mysql.StatusFlags;
@@ -71,8 +70,8 @@ final class Session implements CommandHandler {
 
   private long commandStartNanoTime;
 
-  /** The user whose password check waits for the cluster. */
-  private @Nullable String pendingLoginUser;
+  /** Whether a password check waits for the cluster, and is not an administrator's. */
+  private boolean hasRefusableLogin;
 
   Session(ServerState server, LoopState loop, MysqlConnection connection) {
     this.server = server;
@@ -91,16 +90,6 @@ final class Session implements CommandHandler {
   @Override
   public void verifyPassword(
       String user, Predicate<PasswordHash> isMatch, Callback<Boolean> callback) {
-    DatabaseException refusal = server.gate.findLoginRefusal(user);
-    if (refusal != null) {
-      callback.onFailure(refusal);
-      return;
-    }
-    pendingLoginUser = user;
-    if (AccessControl.needsLeaseRenewal(user, state)) {
-      responder.continueAfterLeaseRenewal(() -> verifyPassword(user, isMatch, callback));
-      return;
-    }
     Function<Catalog, @Nullable Account> findMatch =
         catalog -> {
           Account account = server.findAccount(catalog, user);
@@ -108,25 +97,20 @@ final class Session implements CommandHandler {
         };
     Consumer<@Nullable Account> respond =
         account -> {
-<<<<<<< HEAD
+          hasRefusableLogin = false;
           verifiedAccount = account;
-||||||| 8202c94b
-          verifiedPrincipal = account == null ? Principal.NONE : new Principal(user, account.id());
-=======
-          pendingLoginUser = null;
-          verifiedPrincipal = account == null ? Principal.NONE : new Principal(user, account.id());
->>>>>>> patch
           server.counters.failedLogins.add(account == null ? 1 : 0);
           callback.onSuccess(account != null);
         };
     Account cached = findMatch.apply(state.getCatalog());
-    if (state.loop.cluster.isCutOff() && (cached == null || cached.level() != AccessLevel.ADMIN)) {
+    boolean isAdministrator = cached != null && cached.level() == AccessLevel.ADMIN;
+    DatabaseException refusal = server.gate.findLoginRefusal(isAdministrator);
+    if (refusal != null) {
       server.counters.failedLogins.add(cached == null ? 1 : 0);
-      connection.closeWithError(
-          ProtocolError.SERVER_SHUTDOWN.toException(
-              "This router reaches no readable replica; connect to another router"));
+      connection.closeWithError(refusal);
       return;
     }
+    hasRefusableLogin = !isAdministrator;
     boolean isRoot = user.equals(Account.ROOT_USER);
     if (!isRoot
         && cached != null
@@ -149,17 +133,11 @@ final class Session implements CommandHandler {
     state.loop.admission.recordLogin();
     Account account = requireNonNull(verifiedAccount);
     try {
-<<<<<<< HEAD
-      state.reset(
+      resetState(
           new Principal(user, account.id()),
           server.defaultSettings.withClientCollation(collationId));
       state.accountChecks.confirmLogin(account);
       limitRestrictedConnections();
-||||||| 8202c94b
-      state.reset(verifiedPrincipal, server.defaultSettings.withClientCollation(collationId));
-=======
-      resetState(verifiedPrincipal, server.defaultSettings.withClientCollation(collationId));
->>>>>>> patch
     } catch (DatabaseException e) {
       responder.sendError(e);
       return;
@@ -189,7 +167,6 @@ final class Session implements CommandHandler {
   }
 
   @Override
-<<<<<<< HEAD
   public long getBudgetOwner() {
     return state.getBudgetOwner();
   }
@@ -202,11 +179,11 @@ final class Session implements CommandHandler {
   @Override
   public void finishCommand() {
     parseMemory.releaseAll();
-||||||| 8202c94b
-=======
+  }
+
+  @Override
   public @Nullable DatabaseException findCommandRefusal(boolean isPing) {
     return server.gate.findCommandRefusal(state, isPing);
->>>>>>> patch
   }
 
   @Override
@@ -336,15 +313,8 @@ final class Session implements CommandHandler {
                 && PeerLiveness.isStalled(connection.getChannel(), stallTimeout)));
   }
 
-  /** A router that is cut off keeps administrators, and snapshots that local replicas may hold. */
-  boolean isEvictable() {
-    return !getPrincipal().equals(Principal.NONE)
-        && !state.hasAccess(AccessLevel.ADMIN)
-        && !transaction.isLongSnapshot();
-  }
-
-  @Nullable String getPendingLoginUser() {
-    return pendingLoginUser;
+  boolean hasRefusableLogin() {
+    return hasRefusableLogin;
   }
 
   SessionState getState() {
@@ -503,10 +473,6 @@ final class Session implements CommandHandler {
   private void authorizeAndDescribe(
       StatementTemplate template, Consumer<StatementDescription> respond) {
     Statement statement = template.getStatement();
-    if (AccessControl.needsLeaseRenewal(statement, state)) {
-      responder.continueAfterLeaseRenewal(() -> describeColumns(template, respond));
-      return;
-    }
     if (AccessControl.needsAccountsAtToken(statement, state)) {
       transaction.catalogChecks.readAccountsAtToken(
           responder.continueUnlessAbandoned(_ -> authorizeAndDescribe(template, respond)));
@@ -518,15 +484,11 @@ final class Session implements CommandHandler {
       respond.accept(template.describeWithoutPlan(state));
       return;
     }
-<<<<<<< HEAD
     transaction.rollbacks.checkPrepare(statement);
-||||||| 8202c94b
-=======
     if (transaction.readCut.needsBinding(statement)) {
-      transaction.readCut.bind(responder.continueWith(_ -> describeColumns(template, respond)));
+      transaction.readCut.bind(responder.continueUnlessAbandoned(_ -> describeColumns(template, respond)));
       return;
     }
->>>>>>> patch
     transaction.catalogChecks.readCatalogToPrepare(
         statement,
         responder.continueUnlessAbandoned(catalog -> planColumns(template, catalog, respond)));

@@ -34,22 +34,7 @@ public record SessionLimits(
           Duration.ofSeconds(600),
           Runtime.getRuntime().maxMemory() / 8);
 
-<<<<<<< HEAD
   private static int computeMaxConnections(long heapBytes) {
     return Math.clamp(heapBytes / HEAP_BYTES_PER_CONNECTION, 1, 20_000);
-||||||| 8202c94b
-=======
-  /** Returns these limits with at most {@code connectionCount} connections. */
-  public SessionLimits limitConnections(long connectionCount) {
-    return new SessionLimits(
-        (int) Math.min(maxConnections, connectionCount),
-        maxPacketBytes,
-        maxPreparedStatements,
-        maxOpenTransactions,
-        maxLongSnapshots,
-        loginTimeout,
-        writeTimeout,
-        sharedMemoryBytes);
->>>>>>> patch
   }
 }

@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.type.SqlType;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.core.runtime.Callback;
@@ -283,33 +284,20 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   }
 
   @Override
-<<<<<<< HEAD
   public BoundExpression bindVariable(Expression variable) {
+    if (variable instanceof Expression.Call) {
+      if (lockCalls == null && !isDescribing) {
+        throw LockCalls.createPositionError();
+      }
+      return new Constant(
+          lockCalls == null || isDescribing ? null : lockCalls.getResult(variable), SqlType.BIGINT);
+    }
     return variable instanceof Expression.UserVariable(String name)
         ? userVariables.bindValue(name)
         : Constant.of(readSystemVariable((Expression.SystemVariable) variable));
   }
 
   private @Nullable Object readSystemVariable(Expression.SystemVariable system) {
-||||||| 8202c94b
-  public @Nullable Object readVariable(Expression variable) {
-    if (variable instanceof Expression.UserVariable(String name)) {
-      return userVariables.getValue(name);
-    }
-    Expression.SystemVariable system = (Expression.SystemVariable) variable;
-=======
-  public @Nullable Object readVariable(Expression variable) {
-    if (variable instanceof Expression.UserVariable(String name)) {
-      return userVariables.getValue(name);
-    }
-    if (variable instanceof Expression.Call) {
-      if (lockCalls == null && !isDescribing) {
-        throw LockCalls.createPositionError();
-      }
-      return lockCalls == null || isDescribing ? null : lockCalls.getResult(variable);
-    }
-    Expression.SystemVariable system = (Expression.SystemVariable) variable;
->>>>>>> patch
     return switch (system.name()) {
       case SystemVariables.POSITION_TOKEN -> getToken();
       case "warning_count" -> diagnostics.getWarningCount();

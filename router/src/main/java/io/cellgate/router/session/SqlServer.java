@@ -51,8 +51,7 @@ public final class SqlServer implements AutoCloseable {
         new CatalogRefresher(
             loops.getFirst().loop(),
             loops.getFirst().cluster(),
-            server.catalogs,
-            server.accountLease);
+            server.catalogs);
     SessionLimits limits = options.limits();
     settings =
         new ServerSettings(
@@ -124,16 +123,11 @@ public final class SqlServer implements AutoCloseable {
     catalogRefresher.start();
     server.kills.startListening();
     server.loops.forEach(loop -> loop.loop.execute(loop::checkClients));
-    server.loops.forEach(loop -> loop.loop.execute(loop::closeSessionsIfCutOff));
+    server.loops.getFirst().loop.execute(server.gate::checkCluster);
     server.loops.getFirst().loop.execute(this::countDescriptors);
     return (InetSocketAddress) channel.localAddress();
   }
 
-<<<<<<< HEAD
-  /** Returns whether {@code user} may read and has {@code password}. Not for an event loop. */
-||||||| 8202c94b
-  /** Returns whether {@code user} may read and has {@code password}, by the cached accounts. */
-=======
   /**
    * Returns whether the cached catalog has reached {@code generation}. Otherwise starts to read the
    * catalog at {@code position}, which has.
@@ -146,32 +140,13 @@ public final class SqlServer implements AutoCloseable {
     return isCached;
   }
 
-  /** Returns whether {@code user} is known to have read rights and {@code password}. */
->>>>>>> patch
+  /** Returns whether {@code user} may read and has {@code password}. Not for an event loop. */
   public boolean verifyReader(String user, String password) {
-<<<<<<< HEAD
     // Only the right password makes the thread wait.
-||||||| 8202c94b
-    Account account = server.findAccount(server.catalogs.getCatalog(), user);
-=======
-    boolean isCurrent = user.equals(Account.ROOT_USER) || server.accountLease.isValid();
-    Account account = server.findAccount(server.catalogs.getCatalog(), user);
->>>>>>> patch
     boolean isAccepted =
-<<<<<<< HEAD
         isCachedReader(user, password)
             && (user.equals(Account.ROOT_USER)
                 || (awaitAccounts(user) && isCachedReader(user, password)));
-||||||| 8202c94b
-        account != null
-            && account.level() != AccessLevel.NONE
-            && account.passwordHash().verifyPassword(password);
-=======
-        isCurrent
-            && account != null
-            && account.level() != AccessLevel.NONE
-            && account.passwordHash().verifyPassword(password);
->>>>>>> patch
     server.counters.failedLogins.add(isAccepted ? 0 : 1);
     return isAccepted;
   }

@@ -3,7 +3,6 @@ package io.cellgate.router.session;
 import io.cellgate.core.auth.PasswordHash;
 import io.netty.handler.ssl.SslContext;
 import java.nio.file.Path;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls null if the server does not offer TLS
  * @param readLog the file that records each read, or null for none
- * @param proofClock the time in nanoseconds on which leases expire; thread-safe
  */
 public record SqlServerOptions(
     long clusterId,
@@ -21,5 +19,4 @@ public record SqlServerOptions(
     boolean requireTls,
     SessionLimits limits,
     @Nullable Path readLog,
-    LongSupplier proofClock,
     RouterPeers peers) {}

@@ -4,13 +4,8 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
-<<<<<<< HEAD
 import io.cellgate.router.cluster.ClusterClient;
-||||||| 8202c94b
-=======
-import io.cellgate.core.shard.NamedCut;
 import io.cellgate.router.variables.AccountDefaults;
->>>>>>> patch
 import io.cellgate.router.variables.VariableAssignment;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
@@ -24,13 +19,9 @@ import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.sql.catalog.DdlExecutor;
-<<<<<<< HEAD
 import io.cellgate.sql.catalog.Names;
-||||||| 8202c94b
-=======
 import io.cellgate.sql.catalog.DdlResult;
 import io.cellgate.sql.expression.MalformedText;
->>>>>>> patch
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.type.Numbers;
@@ -66,18 +57,13 @@ final class StatementDispatcher {
   /** {@code hintToken} is the token in the statement's POSITION_TOKEN hint. */
   void execute(
       StatementTemplate template, @Nullable Object[] parameters, @Nullable String hintToken) {
-<<<<<<< HEAD
-    responder.checkDumpIsIntact();
-||||||| 8202c94b
-=======
     if (!state.namedLocks.checkLeases()) {
       return;
     }
->>>>>>> patch
+    responder.checkDumpIsIntact();
     if (hintToken != null) {
       state.requestPosition(state.decodeToken(hintToken));
     }
-<<<<<<< HEAD
     Statement statement = template.getStatement();
     queries.setWaitedNanos(0);
     if (AccessControl.usesCachedAccounts(statement, state)) {
@@ -108,17 +94,9 @@ final class StatementDispatcher {
   }
 
   private void executeAtToken(StatementTemplate template, @Nullable Object[] parameters) {
-    if (AccessControl.needsAccountsAtToken(template.getStatement(), state)) {
-||||||| 8202c94b
-    if (AccessControl.needsAccountsAtToken(template.getStatement(), state)) {
-=======
-    if (AccessControl.needsLeaseRenewal(template.getStatement(), state)) {
-      responder.continueAfterLeaseRenewal(() -> execute(template, parameters, null));
-    } else if (state.tableLocks.isRenewalDue()
-        && !(template.getStatement() instanceof SessionStatement)) {
+    if (state.tableLocks.isRenewalDue() && !(template.getStatement() instanceof SessionStatement)) {
       state.tableLocks.renew(responder.continueWith(_ -> execute(template, parameters, null)));
     } else if (AccessControl.needsAccountsAtToken(template.getStatement(), state)) {
->>>>>>> patch
       transaction.catalogChecks.readAccountsAtToken(
           responder.continueUnlessAbandoned(_ -> authorizeAndExecute(template, parameters)));
     } else {
@@ -137,50 +115,12 @@ final class StatementDispatcher {
         && (statement instanceof DdlStatement || statement instanceof SessionStatement)) {
       throw MalformedText.createError();
     }
-<<<<<<< HEAD
     if (reportsToken(statement)) {
       state.repeatToken();
     }
-    ValueBudget.runLimited(this::createValueMemory, () -> dispatchStatement(template, parameters));
-  }
-
-  private BudgetReservation createValueMemory() {
-    return state.getResources().createValueMemory(state::getBudgetOwner);
-  }
-
-  private void dispatchStatement(StatementTemplate template, @Nullable Object[] parameters) {
-    switch (template.getStatement()) {
-      case SessionStatement session ->
-          state.getWarnings().runCollecting(() -> executeSessionStatement(session, parameters));
-      case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
-      case Statement query when MetadataQueries.showsNextIds(query, template.getDatabase()) ->
-          queries.runWithNextIds(template, parameters);
-      case ShowStatement show when show.subject() == ShowStatement.Subject.DATABASES ->
-          runInDumpSnapshot(() ->
-              queries.run(
-                  omitsSystemDatabase() ? StatementTemplate.of(SHOW_USER_DATABASES) : template,
-                  parameters));
-      default -> queries.run(template, parameters);
-    }
-||||||| 8202c94b
-    ValueBudget.runLimited(() -> {
-      switch (statement) {
-        case SessionStatement session ->
-            state.getWarnings().runCollecting(() -> executeSessionStatement(session, parameters));
-        case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
-        case Statement query when MetadataQueries.showsNextIds(query, template.getDatabase()) ->
-            new AutoIncrementStatements(state, responder)
-                .rewriteMetadataQuery(
-                    query, template.getDatabase(), select -> queries.run(select, parameters));
-        case ShowStatement show when omitsSystemDatabase(show) ->
-            queries.run(StatementTemplate.of(SHOW_USER_DATABASES), parameters);
-        default -> queries.run(template, parameters);
-      }
-    });
-=======
     if (transaction.readCut.needsBinding(statement)) {
       transaction.readCut.bind(
-          responder.continueWith(_ -> authorizeAndExecute(template, parameters)));
+          responder.continueUnlessAbandoned(_ -> authorizeAndExecute(template, parameters)));
       return;
     }
     if (transaction.needsLongSnapshot()
@@ -188,7 +128,7 @@ final class StatementDispatcher {
         && select.hasTables()
         && select.getLockClauses().isEmpty()
         && !state.connection.isClosed()) {
-      beginLongSnapshot(() -> authorizeAndExecute(template, parameters));
+      beginLongSnapshot(null, () -> authorizeAndExecute(template, parameters));
       return;
     }
     LockCalls lockCalls = LockCalls.find(statement, parameters, state, responder);
@@ -201,31 +141,32 @@ final class StatementDispatcher {
   }
 
   private void runStatement(StatementTemplate template, @Nullable Object[] parameters) {
-    Statement statement = template.getStatement();
-    ValueBudget.runLimited(() -> {
-      switch (statement) {
-        case SessionStatement session ->
-            state.getWarnings().runCollecting(() -> executeSessionStatement(session, parameters));
+    ValueBudget.runLimited(this::createValueMemory, () -> dispatchStatement(template, parameters));
+  }
+
+  private BudgetReservation createValueMemory() {
+    return state.getResources().createValueMemory(state::getBudgetOwner);
+  }
+
+  private void dispatchStatement(StatementTemplate template, @Nullable Object[] parameters) {
+    switch (template.getStatement()) {
+      case SessionStatement session ->
+          state.getWarnings().runCollecting(() -> executeSessionStatement(session, parameters));
         case DdlStatement.SetUserDefault set -> {
           DdlStatement ddl =
               AccountDefaults.normalizeStatement(set, state.getSettings().getVariables());
           commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
         }
-        case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
-        case Statement query when MetadataQueries.showsNextIds(query, template.getDatabase()) ->
-            new AutoIncrementStatements(state, responder)
-                .rewriteMetadataQuery(
-                    query,
-                    template.getDatabase(),
-                    select ->
-                        queries.run(
-                            StatementTemplate.of(select, template.getDatabase()), parameters));
-        case ShowStatement show when omitsSystemDatabase(show) ->
-            queries.run(StatementTemplate.of(SHOW_USER_DATABASES), parameters);
-        default -> queries.run(template, parameters);
-      }
-    });
->>>>>>> patch
+      case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
+      case Statement query when MetadataQueries.showsNextIds(query, template.getDatabase()) ->
+          queries.runWithNextIds(template, parameters);
+      case ShowStatement show when show.subject() == ShowStatement.Subject.DATABASES ->
+          runInDumpSnapshot(() ->
+              queries.run(
+                  omitsSystemDatabase() ? StatementTemplate.of(SHOW_USER_DATABASES) : template,
+                  parameters));
+      default -> queries.run(template, parameters);
+    }
   }
 
   /** Implements KILL QUERY. */
@@ -240,14 +181,8 @@ final class StatementDispatcher {
 
   /** Leaves DDL running, as MySQL does when its client disconnects. */
   void interruptQuery() {
-<<<<<<< HEAD
-    queries.interrupt(ClusterClient.createInterruptedError());
-||||||| 8202c94b
-    queries.interrupt(ClusterError.INTERRUPTED.toException("Query execution was interrupted"));
-=======
     state.namedLocks.interruptAcquisition();
-    queries.interrupt(ClusterError.INTERRUPTED.toException("Query execution was interrupted"));
->>>>>>> patch
+    queries.interrupt(ClusterClient.createInterruptedError());
   }
 
   boolean isRunningWithoutCommit() {
@@ -275,25 +210,7 @@ final class StatementDispatcher {
             throw SqlError.UNKNOWN_DATABASE.toException("Unknown database '" + name + "'");
           }
           state.setDatabase(name);
-<<<<<<< HEAD
           runInDumpSnapshot(responder::sendOk);
-||||||| 8202c94b
-          if (state.connection.isDumpProgram() && !transaction.isOpen()) {
-            // Whatever its options are, a dump reads one snapshot. It begins here, because
-            // mysqldump ignores an error of the SHOW TABLES that follows.
-            transaction.beginLongSnapshot(responder.continueWith(_ -> responder.sendOk()));
-          } else {
-            responder.sendOk();
-          }
-=======
-          if (state.connection.isDumpProgram() && !transaction.isOpen()) {
-            // Whatever its options are, a dump reads one snapshot. It begins here, because
-            // mysqldump ignores an error of the SHOW TABLES that follows.
-            beginLongSnapshot(responder::sendOk);
-          } else {
-            responder.sendOk();
-          }
->>>>>>> patch
         };
     transaction.catalogChecks.readCatalogForDatabase(
         name, responder.continueUnlessAbandoned(select));
@@ -302,14 +219,13 @@ final class StatementDispatcher {
   /** Whatever its options are, a dump reads one snapshot, from its first USE or SHOW DATABASES. */
   private void runInDumpSnapshot(Runnable next) {
     if (state.connection.isDumpProgram() && !transaction.isOpen()) {
-      transaction.beginLongSnapshot(null, responder.continueWith(_ -> next.run()));
+      beginLongSnapshot(null, next);
     } else {
       next.run();
     }
   }
 
   void killConnection(long id, boolean isQueryOnly) {
-<<<<<<< HEAD
     Consumer<KillRequest.Result> respond =
         result -> {
           switch (result) {
@@ -324,35 +240,6 @@ final class StatementDispatcher {
                 throw ClusterError.OUTCOME_UNKNOWN.toException(
                     "Router %s did not answer the KILL of thread %d, whose statement may still commit"
                         .formatted(state.server.connectionIds.findRouterId(id), id));
-||||||| 8202c94b
-    Predicate<Principal> isPermitted = getConnectionFilter();
-    Function<LoopState, List<Boolean>> killOnLoop =
-        loop -> {
-          Session target = id == (int) id ? loop.sessions.get((int) id) : null;
-          return target == null ? List.of() : List.of(target.kill(isPermitted, isQueryOnly));
-        };
-    Consumer<List<Boolean>> respond =
-        results -> {
-          if (results.isEmpty()) {
-            throw SqlError.UNKNOWN_CONNECTION.toException(
-                "Unknown thread id: " + id + "; KILL reaches only this router's connections");
-=======
-    if (AccessControl.needsLeaseRenewal(state.getUser(), state)) {
-      responder.continueAfterLeaseRenewal(() -> killConnection(id, isQueryOnly));
-      return;
-    }
-    Predicate<Principal> isPermitted = getConnectionFilter();
-    Function<LoopState, List<Boolean>> killOnLoop =
-        loop -> {
-          Session target = id == (int) id ? loop.sessions.get((int) id) : null;
-          return target == null ? List.of() : List.of(target.kill(isPermitted, isQueryOnly));
-        };
-    Consumer<List<Boolean>> respond =
-        results -> {
-          if (results.isEmpty()) {
-            throw SqlError.UNKNOWN_CONNECTION.toException(
-                "Unknown thread id: " + id + "; KILL reaches only this router's connections");
->>>>>>> patch
           }
         };
     runWithConnectionRights(rights ->
@@ -412,23 +299,12 @@ final class StatementDispatcher {
     Runnable start =
         () -> {
           if (begin.consistentSnapshot()) {
-<<<<<<< HEAD
-            transaction.beginLongSnapshot(
-                begin.readOnly(), responder.continueWith(_ -> recordLongSnapshotCut()));
-          } else {
-            runAndSendOk(() -> transaction.begin(begin.readOnly()));
-||||||| 8202c94b
-            transaction.beginLongSnapshot(responder.continueWith(_ -> recordLongSnapshotCut()));
-          } else {
-            runAndSendOk(() -> transaction.begin(begin.readOnly()));
-=======
-            beginLongSnapshot(responder::sendOk);
+            beginLongSnapshot(begin.readOnly(), responder::sendOk);
             return;
->>>>>>> patch
           }
           transaction.begin(begin.readOnly());
           if (transaction.needsLongSnapshot()) {
-            beginLongSnapshot(responder::sendOk);
+            beginLongSnapshot(null, responder::sendOk);
           } else {
             responder.sendOk();
           }
@@ -445,12 +321,12 @@ final class StatementDispatcher {
     }
   }
 
-  private void beginLongSnapshot(Runnable next) {
+  private void beginLongSnapshot(@Nullable Boolean isReadOnly, Runnable next) {
     if (transaction.readCut.isSet()) {
       transaction.begin(true);
       next.run();
     } else {
-      transaction.beginLongSnapshot(responder.continueWith(_ -> recordLongSnapshotCut(next)));
+      transaction.beginLongSnapshot(isReadOnly, responder.continueWith(_ -> recordLongSnapshotCut(next)));
     }
   }
 
@@ -485,18 +361,6 @@ final class StatementDispatcher {
   }
 
   private void executeDdl(DdlStatement statement, @Nullable String database) {
-<<<<<<< HEAD
-    DdlExecutor executor =
-        new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs);
-    Consumer<Long> respond =
-        position -> {
-          state.getWarnings().copyFrom(executor.getNotes());
-          state.raisePosition(position);
-||||||| 8202c94b
-    Consumer<Long> respond =
-        position -> {
-          state.raisePosition(position);
-=======
     if (statement instanceof DdlStatement.AnalyzeTables analyze) {
       runningDdl =
           new TableAnalysis(state, responder, rows -> queries.run(rows, new Object[0]))
@@ -507,7 +371,6 @@ final class StatementDispatcher {
         result -> {
           state.raisePosition(result.position());
           state.getWarnings().copyFrom(result.warnings());
->>>>>>> patch
           if (statement instanceof DdlStatement.DropDatabase drop
               && drop.name().equals(state.getDatabase())) {
             state.setDatabase(null);
@@ -515,31 +378,15 @@ final class StatementDispatcher {
           new AutoIncrementStatements(state, responder)
               .completeReset(statement, database, () -> acknowledgeDdl(statement, result));
         };
-<<<<<<< HEAD
-    // A dump file turns the key checks off, and can have the larger tables of an earlier release.
-    boolean checksTableSizes = !state.getSettings().hasKeyChecksOff();
-||||||| 8202c94b
-=======
     DdlStatement resolved =
         statement instanceof DdlStatement.CreateView create
             ? create.withCollation(state.getStatementCollation())
             : statement;
->>>>>>> patch
+    // A dump file turns the key checks off, and can have the larger tables of an earlier release.
+    boolean checksTableSizes = !state.getSettings().hasKeyChecksOff();
     runningDdl =
-<<<<<<< HEAD
-        executor.execute(
-            statement,
-            database,
-            state.getUser(),
-            checksTableSizes,
-            responder.continueWith(respond));
-||||||| 8202c94b
         new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
-            .execute(statement, database, state.getUser(), responder.continueWith(respond));
-=======
-        new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
-            .execute(resolved, database, state.getUser(), responder.continueWith(respond));
->>>>>>> patch
+            .execute(resolved, database, state.getUser(), checksTableSizes, responder.continueWith(respond));
   }
 
   private void acknowledgeDdl(DdlStatement statement, DdlResult result) {
@@ -610,13 +457,6 @@ final class StatementDispatcher {
     }
   }
 
-<<<<<<< HEAD
-  private void showProcessList(
-      ConnectionRights rights, boolean isFull, @Nullable Object[] parameters) {
-||||||| 8202c94b
-  private void showProcessList(boolean isFull, @Nullable Object[] parameters) {
-    Predicate<Principal> isVisible = getConnectionFilter();
-=======
   private void releaseTableLocks(Runnable next) {
     state.tableLocks.release(
         responder.continueWith(position -> {
@@ -625,9 +465,8 @@ final class StatementDispatcher {
         }));
   }
 
-  private void showProcessList(boolean isFull, @Nullable Object[] parameters) {
-    Predicate<Principal> isVisible = getConnectionFilter();
->>>>>>> patch
+  private void showProcessList(
+      ConnectionRights rights, boolean isFull, @Nullable Object[] parameters) {
     Function<LoopState, List<ConnectionStatus>> listOnLoop =
         loop ->
             loop.sessions.values().stream()
@@ -642,9 +481,10 @@ final class StatementDispatcher {
   }
 
   private void showCut(@Nullable Object[] parameters) {
-<<<<<<< HEAD
     long snapshot = transaction.getSnapshotPosition();
-    if (snapshot > 0) {
+    if (transaction.readCut.isSet()) {
+      showCut(transaction.readCut.getCut().getPosition(), parameters);
+    } else if (snapshot > 0) {
       showCut(snapshot, parameters);
     } else {
       transaction.catalogChecks.chooseCut(
@@ -653,22 +493,14 @@ final class StatementDispatcher {
   }
 
   private void showCut(long position, @Nullable Object[] parameters) {
-||||||| 8202c94b
-    long snapshot = transaction.getSnapshotPosition();
-    long position = snapshot > 0 ? snapshot : state.loop.cluster.chooseCut(state.getPosition());
-=======
-    NamedCut named = transaction.readCut.isSet() ? transaction.readCut.getCut() : null;
-    long snapshot = named == null ? transaction.getSnapshotPosition() : named.getPosition();
-    long position = snapshot > 0 ? snapshot : state.loop.cluster.chooseCut(state.getPosition());
->>>>>>> patch
     Consumer<List<Long>> respond =
         logIndexes -> {
           transaction.coverPosition(position);
           queries.run(
               StatusQueries.showCut(position, state.encodeToken(position), logIndexes), parameters);
         };
-    if (named != null) {
-      named.getLogIndexes(responder.continueWith(respond));
+    if (transaction.readCut.isSet()) {
+      transaction.readCut.getCut().getLogIndexes(responder.continueUnlessAbandoned(respond));
     } else if (longSnapshotCut != null && longSnapshotCut.position() == position) {
       respond.accept(longSnapshotCut.logIndexes());
     } else {

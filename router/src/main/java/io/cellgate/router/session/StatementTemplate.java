@@ -9,12 +9,8 @@ import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.TableGuard;
 import io.cellgate.sql.expression.BoundExpression;
-<<<<<<< HEAD
-import io.cellgate.sql.expression.ParameterInference;
-||||||| 8202c94b
-=======
 import io.cellgate.sql.expression.MalformedText;
->>>>>>> patch
+import io.cellgate.sql.expression.ParameterInference;
 import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.metadata.MetadataQueries;
@@ -153,18 +149,21 @@ final class StatementTemplate {
         || (getStatement() instanceof Statement.Explain explain && !explain.analyzes());
   }
 
-<<<<<<< HEAD
   /** Validates and describes the statement by planning it with NULL for every parameter. */
   StatementDescription describeStatement(Catalog catalog, SessionState state) {
     int parameterCount = getParameterCount();
-    ResultColumns columns =
-        bindPlan(catalog, new Object[parameterCount], state).compiled().columns();
-    return new StatementDescription(
-        parameterCount == 0
-            ? ResultColumns.NONE
-            : WireColumns.describeParameters(
-                getSignature(catalog, parameterCount, state).signature()),
-        columns);
+    state.isDescribing = true;
+    try {
+      ResultColumns columns =
+          bindPlan(catalog, new Object[parameterCount], state).compiled().columns();
+      ParameterSignature signature =
+          parameterCount == 0
+              ? new ParameterInference(0).createSignature()
+              : getSignature(catalog, parameterCount, state).signature();
+      return new StatementDescription(describeArguments(signature), columns);
+    } finally {
+      state.isDescribing = false;
+    }
   }
 
   /** Describes a statement that the session or the catalog runs. */
@@ -172,21 +171,12 @@ final class StatementTemplate {
     List<SessionStatement.Setting> settings =
         getStatement() instanceof SessionStatement.SetVariables set ? set.settings() : List.of();
     return new StatementDescription(
-        WireColumns.describeParameters(
-            ConstantEvaluator.deriveSignature(settings, getParameterCount(), state)),
+        describeArguments(ConstantEvaluator.deriveSignature(settings, getParameterCount(), state)),
         ResultColumns.NONE);
-||||||| 8202c94b
-  CompiledPlan getPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {
-    return bindPlan(catalog, parameters, state).compiled();
-=======
-  CompiledPlan getPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {
-    state.isDescribing = true;
-    try {
-      return bindPlan(catalog, parameters, state).compiled();
-    } finally {
-      state.isDescribing = false;
-    }
->>>>>>> patch
+  }
+
+  private ResultColumns describeArguments(ParameterSignature signature) {
+    return WireColumns.describeParameters(signature, parsed.tokenParameterIndex());
   }
 
   BoundPlan bindPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {
@@ -240,7 +230,6 @@ final class StatementTemplate {
         : cached.signature().bindValues(parameters);
   }
 
-<<<<<<< HEAD
   private CachedSignature getSignature(Catalog catalog, int parameterCount, SessionState state) {
     long generation = catalog.getGeneration();
     Collation collation = state.getStatementCollation();
@@ -249,36 +238,9 @@ final class StatementTemplate {
       if (cached.catalogGeneration() == generation && cached.connectionCollation() == collation) {
         return cached;
       }
-||||||| 8202c94b
-  private ParameterSignature getSignature(Catalog catalog, int parameterCount, SessionState state) {
-    CachedSignature cached = cachedSignature;
-    if (cached == null || cached.catalogGeneration() != catalog.getGeneration()) {
-      PlanContext context =
-          createContext(catalog, ParameterSlot.ofValues(new Object[parameterCount]), state);
-      cached =
-          new CachedSignature(
-              Planner.deriveSignature(rewriteStatement(catalog, state), context),
-              catalog.getGeneration());
-      cachedSignature = cached;
-=======
-  private ParameterSignature getSignature(Catalog catalog, int parameterCount, SessionState state) {
-    CachedSignature cached = cachedSignature;
-    if (cached == null || cached.catalogGeneration() != catalog.getGeneration()) {
-      PlanContext context =
-          createContext(
-              catalog,
-              ParameterSlot.ofValues(new Object[parameterCount]),
-              state.getStatementCollation(),
-              state);
-      cached =
-          new CachedSignature(
-              Planner.deriveSignature(rewriteStatement(catalog, state), context),
-              catalog.getGeneration());
-      cachedSignature = cached;
->>>>>>> patch
     }
     PlanContext context =
-        createContext(catalog, ParameterSlot.ofValues(new Object[parameterCount]), state);
+        createContext(catalog, ParameterSlot.ofValues(new Object[parameterCount]), collation, state);
     ParameterInference inference = new ParameterInference(parameterCount);
     Plan plan = Planner.inferParameters(rewriteStatement(catalog, state), context, inference);
     List<TableGuard> guards = plan.tables().stream().map(table -> table.guard()).toList();
@@ -313,24 +275,13 @@ final class StatementTemplate {
   private PlanContext createContext(
       Catalog catalog, List<BoundExpression> parameters, Collation collation, SessionState state) {
     return new PlanContext(
-<<<<<<< HEAD
         catalog,
         database,
         parameters,
         !isNormalized,
-        state.getStatementCollation(),
+        collation,
         state.getSettings().requiresFullGroupBy,
         state);
-||||||| 8202c94b
-        catalog,
-        database,
-        parameters,
-        state.getStatementCollation(),
-        state.getSettings().requiresFullGroupBy,
-        state);
-=======
-        catalog, database, parameters, collation, state.getSettings().requiresFullGroupBy, state);
->>>>>>> patch
   }
 
   private Statement rewriteStatement(Catalog catalog, SessionState state) {

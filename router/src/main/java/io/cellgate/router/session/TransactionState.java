@@ -39,12 +39,8 @@ public final class TransactionState {
   }
 
   final CatalogChecks catalogChecks;
-<<<<<<< HEAD
   final RollbackErrors rollbacks;
-||||||| 8202c94b
-=======
   public final ReadCut readCut;
->>>>>>> patch
 
   private final SessionState state;
   private final Savepoints savepoints;
@@ -62,13 +58,10 @@ public final class TransactionState {
   /** The same object as {@link #session} if that runs on primaries, else null. */
   private @Nullable Transaction transaction;
 
-<<<<<<< HEAD
   /** The last transaction that was closed since the previous response. */
   private @Nullable Transaction closedTransaction;
-||||||| 8202c94b
-=======
+
   private @Nullable RetryState retryState;
->>>>>>> patch
 
   /** The catalog at the cut of the open long snapshot, else null. Later DDL does not affect it. */
   private @Nullable Catalog snapshotCatalog;
@@ -95,12 +88,8 @@ public final class TransactionState {
     this.state = state;
     this.savepoints = new Savepoints(state.connection.getMemoryBudget());
     this.catalogChecks = new CatalogChecks(state);
-<<<<<<< HEAD
     this.rollbacks = new RollbackErrors(state);
-||||||| 8202c94b
-=======
     this.readCut = new ReadCut(state);
->>>>>>> patch
   }
 
   static DatabaseException createReadOnlyError() {
@@ -200,44 +189,15 @@ public final class TransactionState {
   /** Opens a transaction. {@code isReadOnly} is null if the statement names no access mode. */
   void begin(@Nullable Boolean isReadOnly) {
     boolean refusesWrites = isReadOnly == null ? isReadOnly() : isReadOnly;
-<<<<<<< HEAD
     kind =
-        refusesWrites || !state.hasAccess(AccessLevel.READ_WRITE)
+        refusesWrites || readCut.isSet() || !state.hasAccess(AccessLevel.READ_WRITE)
             ? Kind.READ_ONLY
             : Kind.READ_WRITE;
-||||||| 8202c94b
-    if (refusesWrites || !state.hasAccess(AccessLevel.READ_WRITE)) {
-      kind = Kind.READ_ONLY;
-    } else {
-      acquirePermit(state.server.transactionPermits, "open read-write transactions");
-      kind = Kind.READ_WRITE;
-    }
-=======
-    if (refusesWrites || readCut.isSet() || !state.hasAccess(AccessLevel.READ_WRITE)) {
-      kind = Kind.READ_ONLY;
-    } else {
-      acquirePermit(state.server.transactionPermits, "open read-write transactions");
-      kind = Kind.READ_WRITE;
-    }
->>>>>>> patch
     characteristics =
         new TransactionCharacteristics(
             characteristics.getIsolation(state.getSettings()), refusesWrites);
   }
 
-<<<<<<< HEAD
-  boolean isLongSnapshot() {
-    return kind == Kind.LONG_SNAPSHOT;
-  }
-
-  /** {@code isReadOnly} is as in {@link #begin}, and matters only to a chained transaction. */
-  void beginLongSnapshot(@Nullable Boolean isReadOnly, Callback<Long> callback) {
-    acquirePermit(state.server.longSnapshotPermits);
-    begin(isReadOnly);
-||||||| 8202c94b
-  void beginLongSnapshot(Callback<Long> callback) {
-    acquirePermit(state.server.longSnapshotPermits, "long snapshots");
-=======
   /** Returns whether {@code retain_snapshot} makes the open or next transaction a long snapshot. */
   boolean needsLongSnapshot() {
     SessionSettings settings = state.getSettings();
@@ -253,10 +213,10 @@ public final class TransactionState {
         : !settings.isAutocommit && (isReadOnly() || !state.hasAccess(AccessLevel.READ_WRITE));
   }
 
-  void beginLongSnapshot(Callback<Long> callback) {
-
-    acquirePermit(state.server.longSnapshotPermits, "long snapshots");
->>>>>>> patch
+  /** {@code isReadOnly} is as in {@link #begin}, and matters only to a chained transaction. */
+  void beginLongSnapshot(@Nullable Boolean isReadOnly, Callback<Long> callback) {
+    acquirePermit(state.server.longSnapshotPermits);
+    begin(isReadOnly);
     kind = Kind.LONG_SNAPSHOT;
     Catalog cached = state.getCatalog();
     minPosition = Math.max(state.getPosition(), cached.getPosition());
@@ -619,12 +579,8 @@ public final class TransactionState {
   private void closeSession() {
     ShardSession closing = session;
     if (transaction != null) {
-<<<<<<< HEAD
       closedTransaction = transaction;
-||||||| 8202c94b
-=======
       retryState = transaction.getRetryState();
->>>>>>> patch
     }
     session = null;
     transaction = null;

@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.expression.SessionValue;
+import java.util.ArrayList;
 import io.cellgate.mysql.ColumnDefinition;
 import io.cellgate.mysql.FieldType;
 import io.cellgate.mysql.ResultColumns;
@@ -22,9 +24,13 @@ final class WireColumns {
     return columns.stream().map(WireColumns::describeColumn).toList();
   }
 
-  static ResultColumns describeParameters(ParameterSignature signature) {
-    return new ResultColumns(
-        signature.getDescribedTypes().stream().map(WireColumns::describeParameter).toList());
+  /** {@code tokenIndex} is that of the placeholder in a POSITION_TOKEN hint, or -1. */
+  static ResultColumns describeParameters(ParameterSignature signature, int tokenIndex) {
+    List<SqlType> types = new ArrayList<>(signature.getDescribedTypes());
+    if (tokenIndex >= 0) {
+      types.add(tokenIndex, SessionValue.POSITION_TOKEN.getType());
+    }
+    return new ResultColumns(types.stream().map(WireColumns::describeParameter).toList());
   }
 
   private static ColumnDefinition describeParameter(SqlType type) {

@@ -50,33 +50,21 @@ final class TestServer implements AutoCloseable {
 
   /** Starts another router, with its own catalog and plan caches, and returns its port. */
   int startRouter(SessionLimits limits, Path readLog) {
-<<<<<<< HEAD
     return startRouter(limits, readLog, cluster);
   }
 
   int startRouter(SessionLimits limits, Path readLog, ObservedCluster view) {
-||||||| 8202c94b
-=======
-    return startRouter(limits, readLog, null);
+    return startRouter(limits, readLog, view, null);
   }
 
   int startRouter(SessionLimits limits, Path readLog, SslContext tls) {
->>>>>>> patch
+    return startRouter(limits, readLog, cluster, tls);
+  }
+
+  private int startRouter(SessionLimits limits, Path readLog, ObservedCluster view, SslContext tls) {
     NettyEventLoop loop = loops.getLoops().getFirst();
     SqlServerOptions options =
         new SqlServerOptions(
-<<<<<<< HEAD
-            CLUSTER_ID, "router", PasswordHash.compute(PASSWORD), null, false, limits, readLog);
-    Credentials credentials =
-        new Credentials(
-            CLUSTER_ID, "router", Map.of(), new byte[32], null, InjectedLinks.createDisabled());
-    RouterLinks links =
-        new RouterLinks(loop, new NettyNetwork(loop, credentials), List.of("router"));
-    SqlServer router = new SqlServer(options, List.of(new SqlLoop(loop, view)), links, counters);
-||||||| 8202c94b
-            CLUSTER_ID, "router", PasswordHash.compute(PASSWORD), null, false, limits, readLog);
-    SqlServer router = new SqlServer(options, List.of(new SqlLoop(loop, cluster)), counters);
-=======
             CLUSTER_ID,
             "router",
             PasswordHash.compute(PASSWORD),
@@ -84,10 +72,13 @@ final class TestServer implements AutoCloseable {
             tls != null,
             limits,
             readLog,
-            System::nanoTime,
             this::confirmCatalog);
-    SqlServer router = new SqlServer(options, List.of(new SqlLoop(loop, cluster)), counters);
->>>>>>> patch
+    Credentials credentials =
+        new Credentials(
+            CLUSTER_ID, "router", Map.of(), new byte[32], null, InjectedLinks.createDisabled());
+    RouterLinks links =
+        new RouterLinks(loop, new NettyNetwork(loop, credentials), List.of("router"));
+    SqlServer router = new SqlServer(options, List.of(new SqlLoop(loop, view)), links, counters);
     routers.add(router);
     return router
         .listen(
@@ -97,7 +88,6 @@ final class TestServer implements AutoCloseable {
         .getPort();
   }
 
-<<<<<<< HEAD
   SqlServer getFirstRouter() {
     return routers.getFirst();
   }
@@ -108,15 +98,14 @@ final class TestServer implements AutoCloseable {
 
   int getFirstPort() {
     return firstPort;
-||||||| 8202c94b
-=======
+  }
+
   ClientGate getGate() {
     return routers.getFirst().getGate();
   }
 
   private boolean confirmCatalog(long generation, long position) {
     return routers.stream().allMatch(router -> router.requestCatalog(generation, position));
->>>>>>> patch
   }
 
   Connection connect() throws SQLException {
