@@ -131,7 +131,6 @@ class ExportFaultIT {
     Path state = output.resolve(".work/shard-0.json");
     Files.writeString(state, Files.readString(state).replaceFirst("\"version\" : 2,", ""));
     Files.writeString(output.resolve("wide/shard-0000-00000.parquet"), "version 1");
-<<<<<<< HEAD
     // A kill can leave the next file published and not recorded.
     long recordedCount =
         Files.readString(state).lines().filter(line -> line.contains("\"buyers/")).count();
@@ -139,14 +138,6 @@ class ExportFaultIT {
         output.resolve("buyers/shard-0000-00000.parquet"),
         output.resolve("buyers/shard-0000-%05d.parquet".formatted(recordedCount)),
         StandardCopyOption.REPLACE_EXISTING);
-||||||| 8202c94b
-=======
-    // As after a crash between the renaming of a file and the write of the state.
-    int recordedCount = Files.readString(state).split("\"buyers/", -1).length - 1;
-    Files.write(
-        output.resolve("buyers/shard-0000-%05d.parquet".formatted(recordedCount)),
-        Files.readAllBytes(output.resolve("buyers/shard-0000-00000.parquet")));
->>>>>>> patch
     Path keptFile = output.resolve("payments/shard-0000-00000.parquet");
     FileTime keptTime = Files.getLastModifiedTime(keptFile);
 

@@ -91,36 +91,21 @@ class SnapshotHolderIT {
         results.add(startScan(connection));
       }
       Waiting.waitUntil("every scan is retained", () -> countScansInSiteC() == 70);
-<<<<<<< HEAD
-||||||| 8202c94b
-      Waiting.waitUntil("the account has its share", () -> countScansInSiteC() == 48);
-=======
       Queries.execute(root, "UPDATE t SET version = 1");
->>>>>>> patch
       assertThat(cluster.runCommand("cuts", "list").requireSuccess())
           .contains("slow scan of user 'analyst', connection " + connectionId + " in site c");
       assertThat(runExport("1m").requireSuccess()).contains("retained on 3 replicas");
-<<<<<<< HEAD
       assertThat(countScansInSiteC()).isEqualTo(70);
-||||||| 8202c94b
-      assertThat(countScansInSiteC()).isEqualTo(48);
-=======
       Waiting.waitUntil(
           "the update has left the history",
           () ->
               cluster.getStatus().replicas().stream()
                   .allMatch(replica -> replica.state().historyBytes() == 0));
->>>>>>> patch
 
-<<<<<<< HEAD
       connections.add(cluster.connect("c", database));
       startScan(connections.getLast());
       Waiting.waitUntil("another account's scan is retained", () -> countScansInSiteC() == 71);
-||||||| 8202c94b
-      connections.add(cluster.connect("c", database));
-      startScan(connections.getLast());
-      Waiting.waitUntil("another account's scan is retained", () -> countScansInSiteC() == 49);
-=======
+
       for (ResultSet result : List.of(results.getFirst(), results.getLast())) {
         int rowCount = 1;
         for (; result.next(); rowCount++) {
@@ -128,7 +113,6 @@ class SnapshotHolderIT {
         }
         assertThat(rowCount).isEqualTo(2000);
       }
->>>>>>> patch
     } finally {
       for (Connection connection : connections) {
         connection.abort(Runnable::run);
