@@ -38,13 +38,17 @@ final class CommitNotifier {
 
   void onApplied(@Nullable Command command) {
     if (command instanceof Command.Commit commit) {
-      notifyRouter(commit.id(), commit.writeSet());
+      notifyRouter(commit.id());
     } else if (command instanceof Command.Prepare prepare) {
-      notifyRouter(prepare.id(), prepare.writeSet());
+      notifyRouter(prepare.id());
     }
   }
 
-  private void notifyRouter(TransactionId id, Command.WriteSet writeSet) {
+  /**
+   * The outcome has no key hashes, and so stands for every key of the shard. The log lacks the keys
+   * whose values a statement found already stored, which the router's later reads must see too.
+   */
+  private void notifyRouter(TransactionId id) {
     Connection connection = connectionsByClientId.get(id.getClientId());
     Outcome outcome =
         connection == null || !connection.isWritable() ? null : context.state().findOutcome(id);
@@ -53,8 +57,7 @@ final class CommitNotifier {
           connection,
           NodeLink.ONE_WAY,
           context.clock(),
-          new Request.CommitApplied(
-              id, context.spec().shard(), outcome.withKeyHashes(writeSet.computeKeyHashes())));
+          new Request.CommitApplied(id, context.spec().shard(), outcome));
     }
   }
 }

@@ -39,6 +39,11 @@ public record NodeLimits(
    */
   public record KeyLists(int maxChanges, int maxInDoubtKeys, int maxTransactionKeys) {
     public static final KeyLists DEFAULT = new KeyLists(8192, 256, 256);
+
+    /** Returns these limits with at most {@code maxCount} changes. */
+    public KeyLists limitChanges(int maxCount) {
+      return new KeyLists(Math.min(maxChanges, maxCount), maxInDoubtKeys, maxTransactionKeys);
+    }
   }
 
   /**

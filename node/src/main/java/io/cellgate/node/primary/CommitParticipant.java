@@ -506,6 +506,7 @@ final class CommitParticipant {
 
   void onDeposed() {
     deposed = true;
+    state.getDecoder().discardAppendedCommands();
     unresolved.values().forEach(transaction -> transaction.reservation().cancel());
     while (!continuations.isEmpty()) {
       continuations.remove().onDeposed().run();

@@ -2,7 +2,6 @@ package io.cellgate.node.primary;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.topology.Topology;
@@ -54,12 +53,6 @@ public final class PrimaryTerm {
   private final ResolveReports resolveReports;
   private final OutcomeCollector outcomeCollector;
   private final TransferGate transferGate;
-<<<<<<< HEAD
-  private final HistoryLeases historyLeases;
-||||||| 8202c94b
-  private final HistoryLeases historyLeases;
-=======
->>>>>>> patch
   private final DeadlockDetector deadlockDetector;
   private final Map<TransactionKey, OpenTransaction> transactions = new LinkedHashMap<>();
 
@@ -68,14 +61,11 @@ public final class PrimaryTerm {
 
   private long largeResultExpiryNanoTime;
 
-<<<<<<< HEAD
   public PrimaryTerm(
-      NodeContext context, Topology topology, Network network, RequestMemory requestMemory) {
-||||||| 8202c94b
-  public PrimaryTerm(NodeContext context, Topology topology, Network network) {
-=======
-  public PrimaryTerm(NodeContext context, Supplier<Topology> topology, Network network) {
->>>>>>> patch
+      NodeContext context,
+      Supplier<Topology> topology,
+      Network network,
+      RequestMemory requestMemory) {
     this.context = context;
     this.requestMemory = requestMemory;
     this.largeResultExpiryNanoTime = context.loop().nanoTime();
@@ -84,12 +74,6 @@ public final class PrimaryTerm {
     this.smallAdmission = new WriteAdmission(context, commits, /* isBulk= */ false);
     this.bulkAdmission = new WriteAdmission(context, commits, /* isBulk= */ true);
     this.recovery = new InDoubtRecovery(context, topology, network, commits);
-<<<<<<< HEAD
-    this.historyLeases = new HistoryLeases(context.loop());
-||||||| 8202c94b
-    this.historyLeases = new HistoryLeases(context.loop());
-=======
->>>>>>> patch
     this.deadlockDetector = new DeadlockDetector(context, this);
     this.resolveReports = new ResolveReports(context, topology, network);
     this.outcomeCollector =
@@ -104,15 +88,6 @@ public final class PrimaryTerm {
           new DirectPrepare(context, this, requestMemory, call, prepare).runPagesFrom(0);
       case Request.Commit commit -> commit(call, commit);
       case Request.Resolve resolve -> commits.resolveForRouter(resolve);
-<<<<<<< HEAD
-||||||| 8202c94b
-      case Request.Resolve resolve -> commits.resolve(resolve.commitId(), resolve.commitPosition());
-=======
-      case Request.WithdrawVote(TransactionId id) -> {
-        commits.withdrawVote(id);
-        commits.queryStatus(call, new Request.GetTransactionStatus(id, true));
-      }
->>>>>>> patch
       case Request.GetTransactionStatus queryStatus -> commits.queryStatus(call, queryStatus);
       case Request.SealVote(TransactionId id) -> {
         commits.sealVote(id);
@@ -145,14 +120,7 @@ public final class PrimaryTerm {
       }
       case Request.DeadlockProbe probe -> {
         OpenTransaction holder = findTransaction(call, probe.holder());
-<<<<<<< HEAD
         if (holder != null && holder.running != null) {
-||||||| 8202c94b
-        if (holder != null && holder.running != null) {
-          holder.running.sendProbe(probe.initiator(), probe.hopCount());
-=======
-        if (holder != null) {
->>>>>>> patch
           deadlockDetector.followEdges(holder, probe);
         }
       }
@@ -202,14 +170,11 @@ public final class PrimaryTerm {
     OpenTransaction transaction = findTransaction(call, request.owner());
     if (transaction != null) {
       transaction.discardWritesFrom(request.firstDiscardedBatch());
-      request
-          .guards()
-          .forEach(
-              guard -> transaction.guards.putIfAbsent(new ByteKey(guard.key()), guard.value()));
+      request.guards().forEach(transaction::addRemoteGuard);
       commit(call, transaction, request.commitId(), request.participants(), new byte[0]);
     } else if (commits.hasRecord(request.commitId())) {
       commits.replyWithOutcome(call, request.commitId());
-    } else {
+    } else if (!commits.tryDeferUntilEncoded(request.commitId(), () -> commit(call, request))) {
       failAsLost(call, request.owner());
     }
   }
@@ -327,66 +292,22 @@ public final class PrimaryTerm {
             .thenComparing(transaction -> transaction.owner.id));
     while (excessBytes > 0 && !bySize.isEmpty()) {
       OpenTransaction largest = bySize.removeLast();
-<<<<<<< HEAD
       excessBytes -= largest.getRetainedBytes();
       excessBytes -= transactions.size() > UNCHARGED_TRANSACTIONS ? EMPTY_TRANSACTION_BYTES : 0;
-      abort(
-          largest,
-          new Reply.Failed(
-              ClusterError.OVERLOADED,
-              "Rolled back: open transactions exceed the memory of shard "
-                  + context.spec().shard()));
-||||||| 8202c94b
-      excessBytes -= largest.getMemoryBytes();
-      abort(
-          largest,
-          new Reply.Failed(
-              ClusterError.OVERLOADED,
-              "Rolled back: open transactions exceed the memory of shard "
-                  + context.spec().shard()));
-=======
-      excessBytes -= largest.getMemoryBytes();
       abortForMemory(largest);
->>>>>>> patch
     }
   }
 
-<<<<<<< HEAD
-  /**
-   * Returns the lowest snapshot of an open transaction that is at or above {@code lowestPosition}.
-   */
-  public long findOldestSnapshot(long lowestPosition) {
-    return LongStream.concat(
-            transactions.values().stream().mapToLong(transaction -> transaction.snapshot),
-            // A lease also stands for the younger snapshots of its router, so it is never too old.
-            historyLeases.getSnapshots().map(snapshot -> Math.max(snapshot, lowestPosition)))
-        .filter(snapshot -> snapshot >= lowestPosition)
-        .min()
-        .orElse(Long.MAX_VALUE);
-||||||| 8202c94b
-  /**
-   * Returns the lowest snapshot of an open transaction that is at or above {@code lowestPosition}.
-   */
-  public long findOldestSnapshot(long lowestPosition) {
-    return LongStream.concat(
-            transactions.values().stream().mapToLong(transaction -> transaction.snapshot),
-            historyLeases.getSnapshots())
-        .filter(snapshot -> snapshot >= lowestPosition)
-        .min()
-        .orElse(Long.MAX_VALUE);
-=======
   void abortForMemory(OpenTransaction transaction) {
     abort(
         transaction,
         new Reply.Failed(
             ClusterError.OVERLOADED,
-            "Rolled back: open transactions exceed the memory of the node of shard "
-                + context.spec().shard()));
+            "Rolled back: open transactions exceed the memory of shard " + context.spec().shard()));
   }
 
   public LongStream getOpenSnapshots() {
     return transactions.values().stream().mapToLong(transaction -> transaction.snapshot);
->>>>>>> patch
   }
 
   public int getOpenTransactionCount() {
@@ -450,17 +371,6 @@ public final class PrimaryTerm {
 
   CommitParticipant getCommits() {
     return commits;
-  }
-
-  DeadlockDetector getDeadlockDetector() {
-    return deadlockDetector;
-  }
-
-  /** Returns the open transaction of {@code owner}, or null if it has prepared or ended. */
-  @Nullable OpenTransaction findTransaction(LockOwner owner) {
-    return owner.connection == null
-        ? null
-        : transactions.get(new TransactionKey(owner.connection, owner.id));
   }
 
   private void abortAll(Predicate<OpenTransaction> filter, Reply reply) {

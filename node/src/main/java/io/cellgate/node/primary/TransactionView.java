@@ -81,21 +81,11 @@ final class TransactionView implements ShardView {
   /** Keeps the guards too, which the commit of these writes depends on. */
   void keepWrites(int batch) {
     writes.addToTransaction(batch);
-<<<<<<< HEAD
     keepGuards();
   }
 
   void keepGuards() {
-    guards.forEach(transaction.guards::putIfAbsent);
-||||||| 8202c94b
-    guards.forEach(transaction.guards::putIfAbsent);
-=======
-    guards.forEach((key, value) -> {
-      if (transaction.guards.putIfAbsent(key, value) == null) {
-        transaction.guardSnapshot = Math.min(transaction.guardSnapshot, snapshot);
-      }
-    });
->>>>>>> patch
+    guards.forEach((key, value) -> transaction.addGuard(key, value, snapshot));
   }
 
   @Override

@@ -23,18 +23,12 @@ final class ChangeLists {
    *     abandoned, so its list is incomplete
    */
   static Reply.Changes listChanges(
-<<<<<<< HEAD
       ShardState state,
       NodeLimits.KeyLists limits,
       long knownPosition,
       long startFloor,
       long freshnessFloor,
       long recoveryEpoch) {
-||||||| 8202c94b
-      ShardState state, long knownPosition, long freshnessFloor, long recoveryEpoch) {
-=======
-      ShardState state, long knownPosition, int maxCount, long freshnessFloor, long recoveryEpoch) {
->>>>>>> patch
     long end = state.getClosedPosition();
     List<KeyChange> inDoubt = new ArrayList<>();
     for (ShardState.Prepared prepared : state.getPrepared()) {
@@ -47,21 +41,9 @@ final class ChangeLists {
       writes.forEach(write -> inDoubt.add(createChange(write, position)));
     }
     List<Version> versions =
-<<<<<<< HEAD
         state.getVersions().findVersionsAbove(knownPosition, limits.maxChanges());
     if (versions == null || knownPosition < Math.max(startFloor, state.getLastSealPosition())) {
       return new Reply.Changes(false, end, freshnessFloor, recoveryEpoch, List.of(), inDoubt);
-||||||| 8202c94b
-        state.getVersions().findVersionsAbove(knownPosition, MAX_LISTED_CHANGES);
-    if (versions == null) {
-      return new Reply.Changes(end, end, freshnessFloor, recoveryEpoch, List.of(), inDoubt);
-=======
-        state
-            .getVersions()
-            .findVersionsAbove(knownPosition, Math.min(maxCount, MAX_LISTED_CHANGES));
-    if (versions == null || knownPosition < state.getLastWithdrawalPosition()) {
-      return new Reply.Changes(end, end, freshnessFloor, recoveryEpoch, List.of(), inDoubt);
->>>>>>> patch
     }
     List<KeyChange> changes = new ArrayList<>(versions.size());
     for (Version version : versions) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers {@link Request.GetChanges} for all running replicas of a node. */
 public final class ChangeService {
-  /** Bounds a reply's size. A shard whose changes do not fit gets an empty range. */
+  /** Bounds a reply's size. A shard whose changes do not fit gets an incomplete list. */
   private static final int MAX_CHANGES_PER_REPLY = 32_768;
 
   private final EventLoop loop;
@@ -39,7 +39,9 @@ public final class ChangeService {
     List<Reply.Changes> shards = new ArrayList<>(request.cursors().size());
     for (Request.GetChanges.Cursor cursor : request.cursors()) {
       ReadService reads =
-          cursor.shard() < readsByShard.length ? readsByShard[cursor.shard()] : null;
+          cursor.shard() >= 0 && cursor.shard() < readsByShard.length
+              ? readsByShard[cursor.shard()]
+              : null;
       Reply.Changes changes =
           reads == null
               ? Reply.Changes.UNAVAILABLE

@@ -53,15 +53,9 @@ final class HolderMonitor {
     long elapsedNanos = context.loop().nanoTime() - roundStartNanoTime;
     Map<ReplicaSpec, Reply> current = replies;
     if (current == null) {
-<<<<<<< HEAD
-      if (elapsedNanos >= ROUND_INTERVAL_NANOS && needsPeers()) {
-||||||| 8202c94b
-      if (elapsedNanos >= ROUND_INTERVAL_NANOS && !cuts.getReplicatedCuts().isEmpty()) {
-=======
       List<RetainedSnapshot> monitored = cuts.getMonitoredCuts();
       if (!monitored.isEmpty()
           && elapsedNanos >= RetainedSnapshot.getCheckIntervalNanos(monitored)) {
->>>>>>> patch
         startRound();
       }
     } else if (hasAllReplies(current) || elapsedNanos >= ROUND_TIMEOUT_NANOS) {
@@ -78,11 +72,6 @@ final class HolderMonitor {
     }
   }
 
-<<<<<<< HEAD
-  boolean needsPeers() {
-    return !cuts.getReplicatedCuts().isEmpty() || !cuts.getUnrenewedExportCuts().isEmpty();
-||||||| 8202c94b
-=======
   private boolean hasAllReplies(Map<ReplicaSpec, Reply> current) {
     return current.size() == replicas.size() - (replicas.contains(context.spec()) ? 1 : 0);
   }
@@ -90,7 +79,6 @@ final class HolderMonitor {
   private boolean hasMajorityOfLists(Map<ReplicaSpec, Reply> current) {
     return replicas.stream().map(current::get).filter(Reply.SnapshotList.class::isInstance).count()
         > replicas.size() / 2;
->>>>>>> patch
   }
 
   private void startRound() {
@@ -101,12 +89,6 @@ final class HolderMonitor {
     for (ReplicaSpec replica : replicas) {
       if (!replica.equals(context.spec())) {
         links.callPeer(
-<<<<<<< HEAD
-            replica.id(), new Request.ListSnapshots(), reply -> current.put(replica, reply));
-        cuts.getUnrenewedExportCuts().forEach(cut -> checkRelease(cut, replica));
-||||||| 8202c94b
-            replica.id(), new Request.ListSnapshots(), reply -> current.put(replica, reply));
-=======
             replica.id(),
             new Request.ListSnapshots(),
             reply -> {
@@ -115,7 +97,7 @@ final class HolderMonitor {
                 cuts.reconcileNamedCuts(list);
               }
             });
->>>>>>> patch
+        cuts.getUnrenewedExportCuts().forEach(cut -> checkRelease(cut, replica));
       }
     }
   }

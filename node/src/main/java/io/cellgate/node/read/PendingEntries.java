@@ -66,9 +66,14 @@ final class PendingEntries {
 
       @Override
       public Cursor scan(KeyRange range, boolean descending) {
-        throw new Suspension.OnIntent(ANY_WRITE);
+        throw createSuspension();
       }
     };
+  }
+
+  /** Returns the suspension of a read that a write to any key could affect. */
+  static Suspension createSuspension() {
+    return new Suspension.OnIntent(ANY_WRITE);
   }
 
   private boolean tryAdd(LogEntry entry) {

@@ -10,12 +10,8 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
-<<<<<<< HEAD
 import io.cellgate.node.service.RequestMemory;
-||||||| 8202c94b
-=======
 import io.cellgate.node.service.RowLoader;
->>>>>>> patch
 import io.cellgate.node.state.FreshnessProofs;
 import io.cellgate.node.state.Intent;
 import io.cellgate.node.state.ShardState;
@@ -38,15 +34,9 @@ import org.jspecify.annotations.Nullable;
  * Serves requests pinned to a cut. Whatever a router believes, a replica answers at cut C only if
  *
  * <ol>
-<<<<<<< HEAD
- *   <li>C is at most its closed position, and within its history;
- *   <li>if it started unverified, C is not below its process's start, for rows and snapshots;
-||||||| 8202c94b
- *   <li>C is at most its closed position, and within its history;
-=======
  *   <li>C is within its history, and either at most its closed position, or above it only by {@link
  *       PendingEntries} that write no key that the program reads;
->>>>>>> patch
+ *   <li>if it started unverified, C is not below its process's start, for rows and snapshots;
  *   <li>it holds a young enough freshness proof whose floor is at most C;
  *   <li>no key that the program reads has a PREPARE at or below C whose outcome it does not know;
  *   <li>if more pages follow, which are not checked again, nothing is in doubt at or below the
@@ -191,14 +181,8 @@ public final class ReadService {
       refuseRead(read, "has not proved within 5 s that it is current");
       return;
     }
-<<<<<<< HEAD
     long startFloor = getStartFloor(read.request);
-    long requiredPosition = findRequiredPosition(read);
-||||||| 8202c94b
-    long requiredPosition = findRequiredPosition(read);
-=======
     long requiredPosition = findRequiredPosition(read.request.options(), read.arrivalNanoTime);
->>>>>>> patch
     long awaitedPosition = getBlockingPosition(read.request.options());
     boolean isClosed = awaitedPosition <= state.getClosedPosition();
     PendingEntries pending =
@@ -254,7 +238,7 @@ public final class ReadService {
       read.call.reply(RowLoader.createRefusal(context));
       return;
     }
-    boolean isPointRead = work.continuation() == null && read.loader.isSingleKeyLoad(miss);
+    boolean isPointRead = read.loader.isSingleKeyLoad(List.of(work), miss);
     read.loader.load(
         List.of(work),
         miss,
@@ -309,43 +293,35 @@ public final class ReadService {
     return proofFloor == FreshnessProofs.NO_PROOF ? proofFloor : Math.max(proofFloor, historyFloor);
   }
 
-<<<<<<< HEAD
   private long getStartFloor(Request.AtCut request) {
     boolean readsRows =
         request instanceof Request.Read || request instanceof Request.RetainSnapshot;
     return readsRows ? context.getStartFloor() : 0;
   }
 
-  private void executeRequest(Call call, Request.AtCut request, long floor) {
-||||||| 8202c94b
-  private void executeRequest(Call call, Request.AtCut request, long floor) {
-=======
   private void executeRequest(
       Call call,
       Request.AtCut request,
       long floor,
       @Nullable RowLoader loader,
       @Nullable PendingEntries pending) {
->>>>>>> patch
     long position = request.options().position();
     switch (request) {
       case Request.Read read -> {
         CutReader reader = new CutReader(state, position, read.options().uncertaintyLimit());
-<<<<<<< HEAD
-        Reply reply = runProgram(read.work(), reader);
-        if (read.options().uncertaintyLimit() > 0
-            && reply instanceof Reply.Rows rows
-            && rows.page().continuation() != null) {
+        Reply reply =
+            runProgram(read.work(), pending == null ? reader : pending.guardReader(reader), loader);
+        boolean hasMorePages =
+            reply instanceof Reply.Rows rows && rows.page().continuation() != null;
+        if (hasMorePages && pending != null) {
+          // The checks below cover all keys, and see only applied entries.
+          throw PendingEntries.createSuspension();
+        }
+        if (hasMorePages && read.options().uncertaintyLimit() > 0) {
           // Later pages can come from a retained snapshot, which has no versions to check.
           requireResolvedThrough(read.options().uncertaintyLimit());
           reader.checkAllKeys();
         }
-||||||| 8202c94b
-        Reply reply = runProgram(read.work(), reader);
-=======
-        Reply reply =
-            runProgram(read.work(), pending == null ? reader : pending.guardReader(reader), loader);
->>>>>>> patch
         if (reader.getRequiredPosition() > position) {
           reply = new Reply.TooOld(reader.getRequiredPosition());
         } else if (reply instanceof Reply.Rows rows && rows.page().continuation() == null) {
@@ -359,22 +335,6 @@ public final class ReadService {
         }
         sendRows(call, reply);
       }
-<<<<<<< HEAD
-      case Request.GetChanges changes ->
-          call.reply(
-              ChangeLists.listChanges(
-                  state,
-                  context.limits().keyLists(),
-                  changes.knownPosition(),
-                  context.getStartFloor(),
-                  floor,
-                  getRecoveryEpoch()));
-||||||| 8202c94b
-      case Request.GetChanges changes ->
-          call.reply(
-              ChangeLists.listChanges(state, changes.knownPosition(), floor, getRecoveryEpoch()));
-=======
->>>>>>> patch
       case Request.GetOutcome lookup ->
           call.reply(
               Objects.requireNonNullElse(
@@ -398,7 +358,13 @@ public final class ReadService {
             : FreshnessProofs.NO_PROOF;
     return floor == FreshnessProofs.NO_PROOF
         ? Reply.Changes.UNAVAILABLE
-        : ChangeLists.listChanges(state, knownPosition, maxCount, floor, getRecoveryEpoch());
+        : ChangeLists.listChanges(
+            state,
+            context.limits().keyLists().limitChanges(maxCount),
+            knownPosition,
+            context.getStartFloor(),
+            floor,
+            getRecoveryEpoch());
   }
 
   private long getRecoveryEpoch() {
@@ -431,6 +397,9 @@ public final class ReadService {
         || waitingMemory.getUsedBytes() >= waitingMemory.getLimitBytes(1)) {
       queue.refuse(read.call);
       return false;
+    }
+    if (read.loader != null) {
+      read.loader.discardRows();
     }
     readsWaited.increment();
     read.awaitedPosition = awaitedPosition;

@@ -11,14 +11,10 @@ import io.cellgate.node.state.ShardState;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
-<<<<<<< HEAD
 import io.cellgate.storage.EngineCorruptedException;
-import io.cellgate.storage.Write;
-||||||| 8202c94b
-=======
 import io.cellgate.storage.HistoryView;
 import io.cellgate.storage.SnapshotView;
->>>>>>> patch
+import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
@@ -40,17 +36,12 @@ final class RetainedSnapshot {
   /** The keys that are equal on all holders. The node's own keys follow them. */
   static final KeyRange DATA_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xFF});
 
-<<<<<<< HEAD
   private static final Logger LOGGER = LoggerFactory.getLogger(RetainedSnapshot.class);
 
   /** Version 3 added {@link MetadataKey#CHECKPOINT_END}, and 4 the {@link #recoveryEpoch}. */
   private static final int FORMAT_VERSION = 4;
-||||||| 8202c94b
-  private static final int FORMAT_VERSION = 2;
-=======
-  private static final int FORMAT_VERSION = 2;
+
   private static final long MIN_CLOCK_MARGIN_NANOS = SECONDS.toNanos(60);
->>>>>>> patch
 
   final RetentionOptions terms;
   final long position;
@@ -71,14 +62,8 @@ final class RetainedSnapshot {
   boolean checkpointRequested;
   long retainedBytes;
 
-<<<<<<< HEAD
   /** The shard's written bytes when the cut was retained in memory. */
   long startWrittenBytes;
-||||||| 8202c94b
-=======
-  /** The store's evicted bytes when a slow scan's cut left the history, or else -1. */
-  long evictedBytesAtDetach = -1;
->>>>>>> patch
 
   /**
    * Whether this replica offers the cut to sites that lack it. Not stored: a restart renews the
@@ -244,12 +229,8 @@ final class RetainedSnapshot {
     return new RetainedSnapshotStatus(
         getId(),
         position,
-<<<<<<< HEAD
         recoveryEpoch,
-||||||| 8202c94b
-=======
         logIndex,
->>>>>>> patch
         terms.kind(),
         terms.owner(),
         isDurable(),

@@ -150,12 +150,8 @@ final class RetainedSnapshotReceiver {
       return new RetainedSnapshotStatus(
           getId(),
           offer.position(),
-<<<<<<< HEAD
           offer.recoveryEpoch(),
-||||||| 8202c94b
-=======
           offer.logIndex(),
->>>>>>> patch
           offer.terms().kind(),
           offer.terms().owner(),
           false,

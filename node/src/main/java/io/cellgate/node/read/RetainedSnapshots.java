@@ -13,11 +13,7 @@ import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
-<<<<<<< HEAD
-||||||| 8202c94b
-=======
 import io.cellgate.storage.Eviction;
->>>>>>> patch
 import io.cellgate.storage.HistoryView;
 import io.cellgate.storage.SnapshotView;
 import io.cellgate.storage.VersionStore;
@@ -88,21 +84,10 @@ public final class RetainedSnapshots {
   private final SnapshotDiskBudget diskBudget;
   private final MemoryBudget.Account overlayMemory;
   private boolean creatingCheckpoint;
-<<<<<<< HEAD
-  private boolean checkingDisk;
-  private long lastDiskCheckNanoTime;
 
   /** The applied epoch with which all cuts have been compared, or -1. */
   private long recoveryEpoch = -1;
 
-||||||| 8202c94b
-  private boolean checkingDisk;
-  private long lastDiskCheckNanoTime;
-  private long recoveryEpoch;
-=======
-
-  private long recoveryEpoch;
->>>>>>> patch
   private VersionStore historySource;
 
   public RetainedSnapshots(NodeContext context, Engine engine) {
@@ -110,16 +95,8 @@ public final class RetainedSnapshots {
     this.engine = engine;
     this.historySource = context.state().getVersions();
     this.overlayMemory = context.loop().openAccount(context.loop().getBudgets().snapshotOverlays());
-<<<<<<< HEAD
-    this.lastDiskCheckNanoTime = context.loop().nanoTime();
-||||||| 8202c94b
-    this.lastDiskCheckNanoTime = context.loop().nanoTime();
-    this.recoveryEpoch = RecoveryEpoch.fromTerm(ShardState.readStoredEntry(engine).term());
-=======
     this.changedKeys = new ChangedKeys(engine);
     this.diskBudget = new SnapshotDiskBudget(context, engine);
-    this.recoveryEpoch = RecoveryEpoch.fromTerm(ShardState.readStoredEntry(engine).term());
->>>>>>> patch
     for (Checkpoint checkpoint : engine.getStoredCheckpoints()) {
       RetainedSnapshot cut = RetainedSnapshot.restore(checkpoint, context.loop().nanoTime());
       if (cut == null || cuts.putIfAbsent(cut.getId(), cut) != null) {
@@ -162,7 +139,6 @@ public final class RetainedSnapshots {
 
   /**
    * Returns how far the next eviction may go toward {@code position}. It stops at the cut of each
-<<<<<<< HEAD
    * slow scan, where a snapshot of the engine then replaces the history.
    */
   public long prepareEviction(long position) {
@@ -175,22 +151,6 @@ public final class RetainedSnapshots {
           limit = Math.min(limit, cut.position);
         } else {
           cut.view = versions.retainEvicted(cut.position);
-||||||| 8202c94b
-=======
-   * slow scan, so that a snapshot of the engine can take the history's place.
-   */
-  public long prepareEviction(long position) {
-    releaseInvalidCuts();
-    VersionStore versions = context.state().getVersions();
-    long limit = position;
-    for (RetainedSnapshot cut : cuts.values()) {
-      if (cut.position < position && cut.view instanceof HistoryView view) {
-        if (versions.hasChangeThrough(cut.position)) {
-          limit = Math.min(limit, cut.position);
-        } else {
-          cut.view = view.detach();
-          cut.evictedBytesAtDetach = versions.getEvictedBytes();
->>>>>>> patch
         }
       }
     }
@@ -201,7 +161,7 @@ public final class RetainedSnapshots {
   void runMaintenance() {
     releaseInvalidCuts();
     overlayMemory.setUsedBytes(sumOverlayBytes(cuts.values()));
-    diskBudget.checkIfDue(cuts.values(), historySource.getEvictedBytes(), this::release);
+    diskBudget.checkIfDue(cuts.values(), this::release);
     if (cuts.isEmpty()) {
       return;
     }
@@ -229,30 +189,16 @@ public final class RetainedSnapshots {
       long position = request.options().position();
       boolean isScan = request.terms().kind() == SnapshotKind.SCAN && !request.durable();
       long now = context.loop().nanoTime();
-      boolean isScan = request.terms().kind() == SnapshotKind.SCAN && !request.durable();
       cut =
           new RetainedSnapshot(
               request.terms(),
               position,
               versions.findLogIndex(position),
-<<<<<<< HEAD
               getAppliedEpoch(),
               isScan ? new HistoryView(versions, position) : versions.retain(position),
-||||||| 8202c94b
-              versions.retain(position),
-=======
-              isScan
-                  ? new HistoryView(versions, position, context.state().getApplied().index())
-                  : versions.retain(position),
->>>>>>> patch
               now);
       cut.checkpointDeadlineNanoTime = isScan ? now : now + CHECKPOINT_WINDOW_NANOS;
-<<<<<<< HEAD
       cut.startWrittenBytes = context.state().getWrittenBytes();
-||||||| 8202c94b
-      cut.checkpointDeadlineNanoTime = now + CHECKPOINT_WINDOW_NANOS;
-=======
->>>>>>> patch
       cuts.put(cut.getId(), cut);
       trackNamedCuts();
     }
@@ -278,11 +224,6 @@ public final class RetainedSnapshots {
     }
   }
 
-<<<<<<< HEAD
-  /** Takes ownership of {@code cut}, a copy that is not from before {@link #getAppliedEpoch}. */
-||||||| 8202c94b
-  /** Takes ownership of {@code cut}, which was received from another holder. */
-=======
   private void rememberRelease(long snapshotId) {
     releasedIds.add(snapshotId);
     if (releasedIds.size() > MAX_REMEMBERED_RELEASES) {
@@ -326,7 +267,9 @@ public final class RetainedSnapshots {
     return cuts.isEmpty()
         ? List.of()
         : cuts.values().stream()
-            .filter(cut -> (cut.replicated || cut.isNamed()) && cut.isDurable())
+            .filter(RetainedSnapshot::isDurable)
+            .filter(
+                cut -> cut.replicated || cut.isNamed() || cut.terms.kind() == SnapshotKind.EXPORT)
             .toList();
   }
 
@@ -338,7 +281,10 @@ public final class RetainedSnapshots {
   }
 
   private void endNamedCut(RetainedSnapshot cut, String reason) {
-    boolean isFinal = reason.equals(RELEASED_BY_OWNER) || reason.equals(LEASE_EXPIRED);
+    boolean isFinal =
+        reason.equals(RELEASED_BY_OWNER)
+            || reason.equals(LEASE_EXPIRED)
+            || reason.equals(RELEASED_BY_RECOVERY);
     endedCuts.addLast(new EndedCut(cut.getId(), cut.terms.owner(), reason, isFinal));
     if (endedCuts.size() > MAX_ENDED_CUTS) {
       endedCuts.removeFirst();
@@ -349,8 +295,7 @@ public final class RetainedSnapshots {
     trackNamedCuts();
   }
 
-  /** Takes ownership of {@code cut}, which was received from another holder. */
->>>>>>> patch
+  /** Takes ownership of {@code cut}, a copy that is not from before {@link #getAppliedEpoch}. */
   void addCut(RetainedSnapshot cut) {
     releaseInvalidCuts();
     cuts.put(cut.getId(), cut);
@@ -436,7 +381,6 @@ public final class RetainedSnapshots {
   private void releaseInvalidCuts() {
     if (!historySource.equals(context.state().getVersions())) {
       historySource = context.state().getVersions();
-<<<<<<< HEAD
       cuts.values().stream()
           .filter(cut -> cut.view instanceof HistoryView)
           .toList()
@@ -455,20 +399,6 @@ public final class RetainedSnapshots {
    */
   private void releaseAfterForcedRecovery() {
     long appliedEpoch = getAppliedEpoch();
-||||||| 8202c94b
-  /** A cut from before a forced recovery can contain writes that the recovery has discarded. */
-  private void releaseAfterForcedRecovery() {
-    long appliedEpoch = RecoveryEpoch.fromTerm(context.state().getApplied().term());
-=======
-      for (RetainedSnapshot cut : List.copyOf(cuts.values())) {
-        if (cut.view instanceof HistoryView) {
-          release(cut, "the replica's state was replaced");
-        }
-      }
-    }
-    // A cut from before a forced recovery can contain writes that the recovery has discarded.
-    long appliedEpoch = RecoveryEpoch.fromTerm(context.state().getApplied().term());
->>>>>>> patch
     if (appliedEpoch != recoveryEpoch) {
       recoveryEpoch = appliedEpoch;
       cuts.values().stream()
@@ -505,15 +435,10 @@ public final class RetainedSnapshots {
   @Nullable String findExceededQuota(RetentionOptions terms) {
     List<RetainedSnapshot> ofKind =
         cuts.values().stream().filter(cut -> cut.terms.kind() == terms.kind()).toList();
-<<<<<<< HEAD
-||||||| 8202c94b
-    if (exceedsShare(ofKind, 1)) {
-=======
     // Of two commands that create one name at once, only one gets two sites of every shard.
     if (ofKind.stream().anyMatch(cut -> cut.isNamed() && cut.terms.owner().equals(terms.owner()))) {
       return "cuts with the name '" + terms.owner() + "'";
     }
->>>>>>> patch
     if (exceedsShare(terms.kind(), ofKind, 1)) {
       return terms.kind().getPluralName();
     }
@@ -587,16 +512,10 @@ public final class RetainedSnapshots {
       checkpoint = engine.createCheckpoint();
       if (ShardState.readStoredEntry(checkpoint).position() <= cut.position) {
         checkpoint.addWrites(overlay);
-<<<<<<< HEAD
-        cut.completeCheckpoint(checkpoint);
-||||||| 8202c94b
-        checkpoint.complete(cut.encodeDescription());
-=======
         if (cut.isNamed()) {
           checkpoint.addWrites(ChangedKeys.createOverlayRecords(overlay));
         }
-        checkpoint.complete(cut.encodeDescription());
->>>>>>> patch
+        cut.completeCheckpoint(checkpoint);
         return Optional.of(checkpoint);
       }
     } catch (UncheckedIOException | EngineCorruptedException e) {
@@ -614,15 +533,9 @@ public final class RetainedSnapshots {
     if (checkpoint.isPresent() && isHeld(cut)) {
       Engine.Snapshot oldView = cut.view;
       cut.view = checkpoint.get();
-<<<<<<< HEAD
+      closeIfUnused(cut, oldView);
       cut.waitingCalls.forEach(
           call -> call.reply(new Reply.Reached(cut.logIndex, cut.recoveryEpoch)));
-||||||| 8202c94b
-      cut.waitingCalls.forEach(call -> call.reply(new Reply.Reached(cut.logIndex)));
-=======
-      closeIfUnused(cut, oldView);
-      cut.waitingCalls.forEach(call -> call.reply(new Reply.Reached(cut.logIndex)));
->>>>>>> patch
       cut.waitingCalls.clear();
     } else {
       checkpoint.ifPresent(Checkpoint::close);
@@ -633,110 +546,4 @@ public final class RetainedSnapshots {
       }
     }
   }
-<<<<<<< HEAD
-
-  private record DiskUsage(List<Long> retainedBytes, long freeBytes) {}
-
-  private void checkDiskUsage() {
-    List<RetainedSnapshot> durableCuts =
-        cuts.values().stream().filter(RetainedSnapshot::isDurable).toList();
-    List<Checkpoint> checkpoints = durableCuts.stream().map(cut -> (Checkpoint) cut.view).toList();
-    checkingDisk = true;
-    context
-        .loop()
-        .executeBlocking(
-            () -> measureDiskUsage(checkpoints),
-            usage -> {
-              checkingDisk = false;
-              usage.ifPresent(measured -> enforceDiskBudgets(durableCuts, measured));
-            });
-  }
-
-  private Optional<DiskUsage> measureDiskUsage(List<Checkpoint> checkpoints) {
-    try {
-      return Optional.of(
-          new DiskUsage(
-              checkpoints.stream().map(Checkpoint::getRetainedBytes).toList(),
-              engine.getFreeDiskBytes()));
-    } catch (UncheckedIOException e) {
-      LOGGER.warn("The disk usage of the retained snapshots could not be measured", e);
-      return Optional.empty();
-    }
-  }
-
-  private void enforceDiskBudgets(List<RetainedSnapshot> measuredCuts, DiskUsage usage) {
-    for (int index = 0; index < measuredCuts.size(); index++) {
-      measuredCuts.get(index).retainedBytes = usage.retainedBytes().get(index);
-    }
-    for (RetainedSnapshot cut : List.copyOf(cuts.values())) {
-      if (cut.view instanceof SnapshotView && !cut.checkpointRequested) {
-        // RocksDB does not report what a snapshot retains, so every later write counts.
-        cut.retainedBytes = context.state().getWrittenBytes() - cut.startWrittenBytes;
-      }
-      String limit =
-          RetainedSnapshot.findExceededLimit(cut.terms, cut.retainedBytes, usage.freeBytes());
-      if (limit != null) {
-        releaseForSpace(cut, limit);
-      }
-    }
-  }
-
-  private void releaseForSpace(RetainedSnapshot cut, String limit) {
-    String reason = "it retained " + cut.retainedBytes + " bytes, more than " + limit;
-    LOGGER.warn("Releasing the retained snapshot of {}: {}", cut.terms.owner(), reason);
-    release(cut, reason);
-  }
-||||||| 8202c94b
-
-  private record DiskUsage(List<Long> retainedBytes, long freeBytes) {}
-
-  private void checkDiskUsage() {
-    List<RetainedSnapshot> durableCuts =
-        cuts.values().stream().filter(RetainedSnapshot::isDurable).toList();
-    if (durableCuts.isEmpty()) {
-      return;
-    }
-    List<Checkpoint> checkpoints = durableCuts.stream().map(cut -> (Checkpoint) cut.view).toList();
-    checkingDisk = true;
-    context
-        .loop()
-        .executeBlocking(
-            () -> measureDiskUsage(checkpoints),
-            usage -> {
-              checkingDisk = false;
-              usage.ifPresent(measured -> enforceDiskBudgets(durableCuts, measured));
-            });
-  }
-
-  private Optional<DiskUsage> measureDiskUsage(List<Checkpoint> checkpoints) {
-    try {
-      return Optional.of(
-          new DiskUsage(
-              checkpoints.stream().map(Checkpoint::getRetainedBytes).toList(),
-              engine.getFreeDiskBytes()));
-    } catch (UncheckedIOException e) {
-      LOGGER.warn("The disk usage of the retained snapshots could not be measured", e);
-      return Optional.empty();
-    }
-  }
-
-  private void enforceDiskBudgets(List<RetainedSnapshot> measuredCuts, DiskUsage usage) {
-    for (int index = 0; index < measuredCuts.size(); index++) {
-      RetainedSnapshot cut = measuredCuts.get(index);
-      cut.retainedBytes = usage.retainedBytes().get(index);
-      String limit =
-          RetainedSnapshot.findExceededLimit(cut.terms, cut.retainedBytes, usage.freeBytes());
-      if (limit != null) {
-        releaseForSpace(cut, limit);
-      }
-    }
-  }
-
-  private void releaseForSpace(RetainedSnapshot cut, String limit) {
-    String reason = "it retained " + cut.retainedBytes + " bytes, more than " + limit;
-    LOGGER.warn("Releasing the retained snapshot of {}: {}", cut.terms.owner(), reason);
-    release(cut, reason);
-  }
-=======
->>>>>>> patch
 }

@@ -4,6 +4,7 @@ import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
+import io.cellgate.storage.SnapshotView;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,10 +45,8 @@ final class SnapshotDiskBudget {
   }
 
   /** If a check is due, passes each of {@code cuts} that exceeds a limit to {@code release}. */
-  void checkIfDue(
-      Collection<RetainedSnapshot> cuts,
-      long evictedBytes,
-      BiConsumer<RetainedSnapshot, String> release) {
+  void checkIfDue(Collection<RetainedSnapshot> cuts, BiConsumer<RetainedSnapshot, String> release) {
+
     long now = context.loop().nanoTime();
     if (cuts.isEmpty()) {
       account.setUsedBytes(0);
@@ -65,9 +64,9 @@ final class SnapshotDiskBudget {
         measurements.add(() ->
             checkpoint.getRetainedBytes()
                 + (cut.isNamed() ? engine.estimateBytes(ChangedKeys.KEY_RECORDS) : 0));
-      } else if (cut.evictedBytesAtDetach >= 0) {
-        // An estimate: an engine snapshot retains the old value of each key written since.
-        long byteCount = Math.max(0, evictedBytes - cut.evictedBytesAtDetach);
+      } else if (cut.view instanceof SnapshotView && !cut.checkpointRequested) {
+        // RocksDB does not report what a snapshot retains, so every later write counts.
+        long byteCount = context.state().getWrittenBytes() - cut.startWrittenBytes;
         measuredCuts.add(cut);
         measurements.add(() -> byteCount);
       }

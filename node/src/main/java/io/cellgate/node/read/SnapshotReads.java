@@ -11,14 +11,10 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ProgramRunner;
-<<<<<<< HEAD
-import io.cellgate.replication.RecoveryEpoch;
-||||||| 8202c94b
-=======
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.node.service.RowLoader;
 import io.cellgate.node.state.Suspension;
->>>>>>> patch
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
@@ -90,13 +86,7 @@ public final class SnapshotReads {
     cuts.runMaintenance();
     receiver.runMaintenance();
     holders.runMaintenance(() -> listCuts(primary));
-<<<<<<< HEAD
-    if (receiver.findStatus().isEmpty() && !holders.needsPeers()) {
-||||||| 8202c94b
-    if (receiver.findStatus().isEmpty() && cuts.getReplicatedCuts().isEmpty()) {
-=======
     if (receiver.findStatus().isEmpty() && cuts.getMonitoredCuts().isEmpty()) {
->>>>>>> patch
       links.closeConnections();
     }
   }
@@ -106,7 +96,7 @@ public final class SnapshotReads {
       case Request.ReadSnapshot read -> enqueuePage(call, read, new RowLoader(context));
       case Request.ScanSnapshot scan -> scanPage(call, scan, primary, null);
       case Request.ScanChanges changes -> {
-        RetainedSnapshot older = cuts.findOrFail(changes.sinceId(), call);
+        RetainedSnapshot older = findServableCut(changes.sinceId(), call);
         if (older != null) {
           scanPage(call, changes.scan(), primary, older);
         }
@@ -129,13 +119,13 @@ public final class SnapshotReads {
   }
 
   private Reply.SnapshotList listCuts(boolean primary) {
-<<<<<<< HEAD
     return new Reply.SnapshotList(
         primary,
         reads.isReadable(),
         context.log().isVerified(),
         RecoveryEpoch.fromTerm(context.log().getLastAppended().term()),
-        getStatuses());
+        getStatuses(),
+        cuts.getEndedCuts());
   }
 
   /**
@@ -151,11 +141,6 @@ public final class SnapshotReads {
       return null;
     }
     return cut;
-||||||| 8202c94b
-    return new Reply.SnapshotList(primary, reads.isReadable(), getStatuses());
-=======
-    return new Reply.SnapshotList(primary, reads.isReadable(), getStatuses(), cuts.getEndedCuts());
->>>>>>> patch
   }
 
   private void readChunk(Call call, Request.ReadSnapshotChunk request) {
@@ -171,15 +156,6 @@ public final class SnapshotReads {
         checkpoint -> new Reply.Chunk(StateChunk.readChunk(checkpoint, range, chunkBytes).bytes()));
   }
 
-<<<<<<< HEAD
-  private void readPage(Call call, Request.ReadSnapshot request) {
-    RetainedSnapshot cut = findServableCut(request.snapshotId(), call);
-    if (cut != null) {
-||||||| 8202c94b
-  private void readPage(Call call, Request.ReadSnapshot request) {
-    RetainedSnapshot cut = cuts.findOrFail(request.snapshotId(), call);
-    if (cut != null) {
-=======
   private void enqueuePage(Call call, Request.ReadSnapshot request, RowLoader loader) {
     reads
         .getQueue()
@@ -187,9 +163,8 @@ public final class SnapshotReads {
   }
 
   private void readPage(Call call, Request.ReadSnapshot request, RowLoader loader) {
-    RetainedSnapshot cut = cuts.findOrFail(request.snapshotId(), call);
+    RetainedSnapshot cut = findServableCut(request.snapshotId(), call);
     if (cut != null && cut.view instanceof HistoryView history) {
->>>>>>> patch
       try {
         reads.sendRows(call, loader.run(request.work(), new ReadOnlyView(history)));
       } catch (Suspension.OnDisk miss) {
@@ -234,11 +209,13 @@ public final class SnapshotReads {
   }
 
   /** Returns nothing if the snapshot's files are corrupted. */
-  private static Optional<Reply> tryRead(Supplier<Reply> read) {
+  private Optional<Reply> tryRead(Supplier<Reply> read) {
     try {
       return Optional.of(read.get());
-    } catch (EngineCorruptedException | UncheckedIOException _) {
+    } catch (EngineCorruptedException _) {
       return Optional.empty();
+    } catch (UncheckedIOException e) {
+      return Optional.of(ProgramRunner.refuseRead(context.spec().shard(), e));
     }
   }
 
@@ -315,27 +292,7 @@ public final class SnapshotReads {
     Runnable releaseOlder = older == null ? () -> {} : cuts.retainView(older);
     cuts.runScan(
         cut,
-<<<<<<< HEAD
-        () -> {
-          try {
-            return Optional.of(read.apply(checkpoint));
-          } catch (EngineCorruptedException _) {
-            return Optional.empty();
-          } catch (UncheckedIOException e) {
-            return Optional.of(ProgramRunner.refuseRead(context.spec().shard(), e));
-          }
-        },
-||||||| 8202c94b
-        () -> {
-          try {
-            return Optional.of(read.apply(checkpoint));
-          } catch (EngineCorruptedException | UncheckedIOException _) {
-            return Optional.empty();
-          }
-        },
-=======
         () -> tryRead(() -> read.apply(checkpoint)),
->>>>>>> patch
         reply -> {
           scanCount--;
           releaseOlder.run();

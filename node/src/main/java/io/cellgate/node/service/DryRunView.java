@@ -21,6 +21,11 @@ record DryRunView(KeyValueReader reader) implements ShardView, LockingReader {
   }
 
   @Override
+  public byte @Nullable [] getLatest(byte[] key) {
+    return reader.get(key);
+  }
+
+  @Override
   public byte @Nullable [] getForUpdate(byte[] key) {
     return reader.get(key);
   }

@@ -26,6 +26,8 @@ import io.cellgate.replication.consensus.RateLimiter;
  *     that it never waits for one
  * @param pointReads reads of single keys that miss memory
  * @param bulkReads other reads that miss memory, apart so that they delay no point read
+ * @param commandEncodings large commands that are being encoded, whose copies are in no budget
+ * @param commandDecodings the same for those that are being decoded
  * @param stateImports replicas that receive their shard's whole state
  * @param wideProbeSteps deadlock probes that pass from one waiter to many holders
  * @param permittedProbeSteps those of them that got a permit and have not used it
@@ -53,6 +55,8 @@ public record NodeBudgets(
     ConcurrencyLimit blockingTasks,
     DiskQueue pointReads,
     DiskQueue bulkReads,
+    ConcurrencyLimit commandEncodings,
+    ConcurrencyLimit commandDecodings,
     ConcurrencyLimit flushes,
     ConcurrencyLimit snapshotScans,
     ConcurrencyLimit snapshotCopies,
@@ -76,7 +80,6 @@ public record NodeBudgets(
   private static final long WIDE_PROBE_EDGES_PER_SECOND = 25_000;
   private static final long STATE_SEND_BYTES_PER_SECOND = 64 << 20;
 
-<<<<<<< HEAD
   /** Over twice the visits that wide steps can make in the 2 s for which they are kept. */
   private static final long MIN_PROBE_VISIT_BYTES = 32 << 20;
 
@@ -87,18 +90,12 @@ public record NodeBudgets(
   private static final int MEDIUM_WRITE_FILL_SECONDS = 64;
 
   /** Returns budgets whose memory is in proportion to {@code memoryBytes}. */
-  public static NodeBudgets create(long memoryBytes, long nanoTime) {
-    MemoryBudget preparedWrites = new MemoryBudget(memoryBytes + memoryBytes / 4);
-    long outcomeBytes = Math.max(memoryBytes, MIN_SMALL_OBJECT_BYTES);
-||||||| 8202c94b
-  /** Returns budgets of which each one for memory has {@code memoryBytes}. */
-  public static NodeBudgets create(long memoryBytes, long nanoTime) {
-=======
-  /** Returns budgets of which each one for memory has {@code memoryBytes}. */
   public static NodeBudgets create(
       long memoryBytes, int maxWaitingReads, EventLoop loop, Counters counters) {
+    long nanoTime = loop.nanoTime();
     int queueCapacity = Math.min(maxWaitingReads, MAX_QUEUED_DISK_READS);
->>>>>>> patch
+    MemoryBudget preparedWrites = new MemoryBudget(memoryBytes + memoryBytes / 4);
+    long outcomeBytes = Math.max(memoryBytes, MIN_SMALL_OBJECT_BYTES);
     return new NodeBudgets(
         new MemoryBudget(memoryBytes),
         new MemoryBudget(memoryBytes / 2),
@@ -118,21 +115,17 @@ public record NodeBudgets(
         new ConcurrencyLimit(MAX_BLOCKING_TASKS),
         new DiskQueue(loop, MAX_POINT_READ_THREADS, queueCapacity, counters),
         new DiskQueue(loop, MAX_BULK_READ_THREADS, queueCapacity, counters),
+        new ConcurrencyLimit(1),
+        new ConcurrencyLimit(1),
         new ConcurrencyLimit(MAX_FLUSHES),
         new ConcurrencyLimit(MAX_SNAPSHOT_SCANS),
         new ConcurrencyLimit(MAX_SNAPSHOT_COPIES),
         new ConcurrencyLimit(MAX_STATE_IMPORTS),
-<<<<<<< HEAD
         new ConcurrencyLimit(1),
         new RecentKeySet(MAX_PERMITTED_PROBE_STEPS),
         new RateLimiter(WIDE_PROBE_EDGES_PER_SECOND, nanoTime),
         new ConcurrencyLimit(1),
         new RateLimiter(memoryBytes / MEDIUM_WRITE_FILL_SECONDS, nanoTime),
         new RateLimiter(STATE_SEND_BYTES_PER_SECOND, nanoTime));
-||||||| 8202c94b
-        new RateLimiter(STATE_SEND_BYTES_PER_SECOND, nanoTime));
-=======
-        new RateLimiter(STATE_SEND_BYTES_PER_SECOND, loop.nanoTime()));
->>>>>>> patch
   }
 }

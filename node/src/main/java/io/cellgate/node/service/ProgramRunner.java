@@ -66,7 +66,6 @@ public final class ProgramRunner {
   }
 
   /**
-<<<<<<< HEAD
    * Reports an I/O error that leaves the files intact, so that the router tries another replica.
    */
   public static Reply refuseRead(int shard, UncheckedIOException cause) {
@@ -74,8 +73,9 @@ public final class ProgramRunner {
     return new Reply.Failed(
         ClusterError.OVERLOADED,
         "Refused: a replica of shard " + shard + " cannot read its files; see its node's log");
-||||||| 8202c94b
-=======
+  }
+
+  /**
    * Runs {@code work} for its reads alone. Any failure ends it, since the real run reports that.
    */
   void runWithoutResult(ShardRequest work, ShardView view) {
@@ -87,7 +87,6 @@ public final class ProgramRunner {
     } catch (RuntimeException e) {
       LOGGER.debug("A dry run ended early", e);
     }
->>>>>>> patch
   }
 
   /** Returns the program of {@code work}, or null if it cannot be split. */

@@ -11,7 +11,9 @@ import io.cellgate.storage.CacheMissException;
 import io.cellgate.storage.LoadedRows;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.transport.protocol.Reply;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,9 +58,14 @@ public final class RowLoader {
     }
   }
 
-  /** Returns whether {@link #load} would read only the key of {@code miss}. */
-  public boolean isSingleKeyLoad(Suspension.OnDisk miss) {
-    return miss.getRead() instanceof CacheMissException.Get && loadCount < MAX_SINGLE_KEY_LOADS;
+  /**
+   * Returns whether {@link #load} would read only the key of {@code miss}. A later page of a
+   * program reads many keys.
+   */
+  public boolean isSingleKeyLoad(List<ShardRequest> works, Suspension.OnDisk miss) {
+    return miss.getRead() instanceof CacheMissException.Get
+        && loadCount < MAX_SINGLE_KEY_LOADS
+        && works.stream().allMatch(work -> work.continuation() == null);
   }
 
   /**
@@ -79,26 +86,37 @@ public final class RowLoader {
     }
     LoadedRows target = rows == null ? context.state().getVersions().createLoadedRows() : rows;
     ProgramRunner dryRunner =
-        isSingleKeyLoad(miss) ? null : context.programs().createWithEmptyCache();
+        isSingleKeyLoad(works, miss) ? null : context.programs().createWithEmptyCache();
     long startNanoTime = scope.nanoTime();
     rows = null;
     loadCount++;
     scope.readDisk(
         dryRunner == null ? scope.getBudgets().pointReads() : scope.getBudgets().bulkReads(),
         maxWaitNanos,
-        () -> {
-          if (dryRunner != null) {
-            works.forEach(work -> dryRunner.runWithoutResult(work, new DryRunView(target)));
-          }
-          target.load(miss.getRead());
-          return target;
-        },
-        loaded -> {
-          rows = loaded;
+        () -> readRows(target, works, miss, dryRunner),
+        failure -> {
+          rows = target;
           totalNanos += scope.nanoTime() - startNanoTime;
-          onLoaded.run();
+          failure.ifPresentOrElse(onRefused, onLoaded);
         },
         refusal);
+  }
+
+  /** Runs off the event loop. Returns the reply for an I/O error that leaves the files intact. */
+  private Optional<Reply> readRows(
+      LoadedRows target,
+      List<ShardRequest> works,
+      Suspension.OnDisk miss,
+      @Nullable ProgramRunner dryRunner) {
+    if (dryRunner != null) {
+      works.forEach(work -> dryRunner.runWithoutResult(work, new DryRunView(target)));
+    }
+    try {
+      target.load(miss.getRead());
+      return Optional.empty();
+    } catch (UncheckedIOException e) {
+      return Optional.of(ProgramRunner.refuseRead(context.spec().shard(), e));
+    }
   }
 
   /** Frees the rows, before a wait that can be long. */

@@ -1,15 +1,11 @@
 package io.cellgate.node.state;
 
-import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.storage.Write;
-import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.TransactionId;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The payload of a log entry. The primary makes every decision before it appends, so applying a
@@ -71,16 +67,6 @@ public sealed interface Command {
       writer.writeList(writes, Write::writeTo).writeList(discardedRanges, KeyRange::writeTo);
     }
 
-    /** Returns what a router remembers of the writes, or null if they are too many. */
-    public int @Nullable [] computeKeyHashes() {
-      if (writes.size() > Outcome.MAX_KEY_HASHES) {
-        return null;
-      }
-      int[] keyHashes = new int[writes.size()];
-      Arrays.setAll(keyHashes, index -> ByteKey.computeHash(writes.get(index).key()));
-      return keyHashes;
-    }
-
     int estimateBytes() {
       // Each write has two lengths, and the command a few more fields.
       long byteCount = memoryBytes - (long) writes.size() * (Write.OVERHEAD_BYTES - 8);
@@ -134,7 +120,7 @@ public sealed interface Command {
     /** Returns the memory of the writes and the locks. */
     public long getMemoryBytes() {
       long byteCount =
-          Write.sumMemoryBytes(writeSet.writes())
+          writeSet.memoryBytes()
               + (long) (lockedKeys.size() + rangeLocks.size()) * Write.OVERHEAD_BYTES;
       for (byte[] key : lockedKeys) {
         byteCount += key.length;
@@ -187,14 +173,8 @@ public sealed interface Command {
   }
 
   /**
-<<<<<<< HEAD
    * Makes a later commit or PREPARE of {@code id} impossible. After a PREPARE it is a
    * <em>seal</em>, which voids that vote and stays until the RESOLVE.
-||||||| 8202c94b
-  /** Makes a later commit or PREPARE of {@code id} impossible. */
-=======
-   * Makes a later commit or PREPARE of {@code id} impossible. After a PREPARE, withdraws its vote.
->>>>>>> patch
    */
   record Fence(TransactionId id) implements Command {
     static final int TAG = 4;

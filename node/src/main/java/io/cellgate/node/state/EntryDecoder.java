@@ -40,6 +40,7 @@ public final class EntryDecoder {
   private final Deque<AppendedCommand> appendedCommands = new ArrayDeque<>(0);
   private Fragments fragments = new Fragments();
   private @Nullable Command lastCommand;
+  private long decodingBytes;
 
   public EntryDecoder(long maxInlineBytes, BackgroundExecutor executor) {
     this.maxInlineBytes = maxInlineBytes;
@@ -58,9 +59,23 @@ public final class EntryDecoder {
     return command;
   }
 
+  /** Frees the commands of {@link #recordAppend}, which no budget counts after their term. */
+  public void discardAppendedCommands() {
+    appendedCommands.clear();
+  }
+
+  Fragments getFragments() {
+    return fragments;
+  }
+
+  /** Returns the size of the payloads that another thread is decoding. */
+  long getDecodingBytes() {
+    return decodingBytes;
+  }
+
   void reset() {
     fragments = new Fragments();
-    appendedCommands.clear();
+    discardAppendedCommands();
   }
 
   /**
@@ -74,14 +89,18 @@ public final class EntryDecoder {
     if (payloads == null) {
       return false;
     }
+    long byteCount = (long) payloads.size() * payloads.getFirst().length;
     if (entry.payload().length == 0 || ShardConfiguration.isEntry(entry.payload())) {
       callback.accept(EMPTY);
     } else if (knownCommand != null && !(knownCommand instanceof Command.Prepare)) {
       callback.accept(new Decoded(knownCommand, null));
-    } else if ((long) payloads.size() * payloads.getFirst().length <= maxInlineBytes) {
+    } else if (byteCount <= maxInlineBytes) {
       callback.accept(decodePayloads(entry.position(), payloads, knownCommand));
     } else {
-      executor.execute(() -> decodePayloads(entry.position(), payloads, knownCommand), callback);
+      decodingBytes += byteCount;
+      executor.execute(
+          () -> decodePayloads(entry.position(), payloads, knownCommand),
+          callback.andThen(_ -> decodingBytes -= byteCount));
     }
     return true;
   }

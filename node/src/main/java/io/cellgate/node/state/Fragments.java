@@ -46,35 +46,22 @@ public final class Fragments {
     return payload.length > 0 && (payload[0] == MORE_TAG || payload[0] == LAST_TAG);
   }
 
+  public static boolean isLastFragment(byte[] payload) {
+    return payload.length > 0 && payload[0] == LAST_TAG;
+  }
+
   /** Takes the next entry's payload, and returns those of its command, or null if more follow. */
   public @Nullable List<byte[]> add(byte[] payload) {
     if (!isFragment(payload)) {
       payloads.clear();
       return List.of(payload);
     }
-<<<<<<< HEAD
     memoryBytes = getMemoryBytes() + payload.length;
     payloads.add(new Payload(payload.length, () -> payload));
-    if (tag == MORE_TAG) {
-||||||| 8202c94b
-    payloads.add(payload);
-    if (tag == MORE_TAG) {
-=======
-    payloads.add(payload);
     if (payload[0] == MORE_TAG) {
->>>>>>> patch
       return null;
     }
-<<<<<<< HEAD
-    ByteWriter joined = new ByteWriter(payloads.stream().mapToInt(part -> part.length() - 1).sum());
-    payloads.forEach(part -> joined.writeRaw(part.bytes().get(), 1, part.length() - 1));
-    payloads.clear();
-||||||| 8202c94b
-    ByteWriter joined = new ByteWriter(payloads.stream().mapToInt(part -> part.length - 1).sum());
-    payloads.forEach(part -> joined.writeRaw(part, 1, part.length - 1));
-    payloads.clear();
-=======
-    List<byte[]> complete = List.copyOf(payloads);
+    List<byte[]> complete = payloads.stream().map(part -> part.bytes().get()).toList();
     payloads.clear();
     return complete;
   }
@@ -86,7 +73,6 @@ public final class Fragments {
     }
     ByteWriter joined = new ByteWriter(payloads.stream().mapToInt(part -> part.length - 1).sum());
     payloads.forEach(part -> joined.writeRaw(part, 1, part.length - 1));
->>>>>>> patch
     return joined.getBuffer();
   }
 
@@ -95,7 +81,7 @@ public final class Fragments {
     return payloads.isEmpty() ? 0 : memoryBytes;
   }
 
-  /** Frees the payload that was joined last. {@code readPayload} returns it when it is needed. */
+  /** Frees the payload that was added last. {@code readPayload} returns it when it is needed. */
   public void unloadLastPayload(Supplier<byte[]> readPayload) {
     int length = payloads.removeLast().length();
     payloads.add(new Payload(length, readPayload));

@@ -15,14 +15,14 @@ public enum MetadataKey {
   /** The last entry that the engine reflects, and then {@link #FORMAT_VERSION}. */
   STORED_ENTRY('E'),
   /** The payload of the last configuration entry; absent while the shard has its first voters. */
-  CONFIGURATION('C'),
+  CONFIGURATION('M'),
   WATERMARK('H'),
   OUTCOME('O'),
   PREPARE('P');
 
   /**
    * The version of these keys and their values. An engine that stores none has version 1. Version 2
-   * appends the participants to the value of an {@link #OUTCOME}, and adds {@link #CONFIGURATION}.
+   * appends the participants to the value of an {@link #OUTCOME}.
    */
   static final int FORMAT_VERSION = 2;
 

@@ -18,16 +18,12 @@ import org.jspecify.annotations.Nullable;
  * The outcomes of recent commits on one shard, and the positions below which they are forgotten.
  */
 public final class OutcomeTable {
-  /** The heap of a single-shard outcome, beyond its output. */
-  private static final int OVERHEAD_BYTES = 128;
-
   /** Cross-shard outcomes and fences. Replicated state, which only a log entry deletes. */
   private final Map<TransactionId, LoggedOutcome> logged = new LinkedHashMap<>();
 
   /** No other shard depends on these, so they are not stored and expire locally. */
   private final SingleShardOutcomes singleShard;
 
-  private long singleShardBytes;
   private long addedLoggedCount;
   private long watermark;
 
@@ -64,28 +60,11 @@ public final class OutcomeTable {
   }
 
   void addSingleShard(TransactionId id, long position, byte[] output) {
-<<<<<<< HEAD
-    singleShard.put(id, new Outcome(Outcome.State.COMMITTED, position, output));
-    singleShardBytes += OVERHEAD_BYTES + output.length;
-||||||| 8202c94b
-    singleShard.put(id, new Outcome(Outcome.State.COMMITTED, position, output));
-=======
     singleShard.add(id, position, output);
->>>>>>> patch
   }
 
   public void expireSingleShardBelow(long position) {
-<<<<<<< HEAD
-    while (!singleShard.isEmpty() && singleShard.firstEntry().getValue().position() < position) {
-      expireOldestSingleShard();
-    }
-||||||| 8202c94b
-    while (!singleShard.isEmpty() && singleShard.firstEntry().getValue().position() < position) {
-      singleShardFloor = singleShard.pollFirstEntry().getValue().position();
-    }
-=======
     singleShard.expireBelow(position);
->>>>>>> patch
   }
 
   /**
@@ -93,16 +72,8 @@ public final class OutcomeTable {
    * The newest stays, since its reply is not sent yet.
    */
   public void limitSingleShardMemory(MemoryBudget.Account memory) {
-    while (singleShard.size() > 1 && singleShardBytes > memory.getLimitBytes(1)) {
-      expireOldestSingleShard();
-    }
-    memory.setUsedBytes(singleShardBytes);
-  }
-
-  private void expireOldestSingleShard() {
-    Outcome oldest = singleShard.pollFirstEntry().getValue();
-    singleShardFloor = oldest.position();
-    singleShardBytes -= OVERHEAD_BYTES + oldest.output().length;
+    singleShard.limitMemory(memory.getLimitBytes(1));
+    memory.setUsedBytes(singleShard.getMemoryBytes());
   }
 
   /** Records an outcome and returns the write that stores it. */

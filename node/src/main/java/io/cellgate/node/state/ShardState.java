@@ -44,11 +44,6 @@ public final class ShardState {
    * @param writes become the versions of {@code change}, a bounded number at a time
    */
   private record Unfinished(
-<<<<<<< HEAD
-      LogEntry entry, @Nullable Command command, VersionStore.Change change, long memoryBytes) {}
-||||||| 8202c94b
-      LogEntry entry, @Nullable Command command, VersionStore.Change change) {}
-=======
       @Nullable Command command,
       VersionStore.Change change,
       List<Write> writes,
@@ -56,19 +51,14 @@ public final class ShardState {
       long localPosition) {}
 
   private static final Command.WriteSet NO_WRITES = new Command.WriteSet(List.of(), List.of());
->>>>>>> patch
 
   /** About 0.2 ms of the event loop. */
   static final int MAX_VERSIONS_PER_STEP = 256;
 
   private final Engine engine;
   private final RowCache rowCache;
-<<<<<<< HEAD
   private final MemoryBudget.Account preparedMemory;
-||||||| 8202c94b
-=======
   private final EntryDecoder decoder;
->>>>>>> patch
   private final IntentIndex inDoubt = new IntentIndex();
 
   /** In ascending position. */
@@ -79,28 +69,18 @@ public final class ShardState {
   private OutcomeTable outcomes;
   private EntryId applied;
   private long closedPosition;
-<<<<<<< HEAD
   private long lastSealPosition;
   private long writtenBytes;
-||||||| 8202c94b
-=======
-  private long lastWithdrawalPosition;
   private @Nullable LogEntry unfinishedEntry;
->>>>>>> patch
   private @Nullable Unfinished unfinished;
 
-<<<<<<< HEAD
-  public ShardState(Engine engine, RowCache rowCache, MemoryBudget.Account preparedMemory) {
-    this.preparedMemory = preparedMemory;
-||||||| 8202c94b
-  public ShardState(Engine engine, RowCache rowCache) {
-=======
   /** Identifies the state to which a background decoding belongs. */
   private int loadCount;
 
-  public ShardState(Engine engine, RowCache rowCache, EntryDecoder decoder) {
+  public ShardState(
+      Engine engine, RowCache rowCache, MemoryBudget.Account preparedMemory, EntryDecoder decoder) {
+    this.preparedMemory = preparedMemory;
     this.decoder = decoder;
->>>>>>> patch
     this.rowCache = rowCache;
     this.engine = engine;
     load();
@@ -216,16 +196,11 @@ public final class ShardState {
     return unfinishedEntry;
   }
 
-<<<<<<< HEAD
   /** Returns the memory of the entry that {@link #apply} has not finished. */
   public long getUnfinishedBytes() {
-    return unfinished == null ? 0 : unfinished.memoryBytes();
+    return unfinished == null ? decoder.getDecodingBytes() : unfinished.change().getMemoryBytes();
   }
 
-  private Unfinished decodeEntry(LogEntry entry, byte[] payload) {
-||||||| 8202c94b
-  private Unfinished decodeEntry(LogEntry entry, byte[] payload) {
-=======
   /** Returns whether {@link #apply} waits for another thread. */
   public boolean isDecoding() {
     return unfinishedEntry != null && unfinished == null;
@@ -248,39 +223,22 @@ public final class ShardState {
     } else if (command instanceof Command.Resolve resolve
         && resolve.commitPosition() != Request.Resolve.ABORTED) {
       Prepared transaction = requireNonNull(prepared.get(resolve.id()), "RESOLVE without PREPARE");
-      writeSet = transaction.command().writeSet();
+      writeSet =
+          (transaction.hasValues() ? transaction.command() : readStoredPrepare(resolve.id()))
+              .writeSet();
       commitPosition = resolve.commitPosition();
       localPosition = transaction.intent().getPosition();
     }
->>>>>>> patch
     var change =
         new VersionStore.Change(
             entry.term(),
             entry.index(),
             entry.position(),
-<<<<<<< HEAD
-            new ArrayList<>(0),
-            new ArrayList<>(0),
-            new ArrayList<>(0));
-    Command command = payload.length == 0 ? null : Command.readFrom(new ByteReader(payload));
-    if (command instanceof Command.Commit commit) {
-      addWrites(change, commit.writeSet(), entry.position(), entry.position());
-    } else if (command instanceof Command.Prepare prepare) {
-      ByteWriter record = new ByteWriter(Long.BYTES + payload.length);
-      record.writeLong(entry.position()).writeRaw(payload);
-      change
-          .metadata()
-          .add(new Write(MetadataKey.PREPARE.getKey(prepare.id()), record.getBuffer()));
-    } else if (command instanceof Command.Resolve(TransactionId id, long commitPosition)
-        && commitPosition != Request.Resolve.ABORTED) {
-      Prepared transaction = requireNonNull(prepared.get(id), "RESOLVE without PREPARE");
-      addWrites(
-          change,
-          (transaction.hasValues() ? transaction.command() : readStoredPrepare(id)).writeSet(),
-          commitPosition,
-          transaction.intent().getPosition());
-    }
-    return new Unfinished(entry, command, change, change.getMemoryBytes());
+            new ArrayList<>(writeSet.writes().size()),
+            metadata,
+            writeSet.discardedRanges(),
+            writeSet.memoryBytes());
+    return new Unfinished(command, change, writeSet.writes(), commitPosition, localPosition);
   }
 
   private Command.Prepare readStoredPrepare(TransactionId id) {
@@ -288,36 +246,6 @@ public final class ShardState {
     ByteReader reader = new ByteReader(requireNonNull(record, "PREPARE without record"));
     reader.skip(Long.BYTES);
     return (Command.Prepare) Command.readFrom(reader);
-||||||| 8202c94b
-            new ArrayList<>(0),
-            new ArrayList<>(0),
-            new ArrayList<>(0));
-    Command command = payload.length == 0 ? null : Command.readFrom(new ByteReader(payload));
-    if (command instanceof Command.Commit commit) {
-      addWrites(change, commit.writeSet(), entry.position(), entry.position());
-    } else if (command instanceof Command.Prepare prepare) {
-      ByteWriter record = new ByteWriter(Long.BYTES + payload.length);
-      record.writeLong(entry.position()).writeRaw(payload);
-      change
-          .metadata()
-          .add(new Write(MetadataKey.PREPARE.getKey(prepare.id()), record.getBuffer()));
-    } else if (command instanceof Command.Resolve(TransactionId id, long commitPosition)
-        && commitPosition != Request.Resolve.ABORTED) {
-      Prepared transaction = requireNonNull(prepared.get(id), "RESOLVE without PREPARE");
-      addWrites(
-          change,
-          transaction.command().writeSet(),
-          commitPosition,
-          transaction.intent().getPosition());
-    }
-    return new Unfinished(entry, command, change);
-=======
-            new ArrayList<>(writeSet.writes().size()),
-            metadata,
-            writeSet.discardedRanges(),
-            writeSet.memoryBytes());
-    return new Unfinished(command, change, writeSet.writes(), commitPosition, localPosition);
->>>>>>> patch
   }
 
   private void applyCommand(LogEntry entry, Command command, VersionStore.Change change) {
@@ -332,9 +260,6 @@ public final class ShardState {
         proofs.recordWrite(position);
       }
       case Command.Resolve(TransactionId id, long commitPosition) -> {
-        if (isWithdrawn(id)) {
-          lastWithdrawalPosition = position;
-        }
         Prepared transaction = requireNonNull(prepared.remove(id), "RESOLVE without PREPARE");
         long preparePosition = transaction.intent().getPosition();
         if (commitPosition != Request.Resolve.ABORTED) {
@@ -357,21 +282,6 @@ public final class ShardState {
           lastSealPosition = position;
         }
       }
-<<<<<<< HEAD
-||||||| 8202c94b
-      case Command.Fence fence ->
-          change.metadata().add(outcomes.addLogged(fence.id(), Request.Resolve.ABORTED, List.of()));
-=======
-      case Command.Fence(TransactionId id) -> {
-        change.metadata().add(outcomes.addLogged(id, Request.Resolve.ABORTED, List.of()));
-        Prepared transaction = prepared.get(id);
-        if (transaction != null) {
-          // Reverts recordCommit, whose votes may be older than a forced recovery.
-          transaction.intent().markCommitted(Intent.UNDECIDED);
-          proofs.recordWrite(position);
-        }
-      }
->>>>>>> patch
       case Command.ExpireOutcomes(long watermark, List<TransactionId> ids) ->
           change.metadata().addAll(outcomes.expireOutcomes(watermark, ids));
       case Command.Watermark(long watermark) ->
@@ -385,13 +295,7 @@ public final class ShardState {
    */
   public void recordCommit(TransactionId id, long commitPosition) {
     Prepared transaction = prepared.get(id);
-<<<<<<< HEAD
     if (transaction != null && transaction.hasValues() && !isSealed(id)) {
-||||||| 8202c94b
-    if (transaction != null) {
-=======
-    if (transaction != null && !isWithdrawn(id)) {
->>>>>>> patch
       proofs.recordResolvedCommit(transaction.intent().getPosition(), commitPosition);
       transaction.intent().markCommitted(commitPosition);
     }
@@ -426,37 +330,12 @@ public final class ShardState {
   /** Returns this shard's record of {@code id}, or null if it has none. */
   public @Nullable Outcome findOutcome(TransactionId id) {
     Prepared transaction = prepared.get(id);
-<<<<<<< HEAD
     if (transaction == null) {
       return outcomes.find(id);
     }
     return isSealed(id)
         ? Outcome.EXPIRED
         : new Outcome(Outcome.State.PREPARED, transaction.intent().getPosition());
-||||||| 8202c94b
-    return transaction == null
-        ? outcomes.find(id)
-        : new Outcome(Outcome.State.PREPARED, transaction.intent().getPosition());
-=======
-    return transaction == null
-        ? outcomes.find(id)
-        : new Outcome(
-            isWithdrawn(id) ? Outcome.State.WITHDRAWN : Outcome.State.PREPARED,
-            transaction.intent().getPosition());
-  }
-
-  /** Returns whether {@code id} has a PREPARE, then a fence, and no RESOLVE. */
-  public boolean isWithdrawn(TransactionId id) {
-    return prepared.containsKey(id) && outcomes.find(id) != null;
-  }
-
-  /**
-   * Returns the position of the last RESOLVE of a withdrawn vote. A read below it may have returned
-   * rows of an aborted transaction.
-   */
-  public long getLastWithdrawalPosition() {
-    return lastWithdrawalPosition;
->>>>>>> patch
   }
 
   /** Returns whether {@code id} has a PREPARE, then a fence, and no RESOLVE. */
@@ -516,7 +395,7 @@ public final class ShardState {
   }
 
   public Fragments getFragments() {
-    return fragments;
+    return decoder.getFragments();
   }
 
   public OutcomeTable getOutcomes() {

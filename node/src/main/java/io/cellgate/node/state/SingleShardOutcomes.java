@@ -17,12 +17,16 @@ final class SingleShardOutcomes {
   private static final int ID_POSITION = 1;
   private static final int ID_NONCE = 2;
 
+  /** An upper bound on the heap of one commit, beyond its output. */
+  private static final int OVERHEAD_BYTES = 128;
+
   /** The output of the commits from {@code firstPosition} up to the next run. */
   private record OutputRun(long firstPosition, byte[] output) {}
 
   private final LongRowDeque commits = new LongRowDeque(3);
   private final Deque<OutputRun> outputs = new ArrayDeque<>();
   private long floor;
+  private long outputBytes;
 
   SingleShardOutcomes(long floor) {
     this.floor = floor;
@@ -40,6 +44,7 @@ final class SingleShardOutcomes {
     commits.set(row, ID_NONCE, id.nonce());
     if (outputs.isEmpty() || !Arrays.equals(outputs.getLast().output(), output)) {
       outputs.addLast(new OutputRun(position, output));
+      outputBytes += output.length;
     }
   }
 
@@ -59,14 +64,31 @@ final class SingleShardOutcomes {
 
   void expireBelow(long position) {
     while (!commits.isEmpty() && commits.get(0, COMMIT_POSITION) < position) {
-      floor = commits.get(0, COMMIT_POSITION);
-      commits.removeFirst();
-      OutputRun first = outputs.removeFirst();
-      if (!commits.isEmpty()
-          && (outputs.isEmpty()
-              || outputs.getFirst().firstPosition() > commits.get(0, COMMIT_POSITION))) {
-        outputs.addFirst(first);
-      }
+      expireOldest();
+    }
+  }
+
+  long getMemoryBytes() {
+    return (long) commits.getSize() * OVERHEAD_BYTES + outputBytes;
+  }
+
+  /** Expires the oldest commits until the rest fit in {@code limitBytes}, or only one is left. */
+  void limitMemory(long limitBytes) {
+    while (commits.getSize() > 1 && getMemoryBytes() > limitBytes) {
+      expireOldest();
+    }
+  }
+
+  private void expireOldest() {
+    floor = commits.get(0, COMMIT_POSITION);
+    commits.removeFirst();
+    OutputRun first = outputs.removeFirst();
+    if (!commits.isEmpty()
+        && (outputs.isEmpty()
+            || outputs.getFirst().firstPosition() > commits.get(0, COMMIT_POSITION))) {
+      outputs.addFirst(first);
+    } else {
+      outputBytes -= first.output().length;
     }
   }
 

@@ -54,23 +54,6 @@ public abstract sealed class Suspension extends RuntimeException {
     }
   }
 
-<<<<<<< HEAD
-  /** More writes would exceed the memory for recent versions, or the log's unapplied bytes. */
-  public static final class OnMemory extends Suspension {
-    private final boolean isBulk;
-
-    public OnMemory(boolean isBulk) {
-      this.isBulk = isBulk;
-    }
-
-    public boolean isBulk() {
-      return isBulk;
-    }
-  }
-||||||| 8202c94b
-  /** More writes would exceed the memory for recent versions. */
-  public static final class OnMemory extends Suspension {}
-=======
   /** The program read data that is not in memory. */
   public static final class OnDisk extends Suspension {
     private final CacheMissException.Read read;
@@ -84,7 +67,16 @@ public abstract sealed class Suspension extends RuntimeException {
     }
   }
 
-  /** More writes would exceed the memory for recent versions. */
-  public static final class OnMemory extends Suspension {}
->>>>>>> patch
+  /** More writes would exceed the memory for recent versions, or the log's unapplied bytes. */
+  public static final class OnMemory extends Suspension {
+    private final boolean isBulk;
+
+    public OnMemory(boolean isBulk) {
+      this.isBulk = isBulk;
+    }
+
+    public boolean isBulk() {
+      return isBulk;
+    }
+  }
 }

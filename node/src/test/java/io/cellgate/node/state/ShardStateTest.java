@@ -5,13 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.cellgate.core.codec.ByteWriter;
-<<<<<<< HEAD
-import io.cellgate.node.service.MemoryBudget;
-||||||| 8202c94b
-=======
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.replication.EntryId;
->>>>>>> patch
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.storage.Eviction;
@@ -20,12 +16,8 @@ import io.cellgate.storage.RowCache;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.TransactionId;
-<<<<<<< HEAD
 import java.lang.management.ManagementFactory;
-||||||| 8202c94b
-=======
 import java.util.ArrayList;
->>>>>>> patch
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,14 +40,7 @@ class ShardStateTest {
           List.of(0, 1));
 
   private final MemoryEngine engine = new MemoryEngine();
-  private ShardState state =
-<<<<<<< HEAD
-      new ShardState(engine, new RowCache(0), new MemoryBudget(1 << 30).openAccount());
-||||||| 8202c94b
-  private ShardState state = new ShardState(engine, new RowCache(0));
-=======
-      new ShardState(engine, new RowCache(0), new EntryDecoder(Long.MAX_VALUE, (_, _) -> {}));
->>>>>>> patch
+  private ShardState state = createState(new MemoryBudget(1 << 30).openAccount());
 
   @Test
   void prepareBlocksOnlyItsKeysAtOrAboveItsPosition() {
@@ -208,7 +193,6 @@ class ShardStateTest {
     assertThat(state.findOutcome(ID).state()).isEqualTo(Outcome.State.PREPARED);
   }
 
-<<<<<<< HEAD
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void prepareBeyondTheBudgetKeepsItsValuesInItsRecordUntilItsResolve(boolean isStored) {
@@ -217,7 +201,7 @@ class ShardStateTest {
       reloadState();
     }
     MemoryBudget.Account memory = new MemoryBudget(0).openAccount();
-    state = new ShardState(engine, new RowCache(0), memory);
+    state = createState(memory);
     if (!isStored) {
       applyCommand(10, PREPARE);
     }
@@ -276,8 +260,8 @@ class ShardStateTest {
       applyPayload(state.getClosedPosition() + 1, payload);
       assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(4 << 20);
     }
-||||||| 8202c94b
-=======
+  }
+
   @Test
   void largeCommandIsDecodedInTheBackground() {
     Runnable finishDecoding = startBackgroundDecoding();
@@ -311,10 +295,10 @@ class ShardStateTest {
     List<Runnable> tasks = new ArrayList<>();
     EntryDecoder decoder =
         new EntryDecoder(0, (work, callback) -> tasks.add(() -> callback.accept(work.get())));
-    state = new ShardState(engine, new RowCache(0), decoder);
+    state =
+        new ShardState(engine, new RowCache(0), new MemoryBudget(1 << 30).openAccount(), decoder);
     applyCommand(10, PREPARE);
     return tasks.getFirst();
->>>>>>> patch
   }
 
   private void applyCommand(long position, Command command) {
@@ -330,12 +314,11 @@ class ShardStateTest {
     if (eviction != null) {
       assertThat(eviction.tryWrite()).isTrue();
     }
-<<<<<<< HEAD
-    state = new ShardState(engine, new RowCache(0), new MemoryBudget(1 << 30).openAccount());
-||||||| 8202c94b
-    state = new ShardState(engine, new RowCache(0));
-=======
-    state = new ShardState(engine, new RowCache(0), new EntryDecoder(Long.MAX_VALUE, (_, _) -> {}));
->>>>>>> patch
+    state = createState(new MemoryBudget(1 << 30).openAccount());
+  }
+
+  private ShardState createState(MemoryBudget.Account preparedMemory) {
+    return new ShardState(
+        engine, new RowCache(0), preparedMemory, new EntryDecoder(Long.MAX_VALUE, (_, _) -> {}));
   }
 }

@@ -52,13 +52,11 @@ class StateTransferTest {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final MemoryEngine engine = new MemoryEngine();
   private final ShardState state =
-<<<<<<< HEAD
-      new ShardState(engine, new RowCache(0), new MemoryBudget(1 << 30).openAccount());
-||||||| 8202c94b
-  private final ShardState state = new ShardState(engine, new RowCache(0));
-=======
-      new ShardState(engine, new RowCache(0), new EntryDecoder(Long.MAX_VALUE, (_, _) -> {}));
->>>>>>> patch
+      new ShardState(
+          engine,
+          new RowCache(0),
+          new MemoryBudget(1 << 30).openAccount(),
+          new EntryDecoder(Long.MAX_VALUE, (_, _) -> {}));
 
   @Test
   void anEvictionOfTheOldStateDoesNotReachTheInstalledOne() {
