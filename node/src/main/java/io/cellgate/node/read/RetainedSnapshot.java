@@ -205,7 +205,7 @@ final class RetainedSnapshot {
     long leaseNanos = terms.leaseNanos();
     return nanoTime - expiryNanoTime >= 0
         || (isNamed()
-            && clockPosition - getId()
+            && clockPosition - position
                 > leaseNanos + Math.max(leaseNanos / 20, MIN_CLOCK_MARGIN_NANOS));
   }
 
