@@ -21,13 +21,9 @@ public final class Warnings {
   /** MySQL's default {@code max_error_count}. Later warnings are only counted. */
   public static final int MAX_RETAINED_COUNT = 1024;
 
-<<<<<<< HEAD
   /** As in MySQL. A message can quote a value of any length, and outlasts its statement. */
   private static final int MAX_MESSAGE_LENGTH = 512;
 
-||||||| 8202c94b
-=======
->>>>>>> patch
   /** For a row of an UPDATE on several shards, none of which knows its rank among all rows. */
   public static final long UNKNOWN_ROW_NUMBER = 0;
 

@@ -105,21 +105,18 @@ public final class BuildMonitor {
               scheduleCheck(build, progress);
             });
     DdlExecutor executor = new DdlExecutor(cluster, loop, catalogs);
-    if (build.isStaged()) {
+    if (build.isResumable()) { executor.resumeBuild(build, checkpoints, onCompletion); } else {
       executor.abortBuild(
           build,
           ClusterError.INTERRUPTED.toException("The router of their ALTER TABLE has stopped"),
           onCompletion);
-    } else {
-      executor.resumeBuild(build, checkpoints, onCompletion);
-    }
-  }
+    } }
 
   private void scheduleCheck(IndexBuild build, Progress progress) {
     progress.isBusy = false;
     progress.nextCheckNanoTime =
         loop.nanoTime()
-            + (build.isStaged() ? DROP_TIMEOUT_NANOS : RESUME_TIMEOUT_NANOS)
+            + (build.isResumable() ? RESUME_TIMEOUT_NANOS : DROP_TIMEOUT_NANOS)
             + loop.getRandom().nextLong(RESUME_TIMEOUT_NANOS);
   }
 }

@@ -192,13 +192,15 @@ public final class Catalog {
     return objects.tables.get(tableId);
   }
 
-  /** Returns each unfinished index as a build of its own, except for those that lost entries. */
+  @Nullable View findViewById(long viewId) { return objects.views.get(viewId); }
+
+/** Returns each unfinished index as a build of its own, except for those that lost entries. */
   List<IndexBuild> getUnfinishedBuilds() {
     return objects.tables.values().stream()
         .map(CatalogTable::definition)
         .flatMap(table ->
             table.indexes().stream()
-                .filter(index -> !index.readable() && !index.damaged())
+                .filter(index -> !index.isEstablished())
                 .map(index -> new IndexBuild(table.id(), List.of(index))))
         .toList();
   }

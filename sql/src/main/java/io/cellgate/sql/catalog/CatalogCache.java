@@ -178,13 +178,7 @@ public final class CatalogCache {
                 cluster, loop, cut, Callback.of(onReplicaCatalog, callback::onFailure)));
   }
 
-<<<<<<< HEAD
-  /** Makes one attempt, on the primary of a random shard. */
-||||||| 8202c94b
-  private void readFromPrimary(
-=======
   /** Tries once to read the catalog, with every acknowledged change, from a random primary. */
->>>>>>> patch
   public void readFromPrimary(
       Cluster cluster, EventLoop loop, Consumer<Catalog> onCatalog, Runnable onUnavailable) {
     List<Integer> shards = chooseShards(cluster, loop, true, 1);

@@ -97,31 +97,11 @@ final class CatalogEditor {
     return build;
   }
 
-<<<<<<< HEAD
-  /** Drops the indexes of {@code build} that were never readable, and returns it. */
-  IndexBuild abortBuild(IndexBuild build) {
-||||||| 8202c94b
-  /** Drops the indexes of {@code build} that are not readable, and returns it. */
-  IndexBuild abortBuild(IndexBuild build) {
-=======
-  /** Drops the indexes of {@code build}, or returns false if all are readable. */
+  /** Drops the indexes of {@code build} that were never readable, or returns false if all are readable. */
   boolean abortBuild(IndexBuild build) {
->>>>>>> patch
     CatalogTable table = objects.tables.get(build.tableId());
-<<<<<<< HEAD
-    if (table != null) {
-      TableBuilder builder = new TableBuilder(table);
-      builder.removeIndexes(index -> build.includes(index) && !index.isEstablished());
-      putTable(builder);
-||||||| 8202c94b
-    if (table != null) {
-      TableBuilder builder = new TableBuilder(table);
-      builder.removeIndexes(index -> build.includes(index) && !index.readable());
-      putTable(builder);
-=======
     if (table == null) {
       return true;
->>>>>>> patch
     }
     if (build.indexes().stream()
         .map(index -> table.findIndex(index.id()))
@@ -129,7 +109,7 @@ final class CatalogEditor {
       return false;
     }
     TableBuilder builder = new TableBuilder(table);
-    builder.removeIndexes(build::includes);
+    builder.removeIndexes(index -> build.includes(index) && !index.isEstablished());
     putTable(builder);
     return true;
   }

@@ -39,14 +39,8 @@ final class CatalogObjects {
     switch (CatalogKeys.getObjectType(key)) {
       case CatalogKeys.NEXT_TABLE_ID -> nextTableId = reader.readVarLong();
       case CatalogKeys.DATABASE -> putDatabase(Database.readFrom(reader));
-<<<<<<< HEAD
       case CatalogKeys.TABLE -> putTable(shareTable(CatalogTable.readFrom(reader), value, known));
-||||||| 8202c94b
-      case CatalogKeys.TABLE -> putTable(CatalogTable.readFrom(reader));
-=======
-      case CatalogKeys.TABLE -> putTable(CatalogTable.readFrom(reader));
-      case CatalogKeys.VIEW -> putView(View.readFrom(reader));
->>>>>>> patch
+case CatalogKeys.VIEW -> putView(shareView(View.readFrom(reader), value, known));
       case CatalogKeys.ACCOUNT -> putAccount(Account.readFrom(reader));
       case CatalogKeys.TABLE_LOCK -> putLock(TableLock.readFrom(reader));
       case CatalogKeys.STATISTICS -> putStatistics(TableStatistics.readFrom(reader));
@@ -131,6 +125,11 @@ final class CatalogObjects {
     return existing != null && Arrays.equals(encodeValue(existing::writeTo), value)
         ? existing
         : table;
+  }
+
+  private static View shareView(View view, byte[] value, Catalog known) {
+    View existing = known.findViewById(view.shape().id());
+    return existing != null && Arrays.equals(encodeValue(existing::writeTo), value) ? existing : view;
   }
 
   private static byte[] encodeValue(Consumer<ByteWriter> writeValue) {

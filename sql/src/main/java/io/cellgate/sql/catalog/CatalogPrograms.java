@@ -15,11 +15,7 @@ public final class CatalogPrograms {
     RAISE_ID_FENCE(IdCounter::raiseFence),
     READ_ID_COUNTER(IdCounter::readCounter),
     SCAN_MAX_ID(MaxIdScan::scanPage),
-<<<<<<< HEAD
-    READ_ACCOUNT(AccountReader::readAccount);
-||||||| 8202c94b
-    SCAN_MAX_ID(MaxIdScan::scanPage);
-=======
+    READ_ACCOUNT(AccountReader::readAccount),
     WRITE_GLOBAL_ENTRIES(BackfillPrograms::writeGlobalEntries),
     READ_CHECKPOINT(BackfillPrograms::readCheckpoint),
     READ_DATA_LOSS(CatalogRepair::readDataLoss),
@@ -27,7 +23,6 @@ public final class CatalogPrograms {
     READ_NAMED_LOCK(NamedLockStore::readLock),
     WRITE_NAMED_LOCK(NamedLockStore::writeLock),
     SCAN_STATISTICS(StatisticsScan::scanPage);
->>>>>>> patch
 
     @SuppressWarnings("ImmutableEnumChecker") // A ShardProgram is immutable by contract.
     private final ShardProgram program;

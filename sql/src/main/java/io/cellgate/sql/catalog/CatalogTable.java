@@ -34,12 +34,7 @@ record CatalogTable(
   /** Returns the indexes that this table has gained since it was {@code previous}. */
   List<IndexDefinition> findIndexesAddedTo(CatalogTable previous) {
     return definition.indexes().stream()
-<<<<<<< HEAD
         .filter(index -> index.id() >= previous.nextIndexId())
-||||||| 8202c94b
-=======
-        .filter(index -> index.id() >= previous.nextIndexId)
->>>>>>> patch
         .toList();
   }
 

@@ -127,7 +127,7 @@ final class ColumnBuilder {
   }
 
   private void setLiteralDefault(@Nullable Object value) {
-    if (value != null && StorageSizes.isStoredApart(type)) {
+    if (value != null && TableSizeLimits.isLargeObject(type)) {
       throw SqlError.DEFAULT_NOT_ALLOWED.toException(
           "BLOB, TEXT, GEOMETRY or JSON column '" + name + "' can't have a default value");
     }
@@ -154,15 +154,8 @@ final class ColumnBuilder {
     Object value =
         switch (defaultKind) {
           case VALUE -> defaultValue;
-<<<<<<< HEAD
           case CURRENT_TIMESTAMP -> truncateToScale(statementTime);
-||||||| 8202c94b
-          case CURRENT_TIMESTAMP -> getCurrentTimestamp();
-=======
-          case CURRENT_TIMESTAMP -> getCurrentTimestamp();
-          case EXPRESSION ->
-              DefaultExpressions.evaluateOnce((String) requireNonNull(defaultValue), type);
->>>>>>> patch
+case EXPRESSION -> DefaultExpressions.evaluateOnce((String) requireNonNull(defaultValue), type, statementTime);
           case NONE, DROPPED -> nullable ? null : getImplicitDefault();
         };
     absentValue = defaultKind == DefaultKind.VALUE ? value : build().convertValue(value);
@@ -182,10 +175,7 @@ final class ColumnBuilder {
     return this;
   }
 
-  ColumnBuilder setAbsentValue(@Nullable Object value) {
-    absentValue = value;
-    return this;
-  }
+  
 
   ColumnDefinition build() {
     if (name.equalsIgnoreCase(RowIdColumn.DEFINITION.name())) {

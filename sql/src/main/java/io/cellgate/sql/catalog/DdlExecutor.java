@@ -7,11 +7,7 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.Transaction;
-<<<<<<< HEAD
-||||||| 8202c94b
-=======
 import io.cellgate.sql.SqlError;
->>>>>>> patch
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.schema.IndexDefinition;
@@ -49,7 +45,7 @@ public final class DdlExecutor {
   private final Cluster cluster;
   private final EventLoop loop;
   private final CatalogCache cache;
-  private Warnings notes = new Warnings();
+  
 
   /** What an edit returned, and the position of a cut that includes the edit. */
   private record Commit<T>(T result, long position) {}
@@ -63,24 +59,12 @@ public final class DdlExecutor {
     this.cache = cache;
   }
 
-<<<<<<< HEAD
-  /** Returns the notes of the last attempt of the last statement, such as for a rounded default. */
-  public Warnings getNotes() {
-    return notes;
-  }
-
-  /** Runs {@code statement}, updates the cache, and returns the position for the caller's token. */
-||||||| 8202c94b
-  /** Runs {@code statement}, updates the cache, and returns the position for the caller's token. */
-=======
   /** Runs {@code statement} and updates the cache. */
->>>>>>> patch
   public Cancellable execute(
       DdlStatement statement,
       @Nullable String currentDatabase,
       String currentUser,
-<<<<<<< HEAD
-      Callback<Long> callback) {
+      Callback<DdlResult> callback) {
     return execute(statement, currentDatabase, currentUser, true, callback);
   }
 
@@ -90,49 +74,13 @@ public final class DdlExecutor {
       @Nullable String currentDatabase,
       String currentUser,
       boolean checksTableSizes,
-      Callback<Long> callback) {
-||||||| 8202c94b
-      Callback<Long> callback) {
-=======
       Callback<DdlResult> callback) {
->>>>>>> patch
     DdlOperation operation = new DdlOperation(cluster, loop);
-<<<<<<< HEAD
     LocalDateTime statementTime = LocalDateTime.now(ZoneOffset.UTC);
     Function<CatalogEditor, StatementEditor> createEditor =
         editor ->
             new StatementEditor(
                 editor, currentDatabase, currentUser, statementTime, checksTableSizes);
-    Consumer<Commit<Optional<IndexBuild>>> onCommit =
-        commit ->
-            commit
-                .result()
-                .ifPresentOrElse(
-                    build ->
-                        buildIndexes(
-                            operation,
-                            build,
-                            commit.position(),
-                            editor ->
-                                createEditor.apply(editor).completeStatement(statement, build),
-                            callback),
-                    () -> callback.onSuccess(commit.position()));
-||||||| 8202c94b
-    Consumer<Commit<Optional<IndexBuild>>> onCommit =
-        commit ->
-            commit
-                .result()
-                .ifPresentOrElse(
-                    build ->
-                        buildIndexes(
-                            operation,
-                            build,
-                            commit.position(),
-                            explainFailure(statement, callback)),
-                    () -> callback.onSuccess(commit.position()));
-=======
-    Function<CatalogEditor, StatementEditor> createEditor =
-        editor -> new StatementEditor(editor, currentDatabase, currentUser);
     Consumer<Commit<StatementEdit>> onCommit =
         commit -> {
           StatementEdit edit = commit.result();
@@ -151,33 +99,14 @@ public final class DdlExecutor {
               operation,
               build,
               commit.position(),
-              editor ->
-                  build.isStaged()
-                      ? createEditor
-                          .apply(editor)
-                          .completeAlteration((DdlStatement.AlterTable) statement, build)
-                      : editor.completeBuild(build),
-              respond);
-        };
->>>>>>> patch
+editor -> createEditor.apply(editor).completeStatement(statement, build), respond);
+};
     Consumer<Consumer<DatabaseException>> applyStatement =
         onFailure ->
             changeCatalog(
                 operation,
                 RETRYABLE_ERRORS,
-<<<<<<< HEAD
-                editor -> {
-                  notes = new Warnings().setStrict(true);
-                  return notes.callCollecting(
-                      () -> createEditor.apply(editor).applyStatement(statement));
-                },
-||||||| 8202c94b
-                editor ->
-                    new StatementEditor(editor, currentDatabase, currentUser)
-                        .applyStatement(statement),
-=======
                 editor -> applyStatement(createEditor.apply(editor), statement),
->>>>>>> patch
                 Callback.of(onCommit, onFailure));
     applyStatement.accept(error -> {
       if (error.hasCode(ClusterError.SCHEMA_CHANGED)) {
@@ -222,7 +151,6 @@ public final class DdlExecutor {
         position,
         editor -> editor.completeBuild(build),
         Callback.of(
-<<<<<<< HEAD
             _ -> {
               LOGGER.info("Rebuilt indexes {} of table id {}", names, build.tableId());
               onCompletion.run();
@@ -235,47 +163,12 @@ public final class DdlExecutor {
                   error.getMessage());
               onCompletion.run();
             }));
-||||||| 8202c94b
-            _ -> LOGGER.info("Rebuilt indexes {} of table id {}", names, build.tableId()),
-            error ->
-                LOGGER.error(
-                    "Cannot rebuild indexes {} of table id {}; create them again: {}",
-                    names,
-                    build.tableId(),
-                    error.getMessage())));
-  }
-
-  /** Unlike in MySQL, a failed build does not undo the other clauses, so its error must say so. */
-  private static Callback<Long> explainFailure(DdlStatement statement, Callback<Long> callback) {
-    if (statement instanceof DdlStatement.AlterTable alter
-        && !alter.alterations().stream().allMatch(DdlStatement.AddKey.class::isInstance)) {
-      return Callback.of(
-          callback::onSuccess,
-          error ->
-              callback.onFailure(
-                  (error.hasCode(ClusterError.INTERRUPTED)
-                          ? ClusterError.INTERRUPTED
-                          : ClusterError.OUTCOME_UNKNOWN)
-                      .toException(
-                          "ALTER TABLE was applied except for its new indexes, whose build failed with error %d: %s"
-                              .formatted(error.getCode(), error.getMessage()))));
-    }
-    return callback;
-=======
-            _ -> LOGGER.info("Rebuilt indexes {} of table id {}", names, build.tableId()),
-            error ->
-                LOGGER.error(
-                    "Cannot rebuild indexes {} of table id {}; create them again: {}",
-                    names,
-                    build.tableId(),
-                    error.getMessage())));
   }
 
   private static StatementEdit applyStatement(StatementEditor editor, DdlStatement statement) {
     Warnings warnings = new Warnings().setStrict(true);
     Optional<IndexBuild> build = warnings.callCollecting(() -> editor.applyStatement(statement));
     return new StatementEdit(build.orElse(null), editor.getAffectedRows(), warnings);
->>>>>>> patch
   }
 
   private void buildIndexes(
@@ -290,26 +183,13 @@ public final class DdlExecutor {
         List.of(),
         position,
         completeBuild,
-<<<<<<< HEAD
-        Callback.of(
-            callback::onSuccess, error -> dropIndexes(build, () -> callback.onFailure(error))));
-||||||| 8202c94b
-        Callback.of(
-            callback::onSuccess, error -> dropIndexes(build, () -> callback.onFailure(error))));
-=======
         Callback.of(callback::onSuccess, error -> abortBuild(build, error, callback)));
->>>>>>> patch
   }
 
   private void completeIndexes(
       DdlOperation operation,
       IndexBuild build,
-<<<<<<< HEAD
-||||||| 8202c94b
-      DdlOperation operation, IndexBuild build, long position, Callback<Long> callback) {
-=======
       List<byte[]> checkpoints,
->>>>>>> patch
       long position,
       Function<CatalogEditor, IndexBuild> completeBuild,
       Callback<Long> callback) {
@@ -380,7 +260,7 @@ public final class DdlExecutor {
                 callback.onSuccess(commit.position());
               }
             },
-            _ -> callback.onFailure(build.isStaged() ? cause : unknownOutcome)));
+            _ -> callback.onFailure(build.isResumable() ? unknownOutcome : cause)));
   }
 
   private <T> void changeCatalog(

@@ -65,13 +65,13 @@ final class DefaultExpressions {
   }
 
   /** Returns the value that all existing rows get in a new column with the default {@code text}. */
-  static @Nullable Object evaluateOnce(String text, SqlType type) {
+  static @Nullable Object evaluateOnce(String text, SqlType type, LocalDateTime statementTime) {
     Scope scope =
         new DefaultScope(
             node ->
                 node instanceof Expression.Call call && VOLATILE_FUNCTIONS.contains(call.name()),
             "adding a column whose DEFAULT differs for each existing row");
-    Object[] now = {LocalDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MICROS)};
+    Object[] now = {statementTime.truncatedTo(ChronoUnit.MICROS)};
     return new Binder(scope)
         .bindAssignment(Parser.parseExpression(text), type)
         .evaluate(Row.EMPTY, now);

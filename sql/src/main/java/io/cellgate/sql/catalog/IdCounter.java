@@ -88,7 +88,7 @@ public record IdCounter(
    */
   public static void requireCheckedRange(ShardView view, long checkPosition) {
     if (checkPosition < view.getProcessStartPosition()) {
-      throw SqlError.GENERATED_ID_TAKEN.toException(UNCHECKED_RANGE_MESSAGE);
+      throw SqlError.AUTO_INCREMENT_CONFLICT.toException(UNCHECKED_RANGE_MESSAGE);
     }
   }
 

@@ -33,18 +33,16 @@ final class IndexBackfill {
   private static final int SPLIT_FACTOR = 16;
 
   /**
-<<<<<<< HEAD
    * With this many open transactions on all shards together, the parts of a split batch run in
    * sequence. Under a range lock, one transaction per listed row would exhaust the heap.
    */
   private static final int OPEN_TRANSACTION_THRESHOLD = 4096;
-||||||| 8202c94b
-=======
+
+  /**
    * A transaction with global entries spans many shards, so only this many shards start them at
    * once.
    */
   private static final int MAX_SHARDS_WITH_GLOBAL_ENTRIES = 8;
->>>>>>> patch
 
   /** A transaction that meets an ALTER TABLE runs again, with the new definition. */
   private static final List<ClusterError> TRANSIENT_ERRORS =
@@ -97,12 +95,11 @@ final class IndexBackfill {
     }
   }
 
-<<<<<<< HEAD
   private static Stream<List<byte[]>> splitKeys(List<byte[]> keys, int partSize) {
     return Stream.iterate(0, first -> first < keys.size(), first -> first + partSize)
         .map(first -> keys.subList(first, Math.min(first + partSize, keys.size())));
-||||||| 8202c94b
-=======
+  }
+
   private void startShard(int shard) {
     boolean isResumed = !checkpoints.isEmpty() && checkpoints.get(shard).length > 0;
     new Round(shard)
@@ -136,7 +133,6 @@ final class IndexBackfill {
               }
             },
             callback::onFailure));
->>>>>>> patch
   }
 
   /** Indexes one page of keys, and meanwhile lists the next. */
@@ -161,7 +157,6 @@ final class IndexBackfill {
       finishStep();
     }
 
-<<<<<<< HEAD
     /**
      * Indexes {@code parts} concurrently, up to {@link #OPEN_TRANSACTION_THRESHOLD}. Between two
      * consecutive range locks, only the rows that are already queued get indexed.
@@ -175,8 +170,9 @@ final class IndexBackfill {
       boolean isConcurrent = openTransactionCount < OPEN_TRANSACTION_THRESHOLD;
       List<List<byte[]>> deferredParts = isConcurrent ? List.of() : laterParts;
       int splitSize = Math.ceilDiv(keys.size(), SPLIT_FACTOR);
+      ShardRequest write = BackfillPrograms.createWriteRequest(shard, build, keys);
       runProgram(
-          BackfillPrograms.createWriteRequest(shard, build, keys),
+          (transaction, attempt) -> commitEntries(transaction, write, attempt),
           _ -> indexParts(deferredParts),
           keys.size() == 1
               ? null
@@ -185,28 +181,6 @@ final class IndexBackfill {
                       Stream.concat(splitKeys(keys, splitSize), deferredParts.stream()).toList()));
       if (isConcurrent) {
         indexParts(laterParts);
-||||||| 8202c94b
-    private void indexRows(List<byte[]> keys, int batchSize) {
-      for (int first = 0; first < keys.size(); first += batchSize) {
-        List<byte[]> batch = keys.subList(first, Math.min(first + batchSize, keys.size()));
-        runProgram(
-            BackfillPrograms.createWriteRequest(shard, build, batch),
-            _ -> {},
-            batch.size() == 1
-                ? null
-                : () -> indexRows(batch, Math.ceilDiv(batch.size(), SPLIT_FACTOR)));
-=======
-    private void indexRows(List<byte[]> keys, int batchSize) {
-      for (int first = 0; first < keys.size(); first += batchSize) {
-        List<byte[]> batch = keys.subList(first, Math.min(first + batchSize, keys.size()));
-        ShardRequest write = BackfillPrograms.createWriteRequest(shard, build, batch);
-        runProgram(
-            (transaction, attempt) -> commitEntries(transaction, write, attempt),
-            _ -> {},
-            batch.size() == 1
-                ? null
-                : () -> indexRows(batch, Math.ceilDiv(batch.size(), SPLIT_FACTOR)));
->>>>>>> patch
       }
     }
 

@@ -11,9 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The indexes that one statement added to a table, and that it must backfill. */
 record IndexBuild(long tableId, List<IndexDefinition> indexes) {
-  /** Returns whether the other clauses of the statement apply when the build ends. */
-  boolean isStaged() {
-    return indexes.getFirst().stagedColumns() != null;
+  boolean isResumable() { return indexes.getFirst().resumable();
   }
 
   /** {@code table} came from {@link #requireIndexes}. */

@@ -53,7 +53,6 @@ final class MaxIdScan {
     byte[] nextEnd = null;
     try (Cursor cursor =
         view.scan(continuation == null ? range : new KeyRange(range.start(), continuation), true)) {
-<<<<<<< HEAD
       cursor.stopAtTombstones();
       for (int cost = 0; nextEnd == null && cursor.advance(); ) {
         if (cursor.isTombstone()) {
@@ -63,30 +62,11 @@ final class MaxIdScan {
               index.isPrimary() ? cursor.getValue() : requireNonNull(view.get(cursor.getValue()));
           cost += 1 + rowBytes.length / Cursor.VALUE_BYTES_PER_COST;
           row.reset(rowBytes);
-          // A value above 2^63 - 1 is not a Long, and is never generated.
-          if (row.getValue(column) instanceof Long id) {
-            maximum = Math.max(maximum, id);
+          if (row.getValue(column) instanceof Number id) {
+            maximum = Math.max(maximum, Numbers.toSaturatedLong(id));
             if (isSorted) {
               break;
             }
-||||||| 8202c94b
-      for (int keyCount = 1; nextEnd == null && cursor.advance(); keyCount++) {
-        row.reset(
-            index.isPrimary() ? cursor.getValue() : requireNonNull(view.get(cursor.getValue())));
-        // A value above 2^63 - 1 is not a Long, and is never generated.
-        if (row.getValue(column) instanceof Long id) {
-          maximum = Math.max(maximum, id);
-          if (isSorted) {
-            break;
-=======
-      for (int keyCount = 1; nextEnd == null && cursor.advance(); keyCount++) {
-        row.reset(
-            index.isPrimary() ? cursor.getValue() : requireNonNull(view.get(cursor.getValue())));
-        if (row.getValue(column) instanceof Number id) {
-          maximum = Math.max(maximum, Numbers.toSaturatedLong(id));
-          if (isSorted) {
-            break;
->>>>>>> patch
           }
         }
         nextEnd = cost >= ShardProgram.MAX_KEYS_PER_PAGE ? cursor.getKey() : null;

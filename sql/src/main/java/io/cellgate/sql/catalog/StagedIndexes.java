@@ -1,6 +1,5 @@
 package io.cellgate.sql.catalog;
 
-<<<<<<< HEAD
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.schema.ColumnDefinition;
@@ -110,109 +109,15 @@ final class StagedIndexes {
       }
     }
     return new IndexDefinition(
-        index.id(), name, keyColumns, index.unique(), false, false, stagedColumns);
+        index.id(), name, keyColumns, index.unique(), false, false, false, index.options(), stagedColumns);
   }
 
   private static boolean hasSameKeys(IndexDefinition first, IndexDefinition second) {
     return first.columns().equals(second.columns())
-        && getStagedTypes(first).equals(getStagedTypes(second));
+        && first.unique() == second.unique() && getStagedTypes(first).equals(getStagedTypes(second));
   }
 
   private static List<SqlType> getStagedTypes(IndexDefinition index) {
     return index.stagedColumns().stream().map(ColumnDefinition::type).toList();
-||||||| 8202c94b
-=======
-import static java.util.Objects.requireNonNull;
-
-import io.cellgate.core.error.ClusterError;
-import io.cellgate.core.error.DatabaseException;
-import io.cellgate.sql.schema.ColumnDefinition;
-import io.cellgate.sql.schema.IndexDefinition;
-import io.cellgate.sql.type.SqlType;
-import java.util.ArrayList;
-import java.util.List;
-
-/**
- * Makes an ALTER TABLE with new indexes and other clauses atomic. Its first transaction only adds
- * the indexes, as write-only ones of the unchanged table. Its last one applies all clauses, and the
- * new indexes take over those entries. No supported clause changes the key of an existing value.
- */
-final class StagedIndexes {
-  private StagedIndexes() {}
-
-  /** Returns {@code table} with the indexes that {@code altered}, its successor, has added. */
-  static TableBuilder stageIndexes(CatalogTable table, CatalogTable altered) {
-    TableBuilder staged = new TableBuilder(table);
-    staged.removeIndexes(
-        index -> !index.readable() && !index.damaged() && altered.findIndex(index.id()) == null);
-    altered
-        .findIndexesAddedTo(table)
-        .forEach(index -> staged.appendIndex(stageIndex(index, table, altered)));
-    return staged;
-  }
-
-  /** Returns {@code table} as it would be without {@code build}. */
-  static CatalogTable removeIndexes(CatalogTable table, IndexBuild build) {
-    TableBuilder builder = new TableBuilder(table);
-    builder.removeIndexes(build::includes);
-    return builder.build(table.version());
-  }
-
-  /**
-   * {@code builder} has applied the statement to {@code table}, which other DDL may have changed.
-   */
-  static void adoptIndexes(TableBuilder builder, CatalogTable table, IndexBuild build) {
-    CatalogTable altered = builder.build(table.version());
-    List<IndexDefinition> added = altered.findIndexesAddedTo(table);
-    if (added.size() != build.indexes().size()) {
-      throw createChangedError(table);
-    }
-    for (int number = 0; number < added.size(); number++) {
-      IndexDefinition built = build.indexes().get(number);
-      if (!hasSameKeys(stageIndex(added.get(number), table, altered), built)) {
-        throw createChangedError(table);
-      }
-      builder.adoptEntries(added.get(number), built);
-    }
-  }
-
-  static DatabaseException createChangedError(CatalogTable table) {
-    return ClusterError.INTERRUPTED.toException(
-        "Another statement changed table '%s' while its new indexes were being built; repeat the statement"
-            .formatted(table.definition().name()));
-  }
-
-  private static IndexDefinition stageIndex(
-      IndexDefinition index, CatalogTable table, CatalogTable altered) {
-    List<Integer> keyColumns = new ArrayList<>();
-    List<ColumnDefinition> stagedColumns = new ArrayList<>();
-    for (int column : index.columns()) {
-      if (column < table.definition().columns().size()) {
-        keyColumns.add(column);
-      } else {
-        stagedColumns.add(altered.definition().columns().get(column));
-        keyColumns.add(-stagedColumns.size());
-      }
-    }
-    return new IndexDefinition(
-        index.id(),
-        index.name(),
-        keyColumns,
-        index.unique(),
-        false,
-        false,
-        index.options(),
-        List.copyOf(stagedColumns));
-  }
-
-  private static boolean hasSameKeys(IndexDefinition first, IndexDefinition second) {
-    return first.columns().equals(second.columns())
-        && first.unique() == second.unique()
-        && getStagedTypes(first).equals(getStagedTypes(second));
-  }
-
-  private static List<SqlType> getStagedTypes(IndexDefinition index) {
-    return requireNonNull(index.stagedColumns()).stream().map(ColumnDefinition::type).toList();
->>>>>>> patch
   }
 }

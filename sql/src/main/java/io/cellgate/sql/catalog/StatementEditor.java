@@ -10,13 +10,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-<<<<<<< HEAD
-import java.util.stream.Stream;
-||||||| 8202c94b
-=======
 import java.util.Set;
 import java.util.function.Predicate;
->>>>>>> patch
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one DDL statement to a catalog. */
@@ -26,13 +22,9 @@ final class StatementEditor {
   private final @Nullable String currentDatabase;
   private final String currentUser;
   private final AccountEditor accounts;
-<<<<<<< HEAD
   private final LocalDateTime statementTime;
-||||||| 8202c94b
-=======
   private final ViewEditor views;
   private long affectedRows;
->>>>>>> patch
 
   private final boolean checksTableSizes;
 
@@ -225,11 +217,11 @@ final class StatementEditor {
     }
     CatalogTable table = getTable(alter.table());
     TableBuilder builder = applyClauses(alter, table);
-<<<<<<< HEAD
     if (alter.alterations().stream().anyMatch(StatementEditor::invalidatesStatements)) {
       builder.requireNewVersion();
     }
     CatalogTable altered = builder.build(editor.getGeneration());
+    views.checkAlteration(table, altered);
     boolean isStaged = hasOtherClauses(alter) && !altered.findIndexesAddedTo(table).isEmpty();
     editor.putTable(
         isStaged ? StagedIndexes.stageIndexes(table, altered, listDroppedKeys(alter)) : builder);
@@ -255,6 +247,7 @@ final class StatementEditor {
     CatalogTable table = StagedIndexes.removeIndexes(staged, build);
     TableBuilder builder = applyClauses(alter, table);
     StagedIndexes.adoptIndexes(builder, table, build);
+    views.checkAlteration(table, builder.build(editor.getGeneration()));
     editor.putTable(builder);
     return build;
   }
@@ -277,34 +270,6 @@ final class StatementEditor {
   /** Returns whether {@code alter} does more than add keys. */
   private static boolean hasOtherClauses(DdlStatement.AlterTable alter) {
     return !alter.alterations().stream().allMatch(DdlStatement.AddKey.class::isInstance);
-||||||| 8202c94b
-=======
-    CatalogTable altered = builder.build(editor.getGeneration());
-    views.checkAlteration(table, altered);
-    boolean isStaged =
-        !altered.findIndexesAddedTo(table).isEmpty() && alter.alterations().size() > 1;
-    editor.putTable(isStaged ? StagedIndexes.stageIndexes(table, altered) : builder);
-    return editor.findBuild(table);
-  }
-
-  /**
-   * Applies {@code alter}, whose staged indexes {@code build} has filled, and returns the build.
-   */
-  IndexBuild completeAlteration(DdlStatement.AlterTable alter, IndexBuild build) {
-    CatalogTable staged = build.requireIndexes(objects.tables.get(build.tableId()));
-    if (build.isComplete(staged)) {
-      return build; // An earlier attempt has committed.
-    }
-    if (!staged.equals(findTable(alter.table()))) {
-      throw StagedIndexes.createChangedError(staged);
-    }
-    CatalogTable table = StagedIndexes.removeIndexes(staged, build);
-    TableBuilder builder = applyClauses(alter, table);
-    StagedIndexes.adoptIndexes(builder, table, build);
-    views.checkAlteration(table, builder.build(editor.getGeneration()));
-    editor.putTable(builder);
-    return build;
->>>>>>> patch
   }
 
   private TableBuilder applyClauses(DdlStatement.AlterTable alter, CatalogTable table) {
@@ -341,30 +306,9 @@ final class StatementEditor {
       }
     }
 
-<<<<<<< HEAD
-    // The check for duplicates during a build does not handle staged columns.
-    if (hasOtherClauses(alter)
-        && addedKeys.stream().anyMatch(add -> add.key().kind() == DdlStatement.KeyKind.UNIQUE)) {
-      throw SqlError.unsupported(
-          "adding a unique key together with other changes; add it in its own ALTER TABLE");
-    }
-||||||| 8202c94b
-    // The other clauses commit before the backfill, so a duplicate could not undo them.
-    if (addedKeys.size() < alter.alterations().size()
-        && addedKeys.stream().anyMatch(add -> add.key().kind() == DdlStatement.KeyKind.UNIQUE)) {
-      throw SqlError.unsupported(
-          "adding a unique key together with other changes; add it in its own ALTER TABLE");
-    }
-=======
->>>>>>> patch
-    addedKeys.forEach(add -> builder.addKey(add.key(), add.ifNotExists()));
-<<<<<<< HEAD
-||||||| 8202c94b
-    editor.putTable(builder);
-    return editor.findBuild(table);
-=======
-    builder.checkNewParts();
->>>>>>> patch
+    boolean isResumable = alter.alterations().size() == 1;
+addedKeys.forEach(add -> builder.addKey(add.key(), add.ifNotExists(), isResumable));
+    builder.checkDuplicateIndexes();
     return builder;
   }
 

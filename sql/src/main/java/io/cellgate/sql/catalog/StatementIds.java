@@ -48,7 +48,7 @@ public final class StatementIds {
   /** Returns whether new values can cure {@code error}. MySQL's own error of that code is final. */
   public static boolean isRefusal(DatabaseException error) {
     return error.hasCode(SqlError.AUTO_INCREMENT_CONFLICT)
-        && error.getMessage().startsWith(REFUSAL_PREFIX);
+        && (error.getMessage().startsWith(REFUSAL_PREFIX) || IdCounter.isUncheckedRangeError(error));
   }
 
   /** Returns the first of {@code count} consecutive values. Later ones can exceed the column. */

@@ -12,12 +12,7 @@ import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
-<<<<<<< HEAD
 import java.time.LocalDateTime;
-||||||| 8202c94b
-=======
-import io.cellgate.sql.type.Row;
->>>>>>> patch
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -105,19 +100,12 @@ final class TableBuilder {
           primaryKey.columns().stream().anyMatch(column.name()::equalsIgnoreCase);
       builder.appendColumn(new ColumnBuilder(column, builder.collation, inPrimaryKey));
     }
-    builder.indexes.add(builder.createIndex(IndexDefinition.PRIMARY_ID, "PRIMARY", primaryKey));
+    builder.indexes.add(builder.createIndex(IndexDefinition.PRIMARY_ID, "PRIMARY", primaryKey, false));
     List<KeySpec> secondaryKeys = new ArrayList<>(create.keys());
     secondaryKeys.remove(primaryKey);
-    secondaryKeys.forEach(key -> builder.addKey(key, false));
+    secondaryKeys.forEach(key -> builder.addKey(key, false, false));
     builder.markReadable(_ -> true);
-<<<<<<< HEAD
     builder.sortIndexes();
-||||||| 8202c94b
-    builder.indexes.sort(Comparator.comparingInt(builder::getIndexRank));
-=======
-    TableDefinition unsorted = builder.createDefinition();
-    builder.indexes.sort(Comparator.comparingInt(index -> index.getRank(unsorted)));
->>>>>>> patch
     TableRules.checkAutoIncrement(builder.createDefinition());
     String shardColumn =
         Objects.requireNonNullElse(create.shardColumn(), primaryKey.columns().getFirst());
@@ -126,7 +114,7 @@ final class TableBuilder {
       throw SqlError.UNKNOWN_SHARD_COLUMN.toException(
           "Unknown column '" + shardColumn + "' in PARTITION BY");
     }
-    builder.checkNewParts();
+    builder.checkDuplicateIndexes();
     return builder;
   }
 
@@ -187,8 +175,8 @@ final class TableBuilder {
    * Adds a write-only index. It replaces one of the same name that is unfinished, or damaged and
    * equal.
    */
-  void addKey(KeySpec key, boolean ifNotExists) {
-    if (key.kind() == KeyKind.PRIMARY) {
+  void addKey(KeySpec key, boolean ifNotExists, boolean isResumable) {
+ if (key.kind() == KeyKind.PRIMARY) {
       throw RowIdColumn.getFirstVisibleColumn(createDefinition()) > 0
           ? SqlError.unsupported("adding a primary key to a table")
           : SqlError.MULTIPLE_PRIMARY_KEYS.toException("Multiple primary key defined");
@@ -208,27 +196,8 @@ final class TableBuilder {
       }
       throw SqlError.DUPLICATE_INDEX.toException("Duplicate key name '" + indexName + "'");
     }
-<<<<<<< HEAD
-    indexes.add(
-        new IndexDefinition(
-            nextIndexId++,
-            Names.checkName(indexName, SqlError.INVALID_INDEX_NAME, "index"),
-            keyColumns,
-            isUnique,
-            false,
-            isRebuild,
-            List.of()));
-||||||| 8202c94b
-    indexes.add(
-        new IndexDefinition(
-            nextIndexId++,
-            Names.checkName(indexName, SqlError.INVALID_INDEX_NAME, "index"),
-            keyColumns,
-            key.kind() == KeyKind.UNIQUE,
-            false));
-=======
-    indexes.add(createIndex(nextIndexId++, indexName, key));
->>>>>>> patch
+IndexDefinition index = createIndex(nextIndexId++, indexName, key, isResumable);
+indexes.add(isRebuild ? index.withState(index.id(), false, true) : index);
     TableRules.checkIndexCount(indexes.size());
   }
 
@@ -251,28 +220,8 @@ final class TableBuilder {
 
   /** Gives the selected indexes new ids, and so no entries, and marks them as damaged. */
   void resetIndexes(Predicate<IndexDefinition> selector) {
-<<<<<<< HEAD
-    indexes.replaceAll(index ->
-        selector.test(index)
-            ? new IndexDefinition(
-                nextIndexId++,
-                index.name(),
-                index.columns(),
-                index.unique(),
-                false,
-                true,
-                List.of())
-            : index);
-||||||| 8202c94b
-    indexes.replaceAll(index ->
-        selector.test(index)
-            ? new IndexDefinition(
-                nextIndexId++, index.name(), index.columns(), index.unique(), false, true)
-            : index);
-=======
     indexes.replaceAll(
         index -> selector.test(index) ? index.withState(nextIndexId++, false, true) : index);
->>>>>>> patch
   }
 
   void markReadable(Predicate<IndexDefinition> selector) {
@@ -289,50 +238,24 @@ final class TableBuilder {
   void adoptEntries(IndexDefinition added, IndexDefinition built) {
     indexes.set(
         indexes.indexOf(added),
-        new IndexDefinition(built.id(), added.name(), added.columns(), added.unique(), true));
+        added.withState(built.id(), true, false));
   }
 
   void removeIndexes(Predicate<IndexDefinition> selector) {
     indexes.removeIf(selector);
   }
 
-<<<<<<< HEAD
   void requireNewVersion() {
     needsNewVersion = true;
   }
 
   void setChecksSizes(boolean checksSizes) {
     this.checksSizes = checksSizes;
-||||||| 8202c94b
-=======
-  /** Adds an index that has an id which this table never used. */
-  void appendIndex(IndexDefinition index) {
-    indexes.add(index);
-    nextIndexId = Math.max(nextIndexId, index.id() + 1);
   }
 
-  /** Lets {@code added}, a new index, take over the complete entries of {@code built}. */
-  void adoptEntries(IndexDefinition added, IndexDefinition built) {
-    indexes.set(indexes.indexOf(added), added.withState(built.id(), true, false));
-    for (int part = 0; part < added.columns().size(); part++) {
-      int column = added.columns().get(part);
-      int builtColumn = built.columns().get(part);
-      if (builtColumn < 0) {
-        // A default such as the current time must be the value that was indexed.
-        Object indexedValue = built.readValue(Row.EMPTY, builtColumn);
-        columns.set(
-            column, new ColumnBuilder(columns.get(column)).setAbsentValue(indexedValue).build());
-      }
-    }
-  }
-
-  /** Applies the rules that MySQL has for the columns and keys that a statement defines. */
-  void checkNewParts() {
-    TableDefinition definition = createDefinition();
-    TableRules.checkTable(definition);
-    TableRules.checkSizes(definition, original == null ? null : original.definition());
-    DdlWarnings.checkDuplicateIndexes(definition, original == null ? 0 : original.nextIndexId());
->>>>>>> patch
+  /** Warns of each new key that repeats another. */
+  void checkDuplicateIndexes() {
+    DdlWarnings.checkDuplicateIndexes(createDefinition(), original == null ? 0 : original.nextIndexId());
   }
 
   /** Validates the table. It gets {@code version} unless it is unchanged. */
@@ -377,27 +300,16 @@ final class TableBuilder {
         id, database, name, columns, selectedIndexes, shardKeyColumn, collation, comment);
   }
 
-<<<<<<< HEAD
   private void sortIndexes() {
-    indexes.sort(Comparator.comparingInt(this::getIndexRank));
+    TableDefinition unsorted = createDefinition();
+    indexes.sort(Comparator.comparingInt(index -> index.getRank(unsorted)));
   }
 
-  /** MySQL's order of keys. It decides which duplicate an INSERT reports or updates. */
-  private int getIndexRank(IndexDefinition index) {
-    if (!index.unique()) {
-      return 2;
-||||||| 8202c94b
-  /** MySQL's order of keys. It decides which duplicate an INSERT reports or updates. */
-  private int getIndexRank(IndexDefinition index) {
-    if (!index.unique()) {
-      return 2;
-=======
-  private IndexDefinition createIndex(int indexId, String indexName, KeySpec key) {
+  private IndexDefinition createIndex(int indexId, String indexName, KeySpec key, boolean isResumable) {
     if (key.requestsHash()) {
       Warnings.raiseNote(
           SqlError.UNSUPPORTED_INDEX_ALGORITHM,
           "This storage engine does not support the HASH index algorithm, storage engine default was used instead.");
->>>>>>> patch
     }
     return new IndexDefinition(
         indexId,
@@ -406,8 +318,7 @@ final class TableBuilder {
         key.kind() != KeyKind.NON_UNIQUE,
         false,
         false,
-        key.options(),
-        null);
+        isResumable, key.options(), List.of());
   }
 
   private void appendColumn(ColumnBuilder column) {

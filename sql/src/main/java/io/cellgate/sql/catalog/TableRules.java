@@ -18,9 +18,7 @@ final class TableRules {
   private static final int MAX_COLUMNS = 1017;
   private static final int MAX_INDEXES = 64;
   private static final int MAX_KEY_COLUMNS = 16;
-  private static final int MAX_KEY_BYTES = 3072;
-  private static final int MAX_ROW_BYTES = 65535;
-  private static final int INLINE_BYTES_LIMIT = 8126;
+  private static final int MAX_KEY_STRING_BYTES = 3072;
   private static final int MAX_INDEX_COMMENT_LENGTH = 1024;
 
   /** Defaults, comments and ENUM members could otherwise make a definition of any size. */
@@ -67,7 +65,12 @@ final class TableRules {
       throw SqlError.TOO_MANY_KEY_PARTS.toException(
           "Too many key parts; the maximum is " + MAX_KEY_COLUMNS);
     }
-<<<<<<< HEAD
+    if (index.options().comment().length() > MAX_INDEX_COMMENT_LENGTH) {
+      throw SqlError.INDEX_COMMENT_TOO_LONG.toException(
+          "Comment for index '%s' is too long (max = %d)"
+              .formatted(index.name(), MAX_INDEX_COMMENT_LENGTH));
+    }
+    index.columns().forEach(column -> checkKeyColumn(index.getColumn(table, column)));
     int stringBytes =
         index.columns().stream()
             .mapToInt(column -> getKeyStringBytes(index.getColumn(table, column)))
@@ -76,23 +79,7 @@ final class TableRules {
       throw SqlError.KEY_TOO_LONG.toException(
           "Key '%s' is too long; the maximum is %d bytes"
               .formatted(index.name(), MAX_KEY_STRING_BYTES));
-||||||| 8202c94b
-    int stringBytes =
-        index.columns().stream()
-            .mapToInt(column -> getKeyStringBytes(table.columns().get(column)))
-            .sum();
-    if (stringBytes > MAX_KEY_STRING_BYTES) {
-      throw SqlError.KEY_TOO_LONG.toException(
-          "Key '%s' is too long; the maximum is %d bytes"
-              .formatted(index.name(), MAX_KEY_STRING_BYTES));
-=======
-    if (index.options().comment().length() > MAX_INDEX_COMMENT_LENGTH) {
-      throw SqlError.INDEX_COMMENT_TOO_LONG.toException(
-          "Comment for index '%s' is too long (max = %d)"
-              .formatted(index.name(), MAX_INDEX_COMMENT_LENGTH));
->>>>>>> patch
     }
-    index.columns().forEach(column -> checkKeyColumn(index.getColumn(table, column)));
     if (index.isPrimary() && !index.columns().contains(table.shardKeyColumn())) {
       throw SqlError.UNIQUE_KEY_WITHOUT_SHARD_COLUMN.toException(
           "The PRIMARY KEY must include the shard key '%s'"
@@ -110,7 +97,7 @@ final class TableRules {
               + column.name()
               + "' supports indexing only via generated columns on a specified JSON path.");
     }
-    if (StorageSizes.isStoredApart(column.type())) {
+    if (TableSizeLimits.isLargeObject(column.type())) {
       throw SqlError.KEY_WITHOUT_LENGTH.toException(
           "BLOB/TEXT column '"
               + column.name()
@@ -118,40 +105,11 @@ final class TableRules {
     }
   }
 
-  /**
-   * Earlier releases accepted larger rows and keys, which may stay as large as in {@code previous}.
-   */
-  static void checkSizes(TableDefinition table, @Nullable TableDefinition previous) {
-    for (IndexDefinition index : table.indexes()) {
-      long previousBytes =
-          previous == null
-              ? 0
-              : previous.indexes().stream()
-                  .filter(older -> older.name().equals(index.name()))
-                  .mapToLong(older -> StorageSizes.computeKeyBytes(previous, older))
-                  .sum();
-      if (StorageSizes.computeKeyBytes(table, index) > Math.max(MAX_KEY_BYTES, previousBytes)) {
-        throw SqlError.KEY_TOO_LONG.toException(
-            "Specified key was too long; max key length is " + MAX_KEY_BYTES + " bytes");
-      }
-    }
-    if (StorageSizes.computeRowBytes(table)
-        > Math.max(MAX_ROW_BYTES, previous == null ? 0 : StorageSizes.computeRowBytes(previous))) {
-      throw SqlError.ROW_TOO_LARGE.toException(
-          "Row size too large. The maximum row size for the used table type, not counting BLOBs, is "
-              + MAX_ROW_BYTES
-              + ". This includes storage overhead, check the manual. You have to change some columns to TEXT or BLOBs");
-    }
-    if (StorageSizes.computeInlineBytes(table)
-        > Math.max(
-            INLINE_BYTES_LIMIT - 1,
-            previous == null ? 0 : StorageSizes.computeInlineBytes(previous))) {
-      throw SqlError.ROW_TOO_LARGE.toException(
-          "Row size too large (> "
-              + INLINE_BYTES_LIMIT
-              + "). Changing some columns to TEXT or BLOB may help."
-              + " In current row format, BLOB prefix of 0 bytes is stored inline.");
-    }
+  private static int getKeyStringBytes(ColumnDefinition column) {
+    return switch (column.type().kind()) {
+      case CHAR, VARCHAR, BINARY, VARBINARY -> TableSizeLimits.countBytes(column.type());
+      default -> 0;
+    };
   }
 
   /** Unlike InnoDB's, the column need not come first in its key: the shard key often does. */

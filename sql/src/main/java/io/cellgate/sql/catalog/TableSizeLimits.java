@@ -82,7 +82,7 @@ final class TableSizeLimits {
     return (int) table.columns().stream().filter(ColumnDefinition::nullable).count();
   }
 
-  private static boolean isLargeObject(SqlType type) {
+  static boolean isLargeObject(SqlType type) {
     return type.kind() == TypeKind.TEXT
         || type.kind() == TypeKind.BLOB
         || type.kind() == TypeKind.JSON;
@@ -100,7 +100,7 @@ final class TableSizeLimits {
   }
 
   /** Returns the size of the largest value. */
-  private static int countBytes(SqlType type) {
+  static int countBytes(SqlType type) {
     int fractionBytes = Math.ceilDiv(type.scale(), 2);
     return switch (type.kind()) {
       case NULL -> 0;

@@ -23,21 +23,14 @@ final class GroupMerge implements RowSource {
   private final @Nullable Object[] parameters;
   private final GroupAggregator groups;
   private final ByteWriter scratch = new ByteWriter();
-<<<<<<< HEAD
   private final long stepsPerGroup;
-  private long countedBytes;
+  private final QueryMemory scratchMemory;
 
   /** The {@link ValueBudget} steps since the event loop last ran other tasks. */
   private long stepCount;
 
-  private boolean inputFinished;
-  private byte @Nullable [] lowestScanKey;
-||||||| 8202c94b
-  private long countedBytes;
-  private boolean inputFinished;
-=======
   private boolean isInputFinished;
->>>>>>> patch
+  private byte @Nullable [] lowestScanKey;
 
   GroupMerge(
       RowSource input,
@@ -49,45 +42,27 @@ final class GroupMerge implements RowSource {
     this.aggregation = aggregation;
     this.query = query;
     this.parameters = parameters;
-<<<<<<< HEAD
-    this.memory = memory;
-    groups = new GroupTable(aggregation);
-    stepsPerGroup = query.countRouterNodes();
-||||||| 8202c94b
-    this.memory = memory;
-    groups = new GroupTable(aggregation);
-=======
     groups = new GroupAggregator(aggregation, memory);
->>>>>>> patch
+    scratchMemory = memory.createScope();
+    stepsPerGroup = query.countRouterNodes();
   }
 
   @Override
   public @Nullable EncodedRow pollRow() {
-<<<<<<< HEAD
-    while (!isPaused() && completeFirstGroup()) {
-      Row group = groups.removeFirstGroup();
-      countMemory();
-      EncodedRow row =
-          ValueBudget.<@Nullable EncodedRow>callLimited(() -> {
-            EncodedRow projected = projectGroup(group);
-            stepCount += stepsPerGroup + ValueBudget.getStepCount();
-            return projected;
-          });
-||||||| 8202c94b
-    while (completeFirstGroup()) {
-      Row group = groups.removeFirstGroup();
-      countMemory();
-      EncodedRow row = ValueBudget.<@Nullable EncodedRow>callLimited(() -> projectGroup(group));
-=======
-    for (GroupTable.Group group = pollGroup(); group != null; group = pollGroup()) {
+while (!isPaused()) {
+GroupTable.Group group = pollGroup();
+if (group == null) { break; }
       @Nullable Object[] values =
           new Object[aggregation.firstAggregateSlot() + aggregation.aggregates().size()];
       group.copyValues(aggregation, index -> aggregation.firstAggregateSlot() + index, values);
       EncodedRow row =
-          ValueBudget.<@Nullable EncodedRow>callLimited(() -> projectGroup(Row.of(values)));
->>>>>>> patch
+          ValueBudget.<@Nullable EncodedRow>callLimited(() -> {
+            EncodedRow projected = projectGroup(Row.of(values));
+            stepCount += stepsPerGroup + ValueBudget.getStepCount();
+            return projected;
+          });
       if (row != null) {
-        countMemory();
+        scratchMemory.setBytes(scratch.getBuffer().length);
         return row;
       }
     }
@@ -110,10 +85,9 @@ final class GroupMerge implements RowSource {
     return projection.encodeRow(sortKey, group, parameters, scratch);
   }
 
-<<<<<<< HEAD
   @Override
   public boolean isFinished() {
-    return inputFinished && !isPaused();
+    return isInputFinished && !isPaused();
   }
 
   /** Returns the sort key of the row that decides a locking MIN or MAX, if there is one. */
@@ -130,69 +104,26 @@ final class GroupMerge implements RowSource {
     stepCount = 0;
   }
 
-  /** Reads input until the first group is complete, and returns whether there is such a group. */
-  private boolean completeFirstGroup() {
-    while (!inputFinished && !(aggregation.sorted() && groups.getGroupCount() > 1)) {
-||||||| 8202c94b
-  @Override
-  public boolean isFinished() {
-    return inputFinished;
-  }
-
-  /** Reads input until the first group is complete, and returns whether there is such a group. */
-  private boolean completeFirstGroup() {
-    while (!inputFinished && !(aggregation.sorted() && groups.getGroupCount() > 1)) {
-=======
   /** Reads input until a group is complete, and returns null if none is. */
   private GroupTable.@Nullable Group pollGroup() {
     GroupTable.Group group = groups.pollGroup();
     while (group == null && !isInputFinished) {
->>>>>>> patch
       EncodedRow partialGroup = input.pollRow();
       if (partialGroup != null) {
-<<<<<<< HEAD
-        groups.mergePartialGroup(partialGroup);
+groups.addPartialGroup(partialGroup);
         if (query.program().mergesByKey()
             && (lowestScanKey == null
                 || Arrays.compareUnsigned(partialGroup.distinctKey(), lowestScanKey) < 0)) {
           lowestScanKey = partialGroup.distinctKey();
         }
-        countMemory();
-      } else if (!input.isFinished()) {
-        return false;
-||||||| 8202c94b
-        groups.mergePartialGroup(partialGroup);
-        countMemory();
-      } else if (!input.isFinished()) {
-        return false;
-=======
-        groups.addPartialGroup(partialGroup);
       } else if (input.isFinished()) {
         isInputFinished = true;
         groups.finishInput();
->>>>>>> patch
       } else {
         return null;
       }
       group = groups.pollGroup();
     }
-<<<<<<< HEAD
-    return groups.getGroupCount() > 0;
-  }
-
-  private void countMemory() {
-    long retainedBytes = groups.getRetainedBytes() + scratch.getBuffer().length;
-    memory.addBytes(retainedBytes - countedBytes);
-    countedBytes = retainedBytes;
-||||||| 8202c94b
-    return groups.getGroupCount() > 0;
-  }
-
-  private void countMemory() {
-    memory.addBytes(groups.getRetainedBytes() - countedBytes);
-    countedBytes = groups.getRetainedBytes();
-=======
     return group;
->>>>>>> patch
   }
 }

@@ -66,18 +66,7 @@ final class InsertExecution extends WriteExecution {
       evaluationWarnings = program.canSkipRows() ? new Warnings().copyFrom(warnings) : null;
       if (table.findAutoIncrementColumn() >= 0) {
         ids =
-<<<<<<< HEAD
-            new InsertIds(
-                program,
-                inserted.rows(),
-                insert.rows().size(),
-                getStatementIds(),
-                !context.commit());
-||||||| 8202c94b
-        ids = new InsertIds(program, inserted.rows(), insert.rows().size(), getStatementIds());
-=======
-            new InsertIds(program, inserted.rows(), rowCount, insert.hasQuery(), getStatementIds());
->>>>>>> patch
+new InsertIds(program, inserted.rows(), rowCount, insert.hasQuery(), getStatementIds(), !context.commit());
       }
     }
     if (ids != null && !ids.assignIds(this)) {
@@ -148,15 +137,9 @@ final class InsertExecution extends WriteExecution {
 
   @Override
   void handleFailure(DatabaseException error) {
-<<<<<<< HEAD
     if (IdCounter.isUncheckedRangeError(error)) {
       getStatementIds().reportUncheckedRange();
-    } else if (ids != null && error.hasCode(SqlError.GENERATED_ID_TAKEN)) {
-||||||| 8202c94b
-    if (ids != null && error.hasCode(SqlError.GENERATED_ID_TAKEN)) {
-=======
-    if (ids != null && StatementIds.isRefusal(error)) {
->>>>>>> patch
+    } else if (ids != null && StatementIds.isRefusal(error)) {
       ids.reportRefusal();
     } else if (ids != null && rowCount == 1 && InsertResult.isRowError(error)) {
       ids.releaseUnusedIds(new InsertOutcome(1, new InsertResult.Failure(1, error)));
@@ -210,43 +193,12 @@ final class InsertExecution extends WriteExecution {
     @Nullable Object[] parameters = encoded.selectParameters(context.parameters());
     int maxRowCount = getRowsPerPage(encoded, table);
     int maxByteCount = getPageLimits(encoded).byteCount();
-<<<<<<< HEAD
-    boolean reportsFailure = insert.rows().size() > 1 || (ids != null && ids.locksUnclaimedId(0));
+    boolean reportsFailure = rowCount > 1 || (ids != null && ids.locksUnclaimedId(0));
     long checkPosition =
         ids == null ? IdCounter.NO_RANGE_USED : getStatementIds().getCheckPosition();
-    int start = 0;
-    long byteCount = 0;
-    for (int end = 1; end <= shardRows.size(); end++) {
-      byteCount += shardRows.get(end - 1).rowBytes().length;
-      if (end == shardRows.size() || end - start == maxRowCount || byteCount >= maxByteCount) {
-        addRequest(
-            shard,
-            encoded,
-            InsertProgram.encodeArguments(
-                shardRows.subList(start, end), parameters, reportsFailure, checkPosition));
-        start = end;
-        byteCount = 0;
-      }
-||||||| 8202c94b
-    boolean reportsFailure = insert.rows().size() > 1;
-    int start = 0;
-    long byteCount = 0;
-    for (int end = 1; end <= shardRows.size(); end++) {
-      byteCount += shardRows.get(end - 1).rowBytes().length;
-      if (end == shardRows.size() || end - start == maxRowCount || byteCount >= maxByteCount) {
-        addRequest(
-            shard,
-            encoded,
-            InsertProgram.encodeArguments(
-                shardRows.subList(start, end), parameters, reportsFailure));
-        start = end;
-        byteCount = 0;
-      }
-=======
-    boolean reportsFailure = rowCount > 1;
     for (List<InsertProgram.NewRow> page :
         splitIntoPages(shardRows, maxRowCount, maxByteCount, row -> row.rowBytes().length)) {
-      addPageRequest(shard, InsertProgram.encodeArguments(page, parameters, reportsFailure));
+      addPageRequest(shard, InsertProgram.encodeArguments(page, parameters, reportsFailure, checkPosition));
     }
   }
 
@@ -260,7 +212,6 @@ final class InsertExecution extends WriteExecution {
           entryProgram,
           program.isStrict(),
           (shards, output) -> program.writeRows(shards, arguments, output));
->>>>>>> patch
     }
   }
 }

@@ -1,14 +1,8 @@
 package io.cellgate.sql.execution;
 
-<<<<<<< HEAD
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
-import io.cellgate.sql.SqlError;
-||||||| 8202c94b
-=======
-import static java.util.Objects.requireNonNull;
-
->>>>>>> patch
 import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.InsertProgram.IdSource;
@@ -44,17 +38,14 @@ final class InsertIds {
   private final int statementRowCount;
   private final StatementIds ids;
 
-<<<<<<< HEAD
   /**
    * Whether the transaction outlasts the statement. It then keeps its locks on the keys of rows
    * that were not inserted, so no other statement may generate their values.
    */
   private final boolean keepsLocks;
-||||||| 8202c94b
-=======
+
   /** Whether MySQL would not know the number of rows in advance, as for INSERT ... SELECT. */
   private final boolean isBulk;
->>>>>>> patch
 
   /** By row index. */
   private final BitSet generatedRows = new BitSet();
@@ -79,16 +70,8 @@ final class InsertIds {
       InsertProgram program,
       List<@Nullable Object[]> rows,
       int statementRowCount,
-<<<<<<< HEAD
-      StatementIds ids,
-      boolean keepsLocks) {
-||||||| 8202c94b
-      StatementIds ids) {
-=======
-      boolean isBulk,
-      StatementIds ids) {
-    this.isBulk = isBulk;
->>>>>>> patch
+boolean isBulk, StatementIds ids, boolean keepsLocks) {
+ this.isBulk = isBulk;
     this.program = program;
     this.table = program.table().definition();
     this.column = table.findAutoIncrementColumn();
@@ -182,22 +165,9 @@ final class InsertIds {
     Set<Long> generatedIds = generatedRows.stream().mapToObj(this::getId).collect(toSet());
     int[] skipped =
         IntStream.range(0, rows.size())
-<<<<<<< HEAD
+.filter(index -> index < outcome.getLastReachedIndex())
             .filter(index -> precedesGeneratedIds(index) && !raisesNextId(outcome, index))
             .filter(index -> !generatedIds.contains(getExplicitId(index)))
-||||||| 8202c94b
-            .filter(index -> precedesGeneratedIds(index) && !outcome.isInserted(index))
-=======
-            .filter(index ->
-                precedesGeneratedIds(index)
-                    && index < outcome.getLastReachedIndex()
-                    && !outcome.isInserted(index))
-            // An update to the value raises the counter, from which only a first interval is still
-            // to come.
-            .filter(index ->
-                index > generatedRows.nextSetBit(0)
-                    || !outcome.isUpdatedTo(index, getExplicitId(index)))
->>>>>>> patch
             .toArray();
     if (Arrays.stream(skipped)
         .noneMatch(index -> getExplicitId(index) == getId(generatedRows.nextSetBit(index)) - 1)) {
@@ -234,20 +204,8 @@ final class InsertIds {
       if (generatedRows.get(index)) {
         boolean isUsed = storesId(outcome, index);
         unusedIds.add(getId(index));
-<<<<<<< HEAD
         changed |= isUsed && unusedIds.size() > 1;
         rows.get(index)[column] = isUsed ? unusedIds.removeFirst() : unusedIds.getFirst();
-||||||| 8202c94b
-        changed |= outcome.isInserted(index) && unusedIds.size() > 1;
-        rows.get(index)[column] =
-            outcome.isInserted(index) ? unusedIds.removeFirst() : unusedIds.getFirst();
-=======
-        boolean usesId =
-            outcome.isInserted(index)
-                || (program.assignsId() && outcome.isUpdatedTo(index, getId(index)));
-        changed |= usesId && unusedIds.size() > 1;
-        rows.get(index)[column] = usesId ? unusedIds.removeFirst() : unusedIds.getFirst();
->>>>>>> patch
       } else if (outcome.isInserted(index)) {
         long explicitId = getExplicitId(index);
         unusedIds.removeIf(id -> id <= explicitId);
@@ -256,13 +214,11 @@ final class InsertIds {
     return changed;
   }
 
-  /** Throws error 1869, as MySQL does, if an update has stored the value of an inserted row. */
+  /** Refuses the attempt if an update has stored the value of an inserted row. */
   void checkUpdatedIds(InsertOutcome outcome) {
     for (int index : generatedRows.stream().toArray()) {
       if (outcome.isInserted(index) && outcome.hasAssignedId(getId(index))) {
-        throw SqlError.GENERATED_ID_TAKEN.toException(
-            "ON DUPLICATE KEY UPDATE assigned the AUTO_INCREMENT value %d, which was generated for row %d"
-                .formatted(getId(index), index + 1));
+        throw StatementIds.createRefusal(getId(index));
       }
     }
   }
@@ -272,16 +228,9 @@ final class InsertIds {
    * inserted. Of values that stay locked, it gives back only those near the column's maximum.
    */
   void releaseUnusedIds(InsertOutcome outcome) {
-<<<<<<< HEAD
     if (keepsLocks && streamTakenIds().noneMatch(this::isNearColumnMaximum)) {
       return;
     }
-    Map.Entry<Integer, Long> interval = intervalEnds.floorEntry(outcome.getLastReachedIndex());
-    long highestUsed = interval == null ? 0 : interval.getValue();
-||||||| 8202c94b
-    Map.Entry<Integer, Long> interval = intervalEnds.floorEntry(outcome.getLastReachedIndex());
-    long highestUsed = interval == null ? 0 : interval.getValue();
-=======
     Map.Entry<Integer, InsertProgram.IdInterval> interval =
         intervals.floorEntry(outcome.getLastReachedIndex());
     long highestUsed = interval == null ? 0 : interval.getValue().last();
@@ -291,7 +240,6 @@ final class InsertIds {
       highestUsed =
           Math.min(highestUsed, first - 1 + roundUpBulkCount(getId(lastIndex) - first + 1));
     }
->>>>>>> patch
     for (int index = 0; index < rows.size(); index++) {
       highestUsed = Math.max(highestUsed, outcome.isInserted(index) ? getSaturatedId(index) : 0);
     }
@@ -355,7 +303,7 @@ final class InsertIds {
     return LongStream.concat(
         IntStream.range(0, rows.size()).mapToLong(this::getSaturatedId),
         LongStream.concat(
-            intervalEnds.values().stream().mapToLong(Long::longValue), LongStream.of(intervalEnd)));
+            intervals.values().stream().mapToLong(InsertProgram.IdInterval::last), LongStream.of(intervalEnd)));
   }
 
   /**

@@ -49,7 +49,6 @@ final class InsertOutcome {
         && (conflict == null || conflict.action() == Action.REPLACED);
   }
 
-<<<<<<< HEAD
   /** Returns whether the statement has given {@code id} to a row other than by generating it. */
   boolean hasAssignedId(long id) {
     return assignedIds.contains(id);
@@ -60,13 +59,6 @@ final class InsertOutcome {
     Conflict conflict = conflictsByIndex.get(index);
     return isInserted(index)
         || (conflict != null && conflict.action() == Action.UPDATED && conflict.id() == id);
-||||||| 8202c94b
-=======
-  /** Returns whether the row at {@code index} was a duplicate, whose update gave it {@code id}. */
-  boolean isUpdatedTo(int index, long id) {
-    Conflict conflict = conflictsByIndex.get(index);
-    return conflict != null && conflict.action() == Action.UPDATED && conflict.id() == id;
->>>>>>> patch
   }
 
   long getHighestUpdatedId() {

@@ -18,18 +18,6 @@ final class ModifyExecution extends WriteExecution {
   boolean prepareRequests() {
     long rowLimit = context.evaluateRowCount(modify.limit(), Long.MAX_VALUE);
     if (rowLimit > 0) {
-<<<<<<< HEAD
-      var spansByShard = modify.route().computeSpans(context.parameters(), context.getShardCount());
-      long firstRowNumber = spansByShard.size() == 1 ? 1 : Warnings.UNKNOWN_ROW_NUMBER;
-      spansByShard.forEach((shard, spans) ->
-          addScanRequest(shard, modify.encodedProgram(), spans, rowLimit, firstRowNumber));
-||||||| 8202c94b
-      modify
-          .route()
-          .computeSpans(context.parameters(), context.getShardCount())
-          .forEach(
-              (shard, spans) -> addScanRequest(shard, modify.encodedProgram(), spans, rowLimit));
-=======
       GlobalLookup.findSpans(
           modify.route(),
           context.parameters(),
@@ -39,7 +27,6 @@ final class ModifyExecution extends WriteExecution {
             spansByShard.forEach((shard, spans) ->
                 addScanRequest(shard, modify.encodedProgram(), spans, rowLimit, firstRowNumber));
           });
->>>>>>> patch
     }
     return true;
   }

@@ -1,12 +1,8 @@
 package io.cellgate.sql.execution;
 
-<<<<<<< HEAD
-import io.cellgate.core.runtime.Callback;
-||||||| 8202c94b
-=======
 import static java.util.Objects.requireNonNull;
 
->>>>>>> patch
+import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardSession;
@@ -38,14 +34,9 @@ final class QueryCursor {
   /** OFFSET plus LIMIT. */
   private final long endIndex;
 
-<<<<<<< HEAD
-  private @Nullable GroupMerge groups;
-||||||| 8202c94b
-=======
   /** Null until the shards are known. */
   private @Nullable QueryStages stages;
 
->>>>>>> patch
   private long rowIndex;
   private boolean finished;
   private @Nullable QueryWorker worker;
@@ -105,19 +96,9 @@ final class QueryCursor {
         if (stages.isFinished()) {
           break;
         }
-<<<<<<< HEAD
-        if (groups != null && groups.isPaused()) {
-          yieldLoop(groups::resume);
-        } else {
-          fetchPages();
-        }
-        return true;
-||||||| 8202c94b
-        fetchPages();
-        return true;
-=======
-        return fetchPages(stages, sink);
->>>>>>> patch
+if (!stages.isPaused()) { return fetchPages(stages, sink); }
+yieldLoop(stages::resume);
+return true;
       }
       if (rowIndex++ >= offset) {
         sink.writeRow(row.buffer(), row.offset(), row.length());
@@ -126,8 +107,7 @@ final class QueryCursor {
         lastLockedKey = row.sortKey();
       }
     }
-    if (groups != null) {
-      lastLockedKey = groups.getLowestScanKey();
+    if (query.program().rowOutput() instanceof Aggregation) { lastLockedKey = stages.getLowestScanKey();
     }
     // An autocommit statement is about to release all its locks.
     if (lastLockedKey == null || stages.getShards().size() == 1 || execution.context.commit()) {
@@ -163,145 +143,7 @@ final class QueryCursor {
     return rowIndex;
   }
 
-<<<<<<< HEAD
-  private void openStreams() {
-    ExecutionContext context = execution.context;
-    int shardCount = query.inlineRows() == null ? context.getShardCount() : 1;
-    var spansByShard = query.route().computeSpans(context.parameters(), shardCount);
-    EncodedProgram program = query.encodedProgram();
-    PageLimits pageLimits = program.scalePageLimits(context.getPageLimits(spansByShard.size()));
-    @Nullable Object[] parameters = program.selectParameters(context.parameters());
-    int pageBytes =
-        spansByShard.size() > 1 ? getMaxBatchBytes() / spansByShard.size() : DeferredPages.NO_LIMIT;
-    spansByShard.forEach((shard, spans) -> {
-      byte[] arguments = new ScanArguments(pageLimits, endIndex, spans, parameters).encode();
-      execution.memory.addBytes(arguments.length);
-      ShardRequest request = new ShardRequest(shard, program.bytes(), arguments, null);
-      streams.add(new ShardStream(request, pageBytes, execution.memory));
-    });
-  }
-
-  private RowSource createStages() {
-    Projection projection = query.projection();
-    RowSource source;
-    if (query.program().rowOutput() instanceof Aggregation aggregation) {
-      source = combineShards(aggregation.sorted());
-      groups =
-          new GroupMerge(
-              source, aggregation, query, execution.context.parameters(), execution.memory);
-      source = groups;
-    } else {
-      source =
-          combineShards(
-              query.program().mergesByKey()
-                  || (projection.sorted() && !projection.sortKeys().isEmpty()));
-    }
-    if (projection.distinct()) {
-      source = new DistinctFilter(source, execution.memory);
-    }
-    int runBytes = execution.context.getPageLimits(1).byteCount();
-    return projection.sorted() ? source : new RowSort(source, endIndex, runBytes, execution.memory);
-  }
-
-  private RowSource combineShards(boolean sorted) {
-    return sorted && streams.size() > 1
-        ? new SortedMerge(streams, execution.memory)
-        : new ShardConcatenation(streams);
-  }
-
-  private int getMaxBatchBytes() {
-    return execution.context.environment().getResources().getMaxBatchBytes();
-  }
-
-  /** The first batch goes to every shard, as the choice and retention of the cut require. */
-  private void fetchPages() {
-    long freeBytes = getMaxBatchBytes();
-    List<ShardStream> fetched = new ArrayList<>(streams.size());
-    List<ShardRequest> requests = new ArrayList<>(streams.size());
-    boolean isLast = endsStatement;
-    for (ShardStream stream : streams) {
-      ShardRequest request = stream.getRequestToSend();
-      if (request == null) {
-        isLast &= stream.isFinished();
-      } else if (stream.getMaxPageBytes() > freeBytes && !fetched.isEmpty()) {
-        isLast = false;
-      } else {
-        freeBytes -= stream.getMaxPageBytes();
-        fetched.add(stream);
-        requests.add(request);
-      }
-    }
-    Consumer<List<Page>> handler =
-        pages -> {
-          for (int index = 0; index < pages.size(); index++) {
-            fetched.get(index).addPage(pages.get(index), execution.warnings);
-          }
-        };
-||||||| 8202c94b
-  private void openStreams() {
-    ExecutionContext context = execution.context;
-    int shardCount = query.inlineRows() == null ? context.getShardCount() : 1;
-    var spansByShard = query.route().computeSpans(context.parameters(), shardCount);
-    EncodedProgram program = query.encodedProgram();
-    PageLimits pageLimits = program.scalePageLimits(context.getPageLimits(spansByShard.size()));
-    @Nullable Object[] parameters = program.selectParameters(context.parameters());
-    spansByShard.forEach((shard, spans) -> {
-      byte[] arguments = new ScanArguments(pageLimits, endIndex, spans, parameters).encode();
-      execution.memory.addBytes(arguments.length);
-      ShardRequest request = new ShardRequest(shard, program.bytes(), arguments, null);
-      streams.add(new ShardStream(request, execution.memory));
-    });
-  }
-
-  private RowSource createStages() {
-    Projection projection = query.projection();
-    RowSource source;
-    if (query.program().rowOutput() instanceof Aggregation aggregation) {
-      source = combineShards(aggregation.sorted());
-      source =
-          new GroupMerge(
-              source, aggregation, query, execution.context.parameters(), execution.memory);
-    } else {
-      source =
-          combineShards(
-              query.program().mergesByKey()
-                  || (projection.sorted() && !projection.sortKeys().isEmpty()));
-    }
-    if (projection.distinct()) {
-      source = new DistinctFilter(source, execution.memory);
-    }
-    int runBytes = execution.context.getPageLimits(1).byteCount();
-    return projection.sorted() ? source : new RowSort(source, endIndex, runBytes, execution.memory);
-  }
-
-  private RowSource combineShards(boolean sorted) {
-    return sorted && streams.size() > 1
-        ? new SortedMerge(streams)
-        : new ShardConcatenation(streams);
-  }
-
-  private void fetchPages() {
-    List<ShardStream> fetched = new ArrayList<>(streams.size());
-    List<ShardRequest> requests = new ArrayList<>(streams.size());
-    boolean isLast = endsStatement;
-    for (ShardStream stream : streams) {
-      ShardRequest request = stream.getRequestToSend();
-      if (request == null) {
-        isLast &= stream.isFinished();
-      } else {
-        fetched.add(stream);
-        requests.add(request);
-      }
-    }
-    Consumer<List<Page>> handler =
-        pages -> {
-          for (int index = 0; index < pages.size(); index++) {
-            fetched.get(index).addPage(pages.get(index), execution.warnings);
-          }
-        };
-=======
   private boolean fetchPages(QueryStages source, RowSink sink) {
->>>>>>> patch
     NavigableMap<byte[], byte[]> inlineRows = query.inlineRows();
     if (inlineRows == null && retainsRows() && memory.exceedsShare()) {
       worker =

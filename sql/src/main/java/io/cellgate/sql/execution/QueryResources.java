@@ -1,16 +1,13 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.sql.program.PageLimits;
-<<<<<<< HEAD
-import java.util.function.LongSupplier;
-||||||| 8202c94b
-import java.util.concurrent.atomic.AtomicLong;
-=======
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
->>>>>>> patch
+import java.util.function.LongSupplier;
 
 /** The page sizes and the query memory of one router. Thread-safe. */
 public final class QueryResources {
@@ -26,18 +23,11 @@ public final class QueryResources {
   private final PageLimits replicaPages;
   private final PageLimits primaryPages;
   private final long queryMemoryBytes;
-<<<<<<< HEAD
   private final SharedBudget budget;
-||||||| 8202c94b
   private final long totalMemoryBytes;
-  private final AtomicLong usedBytes = new AtomicLong();
-=======
-  private final long totalMemoryBytes;
-  private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong spilledBytes = new AtomicLong();
   private Path spillDirectory = Path.of(System.getProperty("java.io.tmpdir"));
   private long statementSpillBytes = 16L << 30;
->>>>>>> patch
 
   /** {@code totalMemoryBytes} limits all statements together, and {@code queryMemoryBytes} each. */
   public QueryResources(
@@ -48,7 +38,8 @@ public final class QueryResources {
     this.replicaPages = replicaPages;
     this.primaryPages = primaryPages;
     this.queryMemoryBytes = queryMemoryBytes;
-    this.budget = new SharedBudget("query memory", totalMemoryBytes);
+    this.totalMemoryBytes = totalMemoryBytes;
+this.budget = new SharedBudget("query memory", totalMemoryBytes);
   }
 
   public static QueryResources createDefault() {
@@ -81,7 +72,7 @@ public final class QueryResources {
 
   /** Returns whether statements should spill, so that others can still get memory. */
   public boolean isMemoryShort() {
-    return usedBytes.get() > totalMemoryBytes / 2;
+    return getUsedBytes() > totalMemoryBytes / 2;
   }
 
   public Path getSpillDirectory() {
@@ -114,59 +105,22 @@ public final class QueryResources {
     return new PageLimits(pageLimits.keyCount(), Math.clamp(share, 1, pageLimits.byteCount()));
   }
 
-<<<<<<< HEAD
   int getMaxBatchBytes() {
     return Math.clamp(queryMemoryBytes / LARGE_BATCHES_PER_QUERY_MEMORY, 1, Integer.MAX_VALUE);
   }
 
   /** Returns a counter for the pages and rows of one statement. */
   QueryMemory createQueryMemory(LongSupplier owner) {
-    return new QueryMemory(this, owner, queryMemoryBytes);
+    return new QueryMemory(this, new BudgetReservation(budget, owner), queryMemoryBytes);
   }
 
   /** Returns a counter for syntax trees and plans, which only the router's total limits. */
   public QueryMemory createParseMemory(LongSupplier owner) {
-    return new QueryMemory(this, owner, Long.MAX_VALUE);
+    return new QueryMemory(this, new BudgetReservation(budget, owner), Long.MAX_VALUE);
   }
 
   /** Returns a reservation for the values that one step of a statement computes. */
   public BudgetReservation createValueMemory(LongSupplier owner) {
     return new BudgetReservation(budget, owner);
-  }
-
-  SharedBudget getBudget() {
-    return budget;
-||||||| 8202c94b
-  /** Changes a statement's memory from {@code oldBytes}, or throws and leaves it as it was. */
-  void resizeReservation(long oldBytes, long newBytes) {
-    if (newBytes > queryMemoryBytes) {
-      throw SqlError.QUERY_MEMORY_EXCEEDED.toException(
-          ("The statement needs more than the %d bytes of query memory to sort, group or collect"
-                  + " rows; add a LIMIT or an index in that order")
-              .formatted(queryMemoryBytes));
-    }
-    long change = newBytes - oldBytes;
-    if (usedBytes.addAndGet(change) > totalMemoryBytes && change > 0) {
-      usedBytes.addAndGet(-change);
-      throw ClusterError.OVERLOADED.toException(
-          "Running statements hold all %d bytes of the router's query memory"
-              .formatted(totalMemoryBytes));
-    }
-=======
-  /** Changes a statement's memory from {@code oldBytes}, or throws and leaves it as it was. */
-  public void resizeReservation(long oldBytes, long newBytes) {
-    if (newBytes > queryMemoryBytes) {
-      throw SqlError.QUERY_MEMORY_EXCEEDED.toException(
-          "The statement needs more than the %d bytes of query memory for rows that cannot spill to disk"
-              .formatted(queryMemoryBytes));
-    }
-    long change = newBytes - oldBytes;
-    if (usedBytes.addAndGet(change) > totalMemoryBytes && change > 0) {
-      usedBytes.addAndGet(-change);
-      throw ClusterError.OVERLOADED.toException(
-          "Running statements hold all %d bytes of the router's query memory"
-              .formatted(totalMemoryBytes));
-    }
->>>>>>> patch
   }
 }

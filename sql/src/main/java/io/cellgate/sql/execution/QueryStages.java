@@ -1,5 +1,7 @@
 package io.cellgate.sql.execution;
 
+import static java.util.Objects.requireNonNull;
+import io.cellgate.sql.program.DeferredPages;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.sql.Warnings;
@@ -27,6 +29,8 @@ public final class QueryStages implements RowSource {
   private final QueryMemory memory;
   private final List<ShardStream> streams = new ArrayList<>();
   private final RowSource rows;
+private final int maxBatchBytes;
+private @Nullable GroupMerge groups;
 
   /**
    * What one run reads.
@@ -65,14 +69,15 @@ public final class QueryStages implements RowSource {
   }
 
   public QueryStages(
-      Operation.Query query, Options options, ExecutionContext context, QueryMemory memory) {
+      Operation.Query query, Options options, ExecutionContext context, QueryMemory statementMemory) {
     this.query = query;
     this.parameters = options.parameters;
-    this.memory = memory;
+    memory = statementMemory.createScope();
+maxBatchBytes = context.environment().getResources().getMaxBatchBytes();
     openStreams(options, context);
     RowSource shardRows =
         hasSortedPages() && streams.size() > 1
-            ? new SortedMerge(streams)
+            ? new SortedMerge(streams, memory)
             : new ShardConcatenation(streams);
     rows = options.returnsShardRows ? shardRows : addStages(shardRows, options.rowLimit);
   }
@@ -87,15 +92,23 @@ public final class QueryStages implements RowSource {
     return rows.isFinished();
   }
 
-  /** Returns the requests of the shards that have more rows, and room for another page. */
+  /** Returns whether {@link #pollRow} awaits {@link #resume}, so that other work can run first. */
+boolean isPaused() { return groups != null && groups.isPaused(); }
+
+void resume() { requireNonNull(groups).resume(); }
+
+/** See {@link GroupMerge#getLowestScanKey}. */
+byte @Nullable [] getLowestScanKey() { return groups == null ? null : groups.getLowestScanKey(); }
+
+/** Returns the requests of the shards that have more rows, and room for another page. The first batch goes to every shard, as the choice and retention of the cut require. */
   public Batch createBatch() {
     Batch batch = new Batch();
+long freeBytes = maxBatchBytes;
     for (ShardStream stream : streams) {
       ShardRequest request = stream.getRequestToSend();
       if (request == null) {
         batch.isLast &= stream.isFinished();
-      } else {
-        batch.streams.add(stream);
+      } else if (stream.getMaxPageBytes() > freeBytes && !batch.streams.isEmpty()) { batch.isLast = false; } else { freeBytes -= stream.getMaxPageBytes(); batch.streams.add(stream);
         batch.requests.add(request);
       }
     }
@@ -107,7 +120,7 @@ public final class QueryStages implements RowSource {
   }
 
   public void releaseMemory() {
-    streams.forEach(ShardStream::releaseMemory);
+    memory.releaseAll();
   }
 
   private void openStreams(Options options, ExecutionContext context) {
@@ -117,10 +130,11 @@ public final class QueryStages implements RowSource {
     PageLimits pageLimits =
         new PageLimits(Math.min(limits.keyCount(), options.maxPageKeys), limits.byteCount());
     @Nullable Object[] selected = program.selectParameters(parameters);
-    spansByShard.forEach((shard, spans) -> {
+    int pageBytes = spansByShard.size() > 1 ? maxBatchBytes / spansByShard.size() : DeferredPages.NO_LIMIT;
+spansByShard.forEach((shard, spans) -> {
       byte[] arguments = new ScanArguments(pageLimits, options.rowLimit, spans, selected).encode();
       streams.add(
-          new ShardStream(new ShardRequest(shard, program.bytes(), arguments, null), memory));
+          new ShardStream(new ShardRequest(shard, program.bytes(), arguments, null), pageBytes, memory));
     });
   }
 
@@ -135,7 +149,8 @@ public final class QueryStages implements RowSource {
   private RowSource addStages(RowSource shardRows, long rowLimit) {
     RowSource source = shardRows;
     if (query.program().rowOutput() instanceof Aggregation aggregation) {
-      source = new GroupMerge(source, aggregation, query, parameters, memory);
+      groups = new GroupMerge(source, aggregation, query, parameters, memory);
+source = groups;
     }
     if (query.projection().distinct()) {
       source = new DistinctFilter(source, memory);

@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.core.runtime.BudgetReservation;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryWorker {
   private static final int OUTPUT_BATCH_BYTES = 64 << 10;
-  private static final int ROWS_PER_YIELD = 4096;
+  private static final int STEPS_PER_ROW = 512;
 
   private record PendingBatch(List<ShardRequest> requests, CompletableFuture<List<Page>> pages) {}
 
@@ -43,7 +44,12 @@ public final class QueryWorker {
   private final StepwiseExecution execution;
   private final EventLoop loop;
   private final QueryMemory memory;
-  private volatile @Nullable DatabaseException abortError;
+  private final long budgetOwner;
+
+/** Counts the pages that have arrived until the worker takes them. Both threads lock it. */
+private final QueryMemory receivedPages;
+
+private volatile @Nullable DatabaseException abortError;
 
   // The worker's state.
   private final Warnings warnings = new Warnings();
@@ -51,7 +57,7 @@ public final class QueryWorker {
   private CompletableFuture<Boolean> isOutputConsumed = CompletableFuture.completedFuture(true);
   private byte @Nullable [] uncheckedGuards;
   private Runnable resetValueBudget = () -> {};
-  private int rowsSinceYield;
+  private long stepsSinceYield;
 
   // The event loop's state.
   private final Deque<PendingBatch> batches = new ArrayDeque<>();
@@ -74,7 +80,9 @@ public final class QueryWorker {
     this.execution = execution;
     this.memory = memory;
     loop = execution.context.environment().getLoop();
-    uncheckedGuards = guardProgram;
+    budgetOwner = execution.context.environment().getBudgetOwner();
+receivedPages = execution.createWorkerMemory();
+uncheckedGuards = guardProgram;
     execution.attachWorker(this);
     Thread.ofVirtual().name("query-worker").start(() -> runTask(task));
   }
@@ -94,20 +102,17 @@ public final class QueryWorker {
         route,
         parameterSets,
         getContext().getShardCount(),
-        requests -> awaitResult(submitBatch(requests)).subList(0, requests.size()));
+        requests -> awaitPages(submitBatch(requests)).subList(0, requests.size()));
   }
 
   /** The worker calls this for each row. It throws if the statement was stopped. */
-  @SuppressWarnings("ThreadPriorityCheck") // Only fairness depends on the yield.
   public void startRow() {
-    resetValueBudget.run();
-    checkNotAborted();
-    if (++rowsSinceYield == ROWS_PER_YIELD) {
-      // Virtual threads are not preempted, and short statements share the carriers.
-      rowsSinceYield = 0;
-      Thread.yield();
-    }
-  }
+    stepsSinceYield += STEPS_PER_ROW + ValueBudget.getStepCount();
+ resetValueBudget.run(); checkNotAborted(); if (stepsSinceYield >= ValueBudget.PAGE_STEPS) { yieldThread(); } }
+
+ /** Virtual threads are not preempted, and short statements share the carriers. */
+ @SuppressWarnings("ThreadPriorityCheck") // Only fairness depends on the yield.
+ private void yieldThread() { stepsSinceYield = 0; Thread.yield(); checkNotAborted(); }
 
   /**
    * Passes the rows of {@code stages} to {@code consumer}, and returns false if that stopped them.
@@ -120,18 +125,19 @@ public final class QueryWorker {
     for (int batchCount = 0; ; batchCount++) {
       for (EncodedRow row = stages.pollRow(); row != null; row = stages.pollRow()) {
         startRow();
-        if (!consumer.test(row)) {
-          return false;
+        if (!consumer.test(row)) { if (pages != null) { var _ = pages.thenAccept(unused -> countPages(unused, -1)); }
+return false;
         }
       }
       if (stages.isFinished()) {
         return true;
       }
-      if (batch == null || pages == null) {
+      if (stages.isPaused()) { yieldThread(); stages.resume(); continue; }
+if (batch == null || pages == null) {
         batch = stages.createBatch();
         pages = submitBatch(batch.getRequests());
       }
-      batch.addPages(awaitResult(pages), warnings);
+      batch.addPages(awaitPages(pages), warnings);
       resetValueBudget.run();
       // A consumer that stops early usually does so in the first pages.
       batch = prefetches && batchCount > 0 ? stages.createBatch() : null;
@@ -145,7 +151,7 @@ public final class QueryWorker {
     outputRows.writeVarInt(length).writeRaw(buffer, offset, length);
     if (outputRows.getSize() >= OUTPUT_BATCH_BYTES) {
       if (uncheckedGuards != null) {
-        awaitResult(submitBatch(List.of()));
+        awaitPages(submitBatch(List.of()));
       }
       awaitResult(isOutputConsumed);
       Output output = takeOutput();
@@ -199,7 +205,8 @@ public final class QueryWorker {
   /** Aborts, and runs {@code onStopped} once the worker holds nothing and no batch is in flight. */
   void stop(Runnable onStopped) {
     if (isIdle()) {
-      onStopped.run();
+      receivedPages.releaseAll();
+onStopped.run();
     } else {
       abort(ClusterError.INTERRUPTED.toException("Query execution was interrupted"));
       onProgress = () -> stop(onStopped);
@@ -212,7 +219,7 @@ public final class QueryWorker {
       try {
         memory.enableSpilling();
         warnings.runCollecting(() ->
-            ValueBudget.runLimited(() -> {
+            ValueBudget.runLimited(this::createValueMemory, () -> {
               resetValueBudget = ValueBudget.getResetAction();
               task.accept(this);
             }));
@@ -235,7 +242,9 @@ public final class QueryWorker {
     });
   }
 
-  private Output takeOutput() {
+  private BudgetReservation createValueMemory() { return getContext().environment().getResources().createValueMemory(() -> budgetOwner); }
+
+private Output takeOutput() {
     Output output = new Output(new ByteReader(outputRows.toByteArray()), new CompletableFuture<>());
     outputRows.truncate(0);
     return output;
@@ -256,7 +265,12 @@ public final class QueryWorker {
     return batch.pages;
   }
 
-  private <T> T awaitResult(CompletableFuture<T> future) {
+  private List<Page> awaitPages(CompletableFuture<List<Page>> future) { List<Page> pages = awaitResult(future); countPages(pages, -1); return pages; }
+
+/** {@code sign} is 1 when {@code pages} arrive, and -1 when the worker takes them. */
+private void countPages(List<Page> pages, int sign) { synchronized (receivedPages) { for (Page page : pages) { receivedPages.addBytes((long) sign * page.output().length); } } }
+
+private <T> T awaitResult(CompletableFuture<T> future) {
     try {
       return future.join();
     } catch (CompletionException e) {
@@ -281,11 +295,7 @@ public final class QueryWorker {
       return;
     }
     isBatchInFlight = true;
-    Consumer<List<Page>> onPages =
-        pages -> {
-          batch.pages.complete(pages);
-          finishBatch();
-        };
+    
     Consumer<DatabaseException> onFailure =
         failure -> {
           // The failure of a batch can end the transaction, so it takes precedence.
@@ -295,7 +305,8 @@ public final class QueryWorker {
           abort(failure);
           finishBatch();
         };
-    execution.sendWorkerBatch(batch.requests, Callback.of(onPages, onFailure));
+    Consumer<List<Page>> onPages = pages -> { try { countPages(pages, 1); batch.pages.complete(pages); } catch (DatabaseException e) { abort(e); } finishBatch(); };
+execution.sendWorkerBatch(batch.requests, Callback.of(onPages, onFailure));
   }
 
   private void finishBatch() {

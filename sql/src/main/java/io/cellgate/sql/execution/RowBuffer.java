@@ -29,28 +29,16 @@ final class RowBuffer implements RowSource {
     }
     EncodedRow row = EncodedRow.readFrom(reader);
     if (isFinished()) {
-<<<<<<< HEAD
       previousRowBytes = reader.getBuffer().length;
       // A sort references its finished runs until the statement ends.
       reader = new ByteReader(new byte[0]);
-||||||| 8202c94b
-      memory.addBytes(-reader.getBuffer().length);
-=======
-      releaseMemory();
->>>>>>> patch
     }
     return row;
   }
 
-<<<<<<< HEAD
   void releasePreviousRow() {
     memory.addBytes(-previousRowBytes);
     previousRowBytes = 0;
-||||||| 8202c94b
-=======
-  void releaseMemory() {
-    memory.addBytes(-reader.getBuffer().length);
->>>>>>> patch
   }
 
   @Override

@@ -27,15 +27,7 @@ final class RowSort implements RowSource {
       if (!input.isFinished()) {
         return null;
       }
-<<<<<<< HEAD
-      finishRun();
-      output = new SortedMerge(runs, memory);
-||||||| 8202c94b
-      finishRun();
-      output = new SortedMerge(runs);
-=======
       output = sorter.finish();
->>>>>>> patch
     }
     return output.pollRow();
   }

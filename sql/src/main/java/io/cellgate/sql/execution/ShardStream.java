@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardStream implements RowSource {
   final int shard;
   private final QueryMemory memory;
-  private final int argumentBytes;
+  
   private final Deque<RowBuffer> pages = new ArrayDeque<>(2);
   private @Nullable ShardRequest nextRequest;
 
@@ -36,19 +36,9 @@ final class ShardStream implements RowSource {
     this.shard = firstRequest.shard();
     this.defaultPageBytes = defaultPageBytes;
     this.memory = memory;
-<<<<<<< HEAD
+    memory.addBytes(firstRequest.arguments().length);
     this.nextRequest =
         limitPage(firstRequest, DeferredPages.appendLimit(firstRequest.arguments()), null, 0);
-||||||| 8202c94b
-=======
-    argumentBytes = firstRequest.arguments().length;
-    memory.addBytes(argumentBytes);
-  }
-
-  void releaseMemory() {
-    memory.addBytes(-argumentBytes);
-    pages.forEach(RowBuffer::releaseMemory);
->>>>>>> patch
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.RankedRow;
 import java.util.ArrayDeque;
@@ -21,13 +22,7 @@ public final class SortedMerge implements RowSource {
   private final Deque<Integer> inputsWithoutHead = new ArrayDeque<>();
 
   /** The rows of {@code inputs} must stay valid after later calls. */
-<<<<<<< HEAD
-  SortedMerge(List<? extends RowSource> inputs, QueryMemory memory) {
-||||||| 8202c94b
-  SortedMerge(List<? extends RowSource> inputs) {
-=======
-  public SortedMerge(List<? extends RowSource> inputs) {
->>>>>>> patch
+public  SortedMerge(List<? extends RowSource> inputs, QueryMemory memory) {
     this.inputs = inputs;
     this.memory = memory;
     IntStream.range(0, inputs.size()).forEach(inputsWithoutHead::add);

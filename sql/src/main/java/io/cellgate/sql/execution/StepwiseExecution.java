@@ -32,13 +32,9 @@ abstract class StepwiseExecution implements Execution {
   private @Nullable StatementResult result;
   private @Nullable DatabaseException failure;
   private @Nullable DatabaseException cancellation;
-<<<<<<< HEAD
-  private long pendingPageBytes;
-||||||| 8202c94b
-=======
   private @Nullable QueryWorker worker;
   private @Nullable QueryMemory cursorMemory;
->>>>>>> patch
+  private long pendingPageBytes;
   private boolean hasSentRequests;
   private boolean committed;
   private boolean running;
@@ -113,7 +109,6 @@ abstract class StepwiseExecution implements Execution {
             }));
   }
 
-<<<<<<< HEAD
   /** Charges the pages of the next batch from their arrival until {@code handler} takes them. */
   private Consumer<List<Page>> meterPages(Consumer<List<Page>> handler) {
     context.getSession().setPageMeter(this::addPendingBytes);
@@ -137,14 +132,14 @@ abstract class StepwiseExecution implements Execution {
     }
     pendingPageBytes += byteCount;
     return null;
-||||||| 8202c94b
-=======
+  }
+
   /** Returns the memory of the statement's one cursor, which a worker can take over. */
   final QueryMemory createCursorMemory() {
     if (cursorMemory != null) {
       cursorMemory.releaseAll();
     }
-    cursorMemory = new QueryMemory(context.environment().getResources());
+    cursorMemory = createWorkerMemory();
     return cursorMemory;
   }
 
@@ -155,8 +150,13 @@ abstract class StepwiseExecution implements Execution {
 
   final void sendWorkerBatch(List<ShardRequest> requests, Callback<List<Page>> onPages) {
     hasSentRequests = true;
-    context.getSession().execute(requests, onPages);
->>>>>>> patch
+    context.getSession().execute(requests, Callback.of(meterPages(onPages::onSuccess), onPages::onFailure));
+  }
+
+  /** Returns a counter that another thread can use, since it never reads the session's state. */
+  final QueryMemory createWorkerMemory() {
+    long owner = context.environment().getBudgetOwner();
+    return context.environment().getResources().createQueryMemory(() -> owner);
   }
 
   /** Completes with {@code statementResult} if the commit succeeds, and otherwise goes on. */
@@ -223,14 +223,11 @@ abstract class StepwiseExecution implements Execution {
   @Override
   public final void cancel(DatabaseException error) {
     cancellation = error;
-<<<<<<< HEAD
     if (waitingForIds) {
       waiting = false;
-||||||| 8202c94b
-=======
+    }
     if (worker != null) {
       worker.abort(error);
->>>>>>> patch
     }
     resume();
   }

@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.sql.catalog.IdCounter;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteKey;
@@ -32,7 +33,8 @@ final class WriteAttempt implements ShardSet {
   private final int shardCount;
   private final Map<Integer, ShardChanges> changesByShard = new TreeMap<>();
   private final Map<ShardKey, Optional<byte[]>> lockedValues;
-  private boolean isIncomplete;
+  private long idCheckPosition = IdCounter.NO_RANGE_USED;
+private boolean isIncomplete;
 
   /** {@code lockedValues} are the results of earlier attempts. */
   WriteAttempt(int shardCount, Map<ShardKey, Optional<byte[]>> lockedValues) {
@@ -51,7 +53,10 @@ final class WriteAttempt implements ShardSet {
         ShardHash.getShard(shardHash, shardCount), ShardChanges::new);
   }
 
-  boolean hasAssumptions() {
+  @Override
+public void requireCheckedRange(long idCheckPosition) { this.idCheckPosition = idCheckPosition; }
+
+boolean hasAssumptions() {
     return changesByShard.values().stream().anyMatch(changes -> !changes.locks.isEmpty());
   }
 
@@ -74,7 +79,7 @@ final class WriteAttempt implements ShardSet {
             new ShardRequest(
                 shard,
                 program,
-                EntryProgram.encodeArguments(lowestId, changes.locks.values(), writes),
+                EntryProgram.encodeArguments(idCheckPosition, lowestId, changes.locks.values(), writes),
                 null));
       }
     });

@@ -103,16 +103,11 @@ abstract class WriteExecution extends StepwiseExecution {
         program,
         new ScanArguments(getPageLimits(program), rowLimit, spans, parameters, firstRowNumber)
             .encode());
-<<<<<<< HEAD
-||||||| 8202c94b
-        new ScanArguments(getPageLimits(program), rowLimit, spans, parameters).encode());
-=======
   }
 
   /** {@code program} is the {@link EntryProgram} of the table that {@code computation} writes. */
   final void addRouterWrite(byte[] program, boolean isStrict, RouterWrite.Computation computation) {
     routerWrites.add(new RouterWrite(this, program, isStrict, computation));
->>>>>>> patch
   }
 
   final void discardRequests(int shard) {
@@ -163,7 +158,7 @@ abstract class WriteExecution extends StepwiseExecution {
       prepared = prepareRequests();
     } else if (rowError == null && !requestsByShard.isEmpty()) {
       sendNextRequests();
-    } else if (!routerWrites.isEmpty()) {
+    } else if (rowError == null && !routerWrites.isEmpty()) {
       routerWrites
           .getFirst()
           .runAttempt(routerWrites.size() == 1 && !isCommitDeferred, this::finishRouterWrite);

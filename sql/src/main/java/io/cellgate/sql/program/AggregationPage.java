@@ -35,12 +35,6 @@ final class AggregationPage implements PageWriter {
 
   @Override
   public void finishPage() {
-<<<<<<< HEAD
-    groups.writePartialGroups(scanSortKey, output);
-||||||| 8202c94b
-    groups.writePartialGroups(output);
-=======
-    groups.drainPartialGroups(() -> output);
->>>>>>> patch
+groups.drainPartialGroups(scanSortKey, () -> output);
   }
 }

@@ -21,9 +21,9 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
 
   /** {@code lowestGeneratedId} is 0 if no row for this shard has a generated id. */
   public static byte[] encodeArguments(
-      long lowestGeneratedId, Collection<KeyLock> locks, Collection<KeyWrite> writes) {
+      long idCheckPosition, long lowestGeneratedId, Collection<KeyLock> locks, Collection<KeyWrite> writes) {
     return new ByteWriter()
-        .writeVarLong(lowestGeneratedId)
+        .writeLong(idCheckPosition).writeVarLong(lowestGeneratedId)
         .writeList(
             locks, (lock, writer) -> writer.writeBytes(lock.key).writeBoolean(lock.isExclusive))
         .writeList(
@@ -35,9 +35,10 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
   public byte @Nullable [] execute(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     table.guard().require(view);
-    EntryStore store = new LocalShard(table.definition(), view);
+    LocalShard store = new LocalShard(table.definition(), view);
     ByteReader reader = new ByteReader(arguments);
-    long lowestGeneratedId = reader.readVarLong();
+    store.requireCheckedRange(reader.readLong());
+long lowestGeneratedId = reader.readVarLong();
     if (lowestGeneratedId > 0) {
       store.requireUnfencedId(lowestGeneratedId);
     }

@@ -27,13 +27,15 @@ public final class GroupTable {
   /** {@code columnValues} holds {@link Aggregation#columns} in the form of {@link Values#write}. */
   public record Group(byte[] key, byte[] columnValues, Accumulator[] accumulators) {
     /** Returns a partial group, which is valid until the next use of {@code scratch}. */
-    public EncodedRow encode(ByteWriter scratch) {
+    public EncodedRow encode(ByteWriter scratch) { return encode(EncodedRow.NO_KEY, scratch); }
+
+private EncodedRow encode(byte[] distinctKey, ByteWriter scratch) {
       scratch.truncate(0);
       scratch.writeBytes(columnValues);
       for (Accumulator accumulator : accumulators) {
         accumulator.writeState(scratch);
       }
-      return new EncodedRow(key, EncodedRow.NO_KEY, scratch.getBuffer(), 0, scratch.getSize());
+      return new EncodedRow(key, distinctKey, scratch.getBuffer(), 0, scratch.getSize());
     }
 
     public void copyColumns(Aggregation aggregation, @Nullable Object[] row) {
@@ -84,35 +86,11 @@ public final class GroupTable {
     retainedBytes += group.getStateBytes();
   }
 
-<<<<<<< HEAD
-  /** {@code scanSortKey} travels as the distinct key, which a partial group does not need. */
-  void writePartialGroups(byte[] scanSortKey, ByteWriter output) {
-    groups.forEach((key, group) -> {
-      scratch.truncate(0);
-      scratch.writeBytes(group.columnValues);
-      for (Accumulator accumulator : group.accumulators) {
-        accumulator.writeState(scratch);
-      }
-      new EncodedRow(key, scanSortKey, scratch.getBuffer(), 0, scratch.getSize()).writeTo(output);
-    });
-||||||| 8202c94b
-  void writePartialGroups(ByteWriter output) {
-    groups.forEach((key, group) -> {
-      scratch.truncate(0);
-      scratch.writeBytes(group.columnValues);
-      for (Accumulator accumulator : group.accumulators) {
-        accumulator.writeState(scratch);
-      }
-      new EncodedRow(key, EncodedRow.NO_KEY, scratch.getBuffer(), 0, scratch.getSize())
-          .writeTo(output);
-    });
-=======
-  /** Removes all groups, and appends each in order to the writer that {@code startRow} returns. */
-  public void drainPartialGroups(Supplier<ByteWriter> startRow) {
-    groups.values().forEach(group -> group.encode(scratch).writeTo(startRow.get()));
+  /** Removes all groups, and appends each in order to the writer that {@code startRow} returns. {@code scanSortKey} travels as the distinct key, which a partial group does not need. */
+  public void drainPartialGroups(byte[] scanSortKey, Supplier<ByteWriter> startRow) {
+    groups.values().forEach(group -> group.encode(scanSortKey, scratch).writeTo(startRow.get()));
     groups.clear();
     retainedBytes = 0;
->>>>>>> patch
   }
 
   public void mergePartialGroup(EncodedRow partialGroup) {

@@ -83,19 +83,11 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
    * @param idCheckPosition see {@link IdCounter#requireCheckedRange}
    */
   public static byte[] encodeArguments(
-<<<<<<< HEAD
       List<NewRow> rows,
       @Nullable Object[] parameters,
       boolean reportsFailure,
       long idCheckPosition) {
-    ByteWriter writer = new ByteWriter().writeBoolean(reportsFailure).writeLong(idCheckPosition);
-||||||| 8202c94b
-      List<NewRow> rows, @Nullable Object[] parameters, boolean reportsFailure) {
-    ByteWriter writer = new ByteWriter().writeBoolean(reportsFailure);
-=======
-      List<NewRow> rows, @Nullable Object[] parameters, boolean reportsFailure) {
-    ByteWriter writer = new ByteWriter().writeInt(Integer.MAX_VALUE).writeBoolean(reportsFailure);
->>>>>>> patch
+    ByteWriter writer = new ByteWriter().writeInt(Integer.MAX_VALUE).writeBoolean(reportsFailure).writeLong(idCheckPosition);
     Values.writeAll(writer, parameters);
     for (NewRow row : rows) {
       writer.writeVarInt(row.number).writeBytes(row.rowBytes).writeEnum(row.idSource);
@@ -135,14 +127,8 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
     ByteReader reader = new ByteReader(arguments);
     int maxRowCount = reader.readInt();
     boolean reportsFailure = reader.readBoolean();
-<<<<<<< HEAD
-    IdCounter.requireCheckedRange(view, reader.readLong());
-    InsertPage page = new InsertPage(this, view, Values.readAll(reader), reportsFailure);
-||||||| 8202c94b
-    InsertPage page = new InsertPage(this, view, Values.readAll(reader), reportsFailure);
-=======
+shards.requireCheckedRange(reader.readLong());
     InsertPage page = new InsertPage(this, shards, Values.readAll(reader), reportsFailure);
->>>>>>> patch
     IdSource[] idSources = IdSource.values();
     boolean defersCommit = false;
     if (continuation != null) {

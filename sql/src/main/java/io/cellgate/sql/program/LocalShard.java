@@ -35,7 +35,10 @@ final class LocalShard implements ShardSet, EntryStore {
   }
 
   @Override
-  public EntryStore getRowStore(TableDefinition rowTable, Row row) {
+  public void requireCheckedRange(long idCheckPosition) { IdCounter.requireCheckedRange(view, idCheckPosition); }
+
+@Override
+public EntryStore getRowStore(TableDefinition rowTable, Row row) {
     return this;
   }
 

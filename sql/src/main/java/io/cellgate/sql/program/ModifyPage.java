@@ -91,27 +91,8 @@ final class ModifyPage implements PageWriter {
         firstNumber == Warnings.UNKNOWN_ROW_NUMBER
             ? firstNumber
             : firstNumber + rowCount + skippedCount);
-<<<<<<< HEAD
-    TableDefinition table = writer.getTable();
-    @Nullable Object[] oldValues = row.getValues();
-    @Nullable Object[] newValues =
-        rowUpdate.computeValues(table, oldValues, Row.EMPTY, arguments.parameters());
-    if (newValues != null) {
-      writer.updateRow(oldValues, newValues);
-      RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
-||||||| 8202c94b
-    Warnings.setRowNumber(rowCount + 1);
-    TableDefinition table = writer.getTable();
-    @Nullable Object[] oldValues = row.getValues();
-    @Nullable Object[] newValues =
-        rowUpdate.computeValues(table, oldValues, Row.EMPTY, arguments.parameters());
-    if (newValues != null) {
-      writer.updateRow(oldValues, newValues);
-      RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
-=======
     if (writer.applyUpdate(
         rowUpdate, row.getValues(), Row.EMPTY, arguments.parameters(), unclaimedIds)) {
->>>>>>> patch
       changedRows++;
     }
   }

@@ -25,8 +25,7 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implemen
     PageBudget budget = new PageBudget(scanArguments.pageLimits());
     ModifyPage page =
         new ModifyPage(
-<<<<<<< HEAD
-            new TableWriter(scan.getDefinition(), view), update, scanArguments, budget, output);
+            new TableWriter(scan.getDefinition(), new LocalShard(scan.getDefinition(), view)), update, scanArguments, budget, output);
     try {
       byte[] next =
           new JoinScanner(
@@ -34,39 +33,15 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implemen
               .scanPage(continuation);
       return next == null && page.defersCommit() ? WriteResult.COMMIT_DEFERRED : next;
     } catch (DatabaseException e) {
-      if (!assignsIds() || !InsertResult.isRowError(e)) {
+      if (!WriteResult.isReportedFailure(e, scan.getDefinition(), update)) {
         throw e;
       }
-      // As in InnoDB, the values that earlier rows got raise the counter even though the statement
-      // fails.
       page.writeResult(e);
       return WriteResult.COMMIT_DEFERRED;
     }
   }
 
-  private boolean assignsIds() {
-    return update != null
-        && update.assignsAny(List.of(scan.getDefinition().findAutoIncrementColumn()));
-||||||| 8202c94b
-            new TableWriter(scan.getDefinition(), view), update, scanArguments, budget, output);
-    byte[] next =
-        new JoinScanner(
-                List.of(scan.withLocking(getLocking())), false, view, scanArguments, budget, page)
-            .scanPage(continuation);
-    return next == null && page.defersCommit() ? WriteResult.COMMIT_DEFERRED : next;
-=======
-            new TableWriter(scan.getDefinition(), new LocalShard(scan.getDefinition(), view)),
-            update,
-            scanArguments,
-            budget,
-            output);
-    byte[] next =
-        new JoinScanner(
-                List.of(scan.withLocking(getLocking())), false, view, scanArguments, budget, page)
-            .scanPage(continuation);
-    return next == null && page.defersCommit() ? WriteResult.COMMIT_DEFERRED : next;
->>>>>>> patch
-  }
+  
 
   /** As in InnoDB, only an UPDATE that scans the table has semi-consistent reads. */
   private Locking getLocking() {

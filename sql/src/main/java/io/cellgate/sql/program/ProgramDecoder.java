@@ -17,8 +17,8 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
     INSERT,
     MODIFY,
     EXPORT,
-    GUARD,
     UNLOCK,
+    GUARD,
     WRITE_ENTRIES,
     GLOBAL_LOOKUP;
 
@@ -33,26 +33,10 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
     return switch (reader.readEnum(Kind.values())) {
       case CATALOG -> CatalogPrograms.decode(program);
       case POINT_READ -> ValueBudget.limitProgram(PointReadProgram.readFrom(reader));
-<<<<<<< HEAD
-      case SELECT -> DeferredPages.limitOutput(addScopes(SelectProgram.readFrom(reader), false));
-      case INSERT -> {
-        InsertProgram insert = InsertProgram.readFrom(reader);
-        yield addScopes(insert, insert.isStrict());
-      }
-||||||| 8202c94b
-      case SELECT -> addScopes(SelectProgram.readFrom(reader), false);
-      case INSERT -> {
-        InsertProgram insert = InsertProgram.readFrom(reader);
-        yield addScopes(insert, insert.isStrict());
-      }
-=======
-      case SELECT ->
-          addScopes(
-              FoldingProgram.wrapIfNeeded(SelectProgram.readFrom(reader)::mapExpressions), false);
+case SELECT -> DeferredPages.limitOutput(addScopes(FoldingProgram.wrapIfNeeded(SelectProgram.readFrom(reader)::mapExpressions), false));
       case INSERT -> new SplittableInsert(InsertProgram.readFrom(reader));
->>>>>>> patch
       case EXPORT ->
-          ValueBudget.limitProgram(ValueBudget.limitProgram(ExportProgram.readFrom(reader)));
+          ValueBudget.limitProgram(ExportProgram.readFrom(reader));
       case GUARD -> GuardProgram.readFrom(reader);
       case UNLOCK -> new UnlockProgram();
       case WRITE_ENTRIES -> EntryProgram.readFrom(reader);

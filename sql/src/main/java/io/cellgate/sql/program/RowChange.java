@@ -1,5 +1,6 @@
 package io.cellgate.sql.program;
 
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.expression.ConstantFolding;
@@ -35,7 +36,8 @@ public record RowChange(TableDefinition table, @Nullable RowUpdate update) {
     int columnCount = table.columns().size();
     List<Long> unclaimedIds = new ArrayList<>(0);
     long changedCount = 0;
-    for (SourceRow row : rows) {
+    DatabaseException failure = null;
+try { for (SourceRow row : rows) {
       Warnings.setRowNumber(row.number());
       if (update == null) {
         writer.deleteRow(Row.of(row.values()));
@@ -49,7 +51,9 @@ public record RowChange(TableDefinition table, @Nullable RowUpdate update) {
         changedCount++;
       }
     }
-    new WriteResult(changedCount, rows.size(), unclaimedIds).writeTo(output);
-    return !unclaimedIds.isEmpty();
+    } catch (DatabaseException e) {
+if (!WriteResult.isReportedFailure(e, table, update)) { throw e; }
+failure = e; }
+new WriteResult(changedCount, rows.size(), unclaimedIds, failure).writeTo(output); return failure != null || !unclaimedIds.isEmpty();
   }
 }

@@ -1,5 +1,6 @@
 package io.cellgate.sql.program;
 
+import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Page;
@@ -37,7 +38,10 @@ public record ShardSubsetSession(ShardSession session, BitSet shards) implements
   }
 
   @Override
-  public long getPosition() {
+  public void setPageMeter(PageMeter meter) { session.setPageMeter(meter); }
+
+@Override
+public long getPosition() {
     return session.getPosition();
   }
 

@@ -15,15 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param columns indexes into {@link TableDefinition#columns}, or -1 - i for staged column i
  * @param readable false while the index is maintained by writes but not yet backfilled
  * @param damaged whether it was readable until a forced recovery lost entries of it
-<<<<<<< HEAD
+ * @param resumable whether its first build is unfinished and is all that its statement does, so
+ *     that any router can complete it. Releases up to b02c3719 did not record that
  * @param stagedColumns the key columns that an ALTER TABLE will add when its build of this index
  *     ends. Until then, every row has their absent values
-||||||| 8202c94b
-=======
- * @param stagedColumns null unless the index is built for an ALTER TABLE whose other clauses apply
- *     when the build ends. These are the key columns that it adds; every row has their absent
- *     values.
->>>>>>> patch
  */
 public record IndexDefinition(
     int id,
@@ -32,23 +27,16 @@ public record IndexDefinition(
     boolean unique,
     boolean readable,
     boolean damaged,
-<<<<<<< HEAD
-    List<ColumnDefinition> stagedColumns) {
-||||||| 8202c94b
-    int id, String name, List<Integer> columns, boolean unique, boolean readable, boolean damaged) {
-=======
+    boolean resumable,
     IndexOptions options,
-    @Nullable List<ColumnDefinition> stagedColumns) {
->>>>>>> patch
+    List<ColumnDefinition> stagedColumns) {
   public static final int PRIMARY_ID = 0;
 
   private static final int READABLE_FLAG = 1;
   private static final int DAMAGED_FLAG = 1 << 1;
   private static final int STAGED_COLUMNS_FLAG = 1 << 2;
-
-  // Each of these announces a field after the flags, which earlier releases did not store.
-  private static final int OPTIONS_FLAG = 1 << 2;
-  private static final int STAGED_FLAG = 1 << 3;
+  private static final int OPTIONS_FLAG = 1 << 3;
+  private static final int RESUMABLE_FLAG = 1 << 4;
 
   public IndexDefinition {
     columns = List.copyOf(columns);
@@ -57,13 +45,7 @@ public record IndexDefinition(
 
   public IndexDefinition(
       int id, String name, List<Integer> columns, boolean unique, boolean readable) {
-<<<<<<< HEAD
-    this(id, name, columns, unique, readable, false, List.of());
-||||||| 8202c94b
-    this(id, name, columns, unique, readable, false);
-=======
-    this(id, name, columns, unique, readable, false, IndexOptions.NONE, null);
->>>>>>> patch
+    this(id, name, columns, unique, readable, false, false, IndexOptions.NONE, List.of());
   }
 
   public static IndexDefinition ofPrimaryKey(List<Integer> columns) {
@@ -74,7 +56,6 @@ public record IndexDefinition(
     return id == PRIMARY_ID;
   }
 
-<<<<<<< HEAD
   /**
    * Returns whether the index is part of the schema, unlike one whose first build has not ended.
    */
@@ -90,26 +71,12 @@ public record IndexDefinition(
   /** {@code column} is one of {@link #columns}. */
   public @Nullable Object readValue(Row row, int column) {
     return column >= 0 ? row.getValue(column) : stagedColumns.get(-1 - column).absentValue();
-||||||| 8202c94b
-=======
+  }
+
   /** Returns whether the index has a {@link GlobalEntry} beside each entry on a row's shard. */
   public boolean isGlobal(TableDefinition table) {
     return (options.global() && columns.getFirst() != table.shardKeyColumn())
         || (unique && !columns.contains(table.shardKeyColumn()));
-  }
-
-  /** {@code column} is one of {@link #columns}. */
-  public ColumnDefinition getColumn(TableDefinition table, int column) {
-    return column >= 0
-        ? table.columns().get(column)
-        : requireNonNull(stagedColumns).get(-1 - column);
-  }
-
-  /** {@code column} is one of {@link #columns}. */
-  public @Nullable Object readValue(Row row, int column) {
-    return column >= 0
-        ? row.getValue(column)
-        : requireNonNull(stagedColumns).get(-1 - column).absentValue();
   }
 
   /** Returns the rank in MySQL's order of keys, which decides the duplicate that a write meets. */
@@ -122,8 +89,7 @@ public record IndexDefinition(
 
   public IndexDefinition withState(int newId, boolean isReadable, boolean isDamaged) {
     return new IndexDefinition(
-        newId, name, columns, unique, isReadable, isDamaged, options, stagedColumns);
->>>>>>> patch
+        newId, name, columns, unique, isReadable, isDamaged, false, options, List.of());
   }
 
   public void writeTo(ByteWriter writer) {
@@ -135,19 +101,11 @@ public record IndexDefinition(
         .writeByte(
             (readable ? READABLE_FLAG : 0)
                 | (damaged ? DAMAGED_FLAG : 0)
-<<<<<<< HEAD
-                | (stagedColumns.isEmpty() ? 0 : STAGED_COLUMNS_FLAG));
-    if (!stagedColumns.isEmpty()) {
-||||||| 8202c94b
-        .writeByte((readable ? READABLE_FLAG : 0) | (damaged ? DAMAGED_FLAG : 0));
-=======
-                | (hasOptions ? OPTIONS_FLAG : 0)
-                | (stagedColumns == null ? 0 : STAGED_FLAG));
+| (stagedColumns.isEmpty() ? 0 : STAGED_COLUMNS_FLAG) | (hasOptions ? OPTIONS_FLAG : 0) | (resumable ? RESUMABLE_FLAG : 0));
     if (hasOptions) {
       options.writeTo(writer);
     }
-    if (stagedColumns != null) {
->>>>>>> patch
+    if (!stagedColumns.isEmpty()) {
       writer.writeList(stagedColumns, ColumnDefinition::writeTo);
     }
   }
@@ -165,15 +123,10 @@ public record IndexDefinition(
         unique,
         (flags & READABLE_FLAG) != 0,
         (flags & DAMAGED_FLAG) != 0,
-<<<<<<< HEAD
+(flags & RESUMABLE_FLAG) != 0,
+        (flags & OPTIONS_FLAG) == 0 ? IndexOptions.NONE : IndexOptions.readFrom(reader),
         (flags & STAGED_COLUMNS_FLAG) == 0
             ? List.of()
             : reader.readList(ColumnDefinition::readFrom));
-||||||| 8202c94b
-        id, name, columns, unique, (flags & READABLE_FLAG) != 0, (flags & DAMAGED_FLAG) != 0);
-=======
-        (flags & OPTIONS_FLAG) == 0 ? IndexOptions.NONE : IndexOptions.readFrom(reader),
-        (flags & STAGED_FLAG) == 0 ? null : reader.readList(ColumnDefinition::readFrom));
->>>>>>> patch
   }
 }

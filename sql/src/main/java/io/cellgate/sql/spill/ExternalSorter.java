@@ -55,17 +55,16 @@ public final class ExternalSorter {
   /** Ends the input, and returns the rows in order. They stay valid. */
   public RowSource finish() {
     finishRun();
-    return mergeRuns(Stream.concat(diskRuns.stream(), memoryRuns.stream()));
-  }
+    return mergeRuns(Stream.concat(diskRuns.stream(), memoryRuns.stream()), memory); }
 
-  public void releaseMemory() {
+ public void releaseMemory() {
     memory.addBytes(-sorter.getRetainedBytes());
     memoryRuns.forEach(RowStore::releaseMemory);
   }
 
-  static RowSource mergeRuns(Stream<RowStore> runs) {
+  static RowSource mergeRuns(Stream<RowStore> runs, QueryMemory memory) {
     List<RowStore.Cursor> cursors = runs.map(RowStore::openCursor).toList();
-    return cursors.size() == 1 ? cursors.getFirst() : new SortedMerge(cursors);
+    return cursors.size() == 1 ? cursors.getFirst() : new SortedMerge(cursors, memory);
   }
 
   private void finishRun() {
@@ -79,7 +78,7 @@ public final class ExternalSorter {
 
   private void spillRuns() {
     RowStore run = new RowStore(memory).spill();
-    RowSource merged = mergeRuns(memoryRuns.stream());
+    RowSource merged = mergeRuns(memoryRuns.stream(), memory);
     for (EncodedRow row = merged.pollRow(); row != null; row = merged.pollRow()) {
       row.writeTo(run.startRow());
     }

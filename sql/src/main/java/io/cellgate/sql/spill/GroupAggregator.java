@@ -44,7 +44,7 @@ public final class GroupAggregator {
     isInputFinished = true;
     if (!runs.isEmpty()) {
       writeRun();
-      mergedRuns = ExternalSorter.mergeRuns(runs.stream());
+      mergedRuns = ExternalSorter.mergeRuns(runs.stream(), memory);
     } else if (!hasKeys && groups.getGroupCount() == 0) {
       groups.addEmptyGroup();
     }

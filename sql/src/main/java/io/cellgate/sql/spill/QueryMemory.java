@@ -1,5 +1,7 @@
 package io.cellgate.sql.spill;
 
+import io.cellgate.sql.SqlError;
+import io.cellgate.core.runtime.BudgetReservation;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.sql.execution.QueryResources;
@@ -10,8 +12,12 @@ import org.jspecify.annotations.Nullable;
  * temporary file. One thread at a time uses it.
  */
 public final class QueryMemory {
-  /** Reserving in steps keeps small statements off the counter that event loops share. */
-  private static final long STEP_BYTES = 16 << 10;
+  /** The two uncharged steps of each of 20,000 connections take a twelfth of the heap. */
+  private static final int STEPS_PER_HEAP = 12 * 2 * 20_000;
+
+  /** Reserving in steps keeps small statements off the budget that event loops share. */
+  private static final long STEP_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / STEPS_PER_HEAP, 2 << 10, 16 << 10);
 
   private static final int MAX_CHUNK_BYTES = 32 << 10;
   private static final int CHUNKS_PER_LIMIT = 1024;
@@ -20,38 +26,71 @@ public final class QueryMemory {
   private static final int SHARES_PER_LIMIT = 32;
 
   private final QueryResources resources;
+  private final BudgetReservation reservation;
+  private final long maxBytes;
+
+  /** Null unless this came from {@link #createScope}. */
+  private final @Nullable QueryMemory parent;
+
+  private final QueryMemory root;
   private long usedBytes;
-  private long reservedBytes;
   private @Nullable SpillFile spillFile;
 
-  public QueryMemory(QueryResources resources) {
+  public QueryMemory(QueryResources resources, BudgetReservation reservation, long maxBytes) {
+    this(resources, reservation, maxBytes, null);
+  }
+
+  private QueryMemory(QueryResources resources, BudgetReservation reservation, long maxBytes, @Nullable QueryMemory parent) {
     this.resources = resources;
+    this.reservation = reservation;
+    this.maxBytes = maxBytes;
+    this.parent = parent;
+    root = parent == null ? this : parent.root;
+  }
+
+  /** Returns a counter whose bytes also count here, and whose {@link #releaseAll} releases only them. */
+  public QueryMemory createScope() {
+    return new QueryMemory(resources, reservation, maxBytes, this);
   }
 
   /** {@code byteCount} is negative for memory that is no longer used. */
   public void addBytes(long byteCount) {
-    usedBytes += byteCount;
-    if (Math.abs(usedBytes - reservedBytes) > STEP_BYTES) {
-      resources.resizeReservation(reservedBytes, usedBytes);
-      reservedBytes = usedBytes;
+    setBytes(usedBytes + byteCount);
+  }
+
+  /** Throws error 3170 or 9002, and changes nothing, if {@code byteCount} is refused. */
+  public void setBytes(long byteCount) {
+    if (parent != null) {
+      parent.addBytes(byteCount - usedBytes);
+    } else if (Math.abs(byteCount - reservation.getBytes()) > STEP_BYTES) {
+      if (byteCount > maxBytes) {
+        throw SqlError.QUERY_MEMORY_EXCEEDED.toException(
+            "The statement needs more than the %d bytes of query memory for rows that cannot spill to disk"
+                .formatted(maxBytes));
+      }
+      reservation.reserve(byteCount - reservation.getBytes(), SqlError.QUERY_MEMORY_EXCEEDED);
     }
+    usedBytes = byteCount;
+  }
+
+  public long getBytes() {
+    return usedBytes;
   }
 
   /** Returns whether the statement is large enough to leave the event loop. */
   public boolean exceedsShare() {
-    return usedBytes > getShareBytes();
+    return root.usedBytes > getShareBytes();
   }
 
   /** The calling thread may block from now on. */
   public void enableSpilling() {
-    spillFile = new SpillFile(resources);
+    root.spillFile = new SpillFile(resources);
   }
 
   /** Returns whether an operator that holds {@code operatorBytes} must move them to disk. */
   public boolean shouldSpill(long operatorBytes) {
-    return spillFile != null
-        && operatorBytes > getShareBytes()
-        && (usedBytes > resources.getQueryMemoryBytes() / 2 || resources.isMemoryShort());
+    return root.spillFile != null && operatorBytes > getShareBytes()
+        && (root.usedBytes > resources.getQueryMemoryBytes() / 2 || resources.isMemoryShort());
   }
 
   /**
@@ -59,7 +98,7 @@ public final class QueryMemory {
    * once, and if they stayed on the heap, collecting them would pause the whole router.
    */
   public boolean shouldWriteRun(long runBytes) {
-    return spillFile != null && runBytes > getShareBytes();
+    return root.spillFile != null && runBytes > getShareBytes();
   }
 
   public long getShareBytes() {
@@ -67,15 +106,13 @@ public final class QueryMemory {
   }
 
   public long getSpilledBytes() {
-    return spillFile == null ? 0 : spillFile.getSize();
+    return root.spillFile == null ? 0 : root.spillFile.getSize();
   }
 
   public void releaseAll() {
-    if (reservedBytes != 0) {
-      resources.resizeReservation(reservedBytes, 0);
-    }
-    usedBytes = 0;
-    reservedBytes = 0;
+    if (parent != null) { setBytes(0); return; }
+reservation.releaseAll();
+usedBytes = 0;
     SpillFile file = spillFile;
     spillFile = null;
     if (file != null) {
@@ -88,6 +125,6 @@ public final class QueryMemory {
   }
 
   SpillFile getSpillFile() {
-    return requireNonNull(spillFile);
+    return requireNonNull(root.spillFile);
   }
 }
