@@ -51,19 +51,17 @@ public interface Transaction extends ShardSession {
    */
   default void cancelStatement() {}
 
-<<<<<<< HEAD
   /**
    * Runs {@code action}, at once or later, when the shards have released the locks that this
    * transaction has given up, or have not answered in time.
    */
   default void whenLocksReleased(Runnable action) {
     action.run();
-||||||| 8202c94b
-=======
+  }
+
   /** Returns the state for the client's next transaction, or null unless a conflict ended this. */
   default @Nullable RetryState getRetryState() {
     return null;
->>>>>>> patch
   }
 
   /** Returns false once the transaction has committed, was closed or was rolled back. */

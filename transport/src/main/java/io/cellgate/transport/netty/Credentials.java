@@ -1,9 +1,8 @@
 package io.cellgate.transport.netty;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import java.util.HashMap;
 import java.util.Map;
-import java.util.UUID;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,70 +30,28 @@ public record Credentials(
   }
 
   /**
-<<<<<<< HEAD
-   * Returns the bindings on which this process and {@code peerId} must agree: their own if they are
-   * replacements, and those of all nodes of each shard that both host. Two nodes with one id can
-   * then be in no quorums that have a replica in common.
-||||||| 8202c94b
-   * Returns the generations on which this process and {@code peerId} must agree: their own, and
-   * those of all nodes of each shard that both host. A replaced node that is still alive can then
-   * be in no quorum with any replica that knows its replacement.
-=======
-   * Returns a digest of the generations on which this process and {@code peerId} must agree: their
-   * own and, between two nodes, those of all nodes, since replicas move. A replaced node that is
-   * still alive can then be in no quorum with any replica that knows its replacement.
->>>>>>> patch
+   * Returns, by id, the bindings on which this process and {@code peerId} must agree: their own if
+   * they are replacements and, between two nodes, those of all nodes, since a replica can move to
+   * any. Two nodes with one id can then be in no quorums that have a replica in common.
    */
-<<<<<<< HEAD
-  String describeBindings(String peerId) {
-    Set<String> commonNodeIds = getCommonNodeIds(peerId);
-    return peers.values().stream()
-        .filter(peer ->
-            (peer.generation() > 0 && (peer.id().equals(localId) || peer.id().equals(peerId)))
-                || commonNodeIds.contains(peer.id()))
-        .map(peer -> peer.id() + "=" + peer.formatBinding())
-        .sorted()
-        .collect(Collectors.joining(","));
+  Map<String, String> getBindings(String peerId) {
+    Set<String> nodeIds = getQuorumNodeIds(peerId);
+    Map<String, String> bindings = new HashMap<>();
+    peers.forEach((id, peer) -> {
+      if (nodeIds.contains(id)) {
+        bindings.put(id, peer.formatBinding());
+      } else if (id.equals(localId) || id.equals(peerId)) {
+        bindings.put(id, peer.generation() > 0 ? peer.formatBinding() : "");
+      }
+    });
+    return bindings;
   }
 
-  /** Returns the nodes of the shards that both this process and {@code peerId} host. */
-  Set<String> getCommonNodeIds(String peerId) {
-    Set<Integer> commonShards = new HashSet<>(getShards(localId));
-    commonShards.retainAll(getShards(peerId));
-    return peers.values().stream()
-        .filter(peer -> !Collections.disjoint(peer.shards(), commonShards))
-        .map(Peer::id)
-        .collect(Collectors.toSet());
-||||||| 8202c94b
-  String describeGenerations(String peerId) {
-    Set<Integer> commonShards = new HashSet<>(getShards(localId));
-    commonShards.retainAll(getShards(peerId));
-    return peers.values().stream()
-        .filter(peer -> peer.generation() > 0)
-        .filter(peer ->
-            peer.id().equals(localId)
-                || peer.id().equals(peerId)
-                || !Collections.disjoint(peer.shards(), commonShards))
-        .map(peer -> peer.id() + "=" + peer.generation())
-        .sorted()
-        .collect(Collectors.joining(","));
-=======
-  String describeGenerations(String peerId) {
-    boolean isBetweenNodes = isNode(localId) && isNode(peerId);
-    String generations =
-        peers.values().stream()
-            .filter(peer -> peer.generation() > 0)
-            .filter(peer ->
-                peer.id().equals(localId)
-                    || peer.id().equals(peerId)
-                    || (isBetweenNodes && peer.isNode()))
-            .map(peer -> peer.id() + "=" + peer.generation())
-            .sorted()
-            .collect(Collectors.joining(","));
-    return generations.isEmpty()
-        ? ""
-        : UUID.nameUUIDFromBytes(generations.getBytes(UTF_8)).toString();
->>>>>>> patch
+  /** Returns all nodes if this process and {@code peerId} are both nodes, and otherwise none. */
+  Set<String> getQuorumNodeIds(String peerId) {
+    return isNode(localId) && isNode(peerId)
+        ? peers.values().stream().filter(Peer::isNode).map(Peer::id).collect(Collectors.toSet())
+        : Set.of();
   }
 
   private boolean isNode(String id) {

@@ -10,7 +10,6 @@ import io.cellgate.transport.Service;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -19,16 +18,17 @@ import org.jspecify.annotations.Nullable;
  * Mutual authentication by the cluster secret, which never crosses the network.
  *
  * <pre>
- * client: hello      version, cluster id, client id, server id, SHA-256(bindings), service,
+ * client: hello      version, cluster id, client id, server id, binding digests, service,
  *                    instances, nonce
  * server: challenge  true, (instances, nonce), HMAC("server", all so far);  or false, the reason
  * client: proof      HMAC("client", all so far), followed at once by its queued messages
  * </pre>
  */
 final class Handshake {
-  static final int MAX_FRAME_BYTES = 16 << 10;
+  /** A hello between nodes has 18 bytes and twice the id for each node of the cluster. */
+  static final int MAX_FRAME_BYTES = 64 << 10;
 
-  private static final int PROTOCOL_VERSION = 5;
+  private static final int PROTOCOL_VERSION = 6;
   private static final int NONCE_BYTES = 16;
   private static final String MAC_ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -49,7 +49,7 @@ final class Handshake {
   private final InstanceExchange instances;
   private final ByteWriter transcript = new ByteWriter();
   private @Nullable String peerId;
-  private String bindings = "";
+  private @Nullable BindingExchange bindings;
 
   Handshake(Credentials credentials, InstanceRegistry registry) {
     this.instances = new InstanceExchange(credentials, registry);
@@ -61,9 +61,9 @@ final class Handshake {
         .writeInt(PROTOCOL_VERSION)
         .writeLong(credentials.clusterId())
         .writeString(credentials.localId())
-        .writeString(serverId)
-        .writeBytes(recordBindings(serverId))
-        .writeEnum(service);
+        .writeString(serverId);
+    recordBindings(serverId).writeDigests(transcript);
+    transcript.writeEnum(service);
     instances.selectNodes(serverId, service);
     instances.writeNumbers(transcript);
     byte[] hello = transcript.writeRaw(createNonce()).toByteArray();
@@ -84,10 +84,7 @@ final class Handshake {
     if (!hello.readString().equals(credentials.localId())) {
       throw new RefusedException("the address belongs to another process of this cluster");
     }
-    if (!Arrays.equals(hello.readBytes(), recordBindings(clientId))) {
-      throw new RefusedException(
-          "the two ends disagree on a replaced node or on a node's host; one has an old or edited topology file");
-    }
+    recordBindings(clientId).verifyDigests(hello);
     Service service = hello.readEnum(Service.values());
     instances.selectNodes(clientId, service);
     instances.readNumbers(hello);
@@ -138,17 +135,15 @@ final class Handshake {
     instances.storeNumbers(requireNonNull(peerId));
   }
 
-  /** Returns whether a node has been replaced since the hello in a way that concerns the peer. */
+  /** Returns whether a node that concerns the peer was added or replaced since the hello. */
   boolean isOutdated() {
-    return instances.isOutdated()
-        || (peerId != null && !bindings.equals(credentials.describeBindings(peerId)));
+    return instances.isOutdated() || (bindings != null && bindings.isOutdated());
   }
 
-  /** Returns a digest, because the bindings can be long. */
-  private byte[] recordBindings(String newPeerId) {
+  private BindingExchange recordBindings(String newPeerId) {
     peerId = newPeerId;
-    bindings = credentials.describeBindings(newPeerId);
-    return Sha256.computeDigest(bindings);
+    bindings = new BindingExchange(credentials, newPeerId);
+    return bindings;
   }
 
   private void verifyMac(String role, ByteReader frame) throws RefusedException {

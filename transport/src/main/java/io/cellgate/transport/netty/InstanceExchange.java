@@ -26,7 +26,7 @@ final class InstanceExchange {
 
   /** Only replication carries votes and acknowledgements. */
   void selectNodes(String peerId, Service service) {
-    nodeIds = service == Service.REPLICATION ? credentials.getCommonNodeIds(peerId) : Set.of();
+    nodeIds = service == Service.REPLICATION ? credentials.getQuorumNodeIds(peerId) : Set.of();
   }
 
   void writeNumbers(ByteWriter writer) {
@@ -44,7 +44,7 @@ final class InstanceExchange {
 
   /** Follows the authentication of {@code clientId}, which has dialed this process. */
   void confirmAddress(String clientId) throws Handshake.RefusedException {
-    if (credentials.getCommonNodeIds(clientId).isEmpty()) {
+    if (credentials.getQuorumNodeIds(clientId).isEmpty()) {
       return;
     }
     try {

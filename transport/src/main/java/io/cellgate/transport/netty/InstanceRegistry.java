@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.util.Map;
 
 /**
- * The highest instance number that a node knows of itself and of each node that shares a shard with
- * it. A node takes a higher number whenever an earlier process with its id may still be alive, as
- * on an empty disk. The ends of a replication connection store the same numbers before they use it,
- * and each is its id's latest instance. So the three replicas whose commit verifies a new instance
- * have all refused the earlier ones, which are left without a quorum.
+ * The highest instance number that a node knows of itself and of each other node. A node takes a
+ * higher number whenever an earlier process with its id may still be alive, as on an empty disk.
+ * The ends of a replication connection store the same numbers before they use it, and each is its
+ * id's latest instance. So the three replicas whose commit verifies a new instance have all refused
+ * the earlier ones, which are left without a quorum.
  *
  * <p>A new instance gets its number only when a peer has reached it at the node's address. A second
  * process that is started by mistake, or that fails to listen, therefore supersedes nothing.
@@ -44,7 +44,7 @@ public interface InstanceRegistry {
   void mergeNumbers(Map<String, Long> received) throws IOException;
 
   /**
-   * Records that a node with a common shard has reached this process at its address.
+   * Records that another node has reached this process at its address.
    *
    * @throws IOException if the number of a new instance cannot be stored
    */

@@ -206,14 +206,8 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
           new InjectedLink(
               network.getLoop(),
               links.getOneWayDelayNanos(),
-<<<<<<< HEAD
-              () -> links.isPartitioned(local.site(), peer.site()),
-              () -> getInboundBuffers().getLinkLimitBytes(this),
-||||||| 8202c94b
-              () -> links.isPartitioned(local.site(), peer.site()),
-=======
               () -> links.isBlocked(peer.site(), local.site()),
->>>>>>> patch
+              () -> getInboundBuffers().getLinkLimitBytes(this),
               reading -> {
                 isLinkFull = !reading;
                 updateAutoRead();

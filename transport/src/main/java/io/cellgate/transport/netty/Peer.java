@@ -1,22 +1,13 @@
 package io.cellgate.transport.netty;
 
-<<<<<<< HEAD
 import io.netty.util.NetUtil;
-import java.util.Set;
 
-||||||| 8202c94b
-import java.util.Set;
-
-=======
->>>>>>> patch
 /**
  * The site and address of a node or router.
  *
  * @param generation how often this process has been replaced by one at another address
  */
-<<<<<<< HEAD
-public record Peer(
-    String id, String site, String host, int port, Set<Integer> shards, int generation) {
+public record Peer(String id, String site, String host, int port, boolean isNode, int generation) {
   /**
    * Returns the generation with the address that is bound to it. Generation 0 is bound to its host
    * only, where the lock of its data directory excludes a second process.
@@ -28,9 +19,3 @@ public record Peer(
         + ")";
   }
 }
-||||||| 8202c94b
-public record Peer(
-    String id, String site, String host, int port, Set<Integer> shards, int generation) {}
-=======
-public record Peer(String id, String site, String host, int port, boolean isNode, int generation) {}
->>>>>>> patch

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 public final class PrepareVotes {
   private final Set<Integer> undecidedShards;
   private boolean hasExpiredVote;
-  private boolean hasWithdrawnVote;
   private long highestPreparePosition;
   private Reply.@Nullable Outcome decision;
 
@@ -27,8 +26,6 @@ public final class PrepareVotes {
     if (outcome.state() == Reply.Outcome.State.EXPIRED) {
       // A forced recovery may have discarded that PREPARE, after another participant committed.
       hasExpiredVote = true;
-    } else if (outcome.state() == Reply.Outcome.State.WITHDRAWN) {
-      hasWithdrawnVote = true;
     } else if (outcome.state() != Reply.Outcome.State.PREPARED) {
       decision = outcome;
       return;
@@ -37,7 +34,7 @@ public final class PrepareVotes {
     undecidedShards.remove(shard);
     if (undecidedShards.isEmpty()) {
       decision =
-          hasExpiredVote || hasWithdrawnVote
+          hasExpiredVote
               ? Reply.Outcome.EXPIRED
               : new Reply.Outcome(Reply.Outcome.State.COMMITTED, highestPreparePosition);
     }

@@ -17,30 +17,8 @@ public sealed interface Reply extends Message {
     int tag = reader.readByte();
     return switch (tag) {
       case Rows.TAG -> Rows.readFields(reader);
-<<<<<<< HEAD
-      case Changes.TAG ->
-          new Changes(
-              reader.readBoolean(),
-              reader.readLong(),
-              reader.readLong(),
-              reader.readVarLong(),
-              reader.readList(KeyChange::readFrom),
-              reader.readList(KeyChange::readFrom));
-      case Reached.TAG -> new Reached(reader.readVarLong(), reader.readVarLong());
-||||||| 8202c94b
-      case Changes.TAG ->
-          new Changes(
-              reader.readLong(),
-              reader.readLong(),
-              reader.readLong(),
-              reader.readVarLong(),
-              reader.readList(KeyChange::readFrom),
-              reader.readList(KeyChange::readFrom));
-      case Reached.TAG -> new Reached(reader.readVarLong());
-=======
       case ChangeBatch.TAG -> new ChangeBatch(reader.readList(Changes::readFrom));
-      case Reached.TAG -> new Reached(reader.readVarLong());
->>>>>>> patch
+      case Reached.TAG -> new Reached(reader.readVarLong(), reader.readVarLong());
       case LastPosition.TAG -> new LastPosition(reader.readLong());
       case Released.TAG -> new Released();
       case TooOld.TAG -> new TooOld(reader.readLong());
@@ -57,16 +35,10 @@ public sealed interface Reply extends Message {
           new SnapshotList(
               reader.readBoolean(),
               reader.readBoolean(),
-<<<<<<< HEAD
               reader.readBoolean(),
               reader.readVarLong(),
-              reader.readList(RetainedSnapshotStatus::readFrom));
-||||||| 8202c94b
-              reader.readList(RetainedSnapshotStatus::readFrom));
-=======
               reader.readList(RetainedSnapshotStatus::readFrom),
               reader.readList(EndedCut::readFrom));
->>>>>>> patch
       default -> throw new IllegalArgumentException("unknown reply tag " + tag);
     };
   }
@@ -140,7 +112,7 @@ public sealed interface Reply extends Message {
       List<KeyChange> changes,
       List<KeyChange> inDoubt) {
     /** For a shard whose replica is absent from the node, not fresh or behind. */
-    public static final Changes UNAVAILABLE = new Changes(0, 0, 0, 0, List.of(), List.of());
+    public static final Changes UNAVAILABLE = new Changes(false, 0, 0, 0, List.of(), List.of());
 
     public boolean isAvailable() {
       return end > 0;
@@ -148,7 +120,7 @@ public sealed interface Reply extends Message {
 
     static Changes readFrom(ByteReader reader) {
       return new Changes(
-          reader.readLong(),
+          reader.readBoolean(),
           reader.readLong(),
           reader.readLong(),
           reader.readVarLong(),
@@ -158,15 +130,7 @@ public sealed interface Reply extends Message {
 
     void writeTo(ByteWriter writer) {
       writer
-<<<<<<< HEAD
-          .writeByte(TAG)
           .writeBoolean(isComplete)
-||||||| 8202c94b
-          .writeByte(TAG)
-          .writeLong(start)
-=======
-          .writeLong(start)
->>>>>>> patch
           .writeLong(end)
           .writeLong(freshnessFloor)
           .writeVarLong(recoveryEpoch)
@@ -175,16 +139,6 @@ public sealed interface Reply extends Message {
     }
   }
 
-<<<<<<< HEAD
-  /**
-   * The replica has reached the pinned cut, whose last entry is {@code logIndex} in the history of
-   * {@code recoveryEpoch}.
-   */
-  record Reached(long logIndex, long recoveryEpoch) implements Reply {
-||||||| 8202c94b
-  /** The replica has reached the pinned cut, whose last entry is {@code logIndex}. */
-  record Reached(long logIndex) implements Reply {
-=======
   /** One element of {@code shards} per cursor of a {@link Request.GetChanges}, in its order. */
   record ChangeBatch(List<Changes> shards) implements Reply {
     static final int TAG = 32;
@@ -195,9 +149,11 @@ public sealed interface Reply extends Message {
     }
   }
 
-  /** The replica has reached the pinned cut, whose last entry is {@code logIndex}. */
-  record Reached(long logIndex) implements Reply {
->>>>>>> patch
+  /**
+   * The replica has reached the pinned cut, whose last entry is {@code logIndex} in the history of
+   * {@code recoveryEpoch}.
+   */
+  record Reached(long logIndex, long recoveryEpoch) implements Reply {
     static final int TAG = 2;
 
     @Override
@@ -264,16 +220,10 @@ public sealed interface Reply extends Message {
   record SnapshotList(
       boolean primary,
       boolean readable,
-<<<<<<< HEAD
       boolean verified,
       long recoveryEpoch,
-      List<RetainedSnapshotStatus> cuts)
-||||||| 8202c94b
-  record SnapshotList(boolean primary, boolean readable, List<RetainedSnapshotStatus> cuts)
-=======
       List<RetainedSnapshotStatus> cuts,
       List<EndedCut> endedCuts)
->>>>>>> patch
       implements Reply {
     static final int TAG = 21;
 
@@ -430,21 +380,8 @@ public sealed interface Reply extends Message {
       PREPARED,
       COMMITTED,
       ABORTED,
-<<<<<<< HEAD
       /** The id is below the shard's watermark and has no record there, or its vote is sealed. */
       EXPIRED
-||||||| 8202c94b
-      /** The id is below the shard's watermark, and has no record there. */
-      EXPIRED
-=======
-      /** The id is below the shard's watermark, and has no record there. */
-      EXPIRED,
-      /**
-       * Prepared, but another participant no longer knows the transaction. This shard commits it
-       * only if another one has, whatever votes a router or a primary collected before.
-       */
-      WITHDRAWN
->>>>>>> patch
     }
 
     public Outcome(State state, long position) {

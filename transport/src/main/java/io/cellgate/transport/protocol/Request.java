@@ -75,12 +75,7 @@ public sealed interface Request extends Message {
       case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
       case GetTransactionStatus.TAG ->
           new GetTransactionStatus(TransactionId.readFrom(reader), reader.readBoolean());
-<<<<<<< HEAD
       case SealVote.TAG -> new SealVote(TransactionId.readFrom(reader));
-||||||| 8202c94b
-=======
-      case WithdrawVote.TAG -> new WithdrawVote(TransactionId.readFrom(reader));
->>>>>>> patch
       case GetResolveReports.TAG -> new GetResolveReports();
       case DeadlockProbe.TAG -> DeadlockProbe.readFields(reader);
       default -> throw new IllegalArgumentException("unknown request tag " + tag);
@@ -671,29 +666,11 @@ public sealed interface Request extends Message {
   }
 
   /**
-<<<<<<< HEAD
    * A cross-shard {@link GetTransactionStatus} that first seals an unresolved PREPARE. The shard
    * then answers EXPIRED, and commits only on another participant's COMMITTED record.
-||||||| 8202c94b
-   * States that {@code initiator} waits, directly or not, for a lock of {@code holder}. A node
-   * sends it to the holder's router, which passes it to the nodes where the holder is running. A
-   * probe that returns to its initiator proves a deadlock. Not answered.
-=======
-   * A {@link GetTransactionStatus} that first makes an undecided participant withdraw its vote. See
-   * {@link Reply.Outcome.State#WITHDRAWN}.
->>>>>>> patch
    */
-<<<<<<< HEAD
   record SealVote(TransactionId commitId) implements ForPrimary {
     static final int TAG = 56;
-||||||| 8202c94b
-  record DeadlockProbe(TransactionId initiator, TransactionId holder, int hopCount)
-      implements ForPrimary {
-    static final int TAG = 11;
-=======
-  record WithdrawVote(TransactionId commitId) implements ForPrimary {
-    static final int TAG = 77;
->>>>>>> patch
 
     @Override
     public void writeTo(ByteWriter writer) {
@@ -707,7 +684,6 @@ public sealed interface Request extends Message {
    * probe that returns to its initiator proves a deadlock. Not answered.
    *
    * @param youngest of the transactions on the path so far
-<<<<<<< HEAD
    * @param remainingHops how many more transactions the probe passes whatever their priority
    */
   record DeadlockProbe(
@@ -732,26 +708,6 @@ public sealed interface Request extends Message {
           blocker,
           Math.max(0, remainingHops - 1),
           blocker.equals(initiator));
-||||||| 8202c94b
-      initiator.writeTo(writer.writeByte(TAG));
-=======
-   */
-  record DeadlockProbe(
-      long id, TransactionId initiator, TransactionId youngest, TransactionId holder, int hopCount)
-      implements ForPrimary {
-    public static final String ERROR_MESSAGE =
-        "Deadlock found when trying to get lock; try restarting transaction";
-
-    static final int TAG = 11;
-
-    public boolean hasFoundCycle() {
-      return hopCount > 0 && holder.equals(initiator);
-    }
-
-    public DeadlockProbe forwardTo(TransactionId blocker) {
-      TransactionId younger = blocker.compareTo(youngest) > 0 ? blocker : youngest;
-      return new DeadlockProbe(id, initiator, younger, blocker, hopCount + 1);
->>>>>>> patch
     }
 
     @Override
@@ -768,14 +724,8 @@ public sealed interface Request extends Message {
           TransactionId.readFrom(reader),
           TransactionId.readFrom(reader),
           TransactionId.readFrom(reader),
-<<<<<<< HEAD
           reader.readInt(),
           reader.readBoolean());
-||||||| 8202c94b
-          TransactionId.readFrom(reader), TransactionId.readFrom(reader), reader.readVarInt());
-=======
-          reader.readVarInt());
->>>>>>> patch
     }
   }
 }

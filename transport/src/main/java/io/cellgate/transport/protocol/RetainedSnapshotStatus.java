@@ -13,12 +13,8 @@ import io.cellgate.core.codec.ByteWriter;
 public record RetainedSnapshotStatus(
     long id,
     long position,
-<<<<<<< HEAD
     long recoveryEpoch,
-||||||| 8202c94b
-=======
     long logIndex,
->>>>>>> patch
     SnapshotKind kind,
     String owner,
     boolean durable,
@@ -37,12 +33,8 @@ public record RetainedSnapshotStatus(
     writer
         .writeLong(id)
         .writeLong(position)
-<<<<<<< HEAD
         .writeVarLong(recoveryEpoch)
-||||||| 8202c94b
-=======
         .writeVarLong(logIndex)
->>>>>>> patch
         .writeEnum(kind)
         .writeString(owner)
         .writeBoolean(durable);
@@ -53,6 +45,7 @@ public record RetainedSnapshotStatus(
     return new RetainedSnapshotStatus(
         reader.readLong(),
         reader.readLong(),
+        reader.readVarLong(),
         reader.readVarLong(),
         reader.readEnum(SnapshotKind.values()),
         reader.readString(),

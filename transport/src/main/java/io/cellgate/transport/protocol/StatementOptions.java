@@ -12,8 +12,6 @@ import io.cellgate.core.shard.IsolationLevel;
  * @param isStrongCut whether the snapshot is known to cover every write acknowledged before it
  * @param repeatsSnapshot whether the statement only reads the snapshot of an earlier one
  * @param locksRanges whether READ COMMITTED locks ranges, until {@link Request.UnlockRanges}
- * @param followsLocks whether the statement both locks rows and takes the snapshot, which must then
- *     cover what the previous holders of its locks committed
  */
 public record StatementOptions(
     IsolationLevel isolation,
@@ -21,13 +19,12 @@ public record StatementOptions(
     int snapshotBatch,
     boolean isStrongCut,
     boolean repeatsSnapshot,
-    boolean locksRanges,
-    boolean followsLocks) {
+    boolean locksRanges) {
   public static final int NO_SNAPSHOT = Integer.MAX_VALUE;
 
   /** The first statement of a transaction at the default level. */
   public static final StatementOptions FIRST =
-      new StatementOptions(IsolationLevel.REPEATABLE_READ, 0, 0, false, false, false, false);
+      new StatementOptions(IsolationLevel.REPEATABLE_READ, 0, 0, false, false, false);
 
   /** Returns whether one of the statement's own batches took the snapshot. */
   public boolean takesSnapshot() {
@@ -42,7 +39,6 @@ public record StatementOptions(
   void writeTo(ByteWriter writer) {
     writer.writeEnum(isolation).writeVarInt(firstBatch).writeVarInt(snapshotBatch);
     writer.writeBoolean(isStrongCut).writeBoolean(repeatsSnapshot).writeBoolean(locksRanges);
-    writer.writeBoolean(followsLocks);
   }
 
   static StatementOptions readFrom(ByteReader reader) {
@@ -50,7 +46,6 @@ public record StatementOptions(
         reader.readEnum(IsolationLevel.values()),
         reader.readVarInt(),
         reader.readVarInt(),
-        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean());
