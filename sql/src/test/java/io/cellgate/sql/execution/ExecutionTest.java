@@ -196,22 +196,16 @@ class ExecutionTest {
 
     database.resources =
         new QueryResources(PageLimits.ON_REPLICAS, PageLimits.ON_PRIMARIES, 1 << 20, 40_000);
-<<<<<<< HEAD
-    assertFails("SELECT * FROM stock ORDER BY note", SqlError.QUERY_MEMORY_EXCEEDED);
+    assertFails("SELECT COUNT(DISTINCT note) FROM stock", SqlError.QUERY_MEMORY_EXCEEDED);
 
     database.resources =
         new QueryResources(PageLimits.ON_REPLICAS, PageLimits.ON_PRIMARIES, 1 << 20, 1 << 20);
     database.resources.createParseMemory(database::getBudgetOwner).setBytes((1 << 20) - 40_000);
-    TestStatement sort = database.create("SELECT * FROM stock ORDER BY note", null);
-    sort.execution.resume();
-    database.loop.runUntil(sort::isFinished);
-    assertThat(sort.error.hasCode(ClusterError.OVERLOADED)).isTrue();
+    TestStatement query = database.create("SELECT COUNT(DISTINCT note) FROM stock", null);
+    query.execution.resume();
+    database.loop.runUntil(query::isFinished);
+    assertThat(query.error.hasCode(ClusterError.OVERLOADED)).isTrue();
     assertThat(database.resources.getUsedBytes()).isEqualTo((1 << 20) - 40_000);
-||||||| 8202c94b
-    assertFails("SELECT * FROM stock ORDER BY note", ClusterError.OVERLOADED);
-=======
-    assertFails("SELECT COUNT(DISTINCT note) FROM stock", ClusterError.OVERLOADED);
->>>>>>> patch
   }
 
   @Test

@@ -14,32 +14,20 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.sql.ast.DdlStatement;
-<<<<<<< HEAD
 import io.cellgate.sql.catalog.BackfillRequests;
-||||||| 8202c94b
-=======
 import io.cellgate.sql.catalog.BuildMonitor;
->>>>>>> patch
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.testing.TestLoop;
-<<<<<<< HEAD
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-||||||| 8202c94b
-=======
 import java.util.Collections;
->>>>>>> patch
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-<<<<<<< HEAD
 import java.util.concurrent.TimeUnit;
-||||||| 8202c94b
-=======
 import java.util.function.BooleanSupplier;
->>>>>>> patch
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -260,21 +248,10 @@ class IndexBuildTest {
   void appliesNoClauseOfCancelledStatement() {
     List<String> definition = database.run("SHOW CREATE TABLE t");
     Cancellable statement =
-<<<<<<< HEAD
-        startDdl("ALTER TABLE t ADD extra INT, ADD INDEX i (extra), COMMENT 'new'");
-||||||| 8202c94b
-  void reportsThatOtherClausesOutliveFailedBuild() {
-    Cancellable statement = startDdl("ALTER TABLE t ADD extra INT, ADD INDEX i (extra)");
-=======
-        startDdl("ALTER TABLE t ADD extra INT, ADD INDEX i (extra), RENAME TO u");
->>>>>>> patch
+        startDdl("ALTER TABLE t ADD extra INT, ADD INDEX i (extra), COMMENT 'new', RENAME TO u");
     database.loop.runUntil(() -> !getIndexStates().isEmpty());
     assertThat(database.run("SHOW CREATE TABLE t")).isEqualTo(definition);
-<<<<<<< HEAD
     assertThat(database.run("SHOW INDEX FROM t").getLast()).contains("extra", "NO");
-||||||| 8202c94b
-=======
->>>>>>> patch
     statement.cancel();
     finishDdl();
 
@@ -284,7 +261,6 @@ class IndexBuildTest {
   }
 
   @Test
-<<<<<<< HEAD
   void keepsDroppedIndexUntilItsReplacementIsComplete() {
     database.run("CREATE UNIQUE INDEX i ON t (tenant, code)");
     startDdl("ALTER TABLE t DROP KEY i, ADD KEY i (code)");
@@ -419,9 +395,9 @@ class IndexBuildTest {
     assertThat(outcome.exceptionNow()).hasMessageContaining("Another statement changed table");
     assertThat(database.catalogCache.getCatalog().getTables("app"))
         .allMatch(table -> table.comment().isEmpty() && table.indexes().size() == 1);
-||||||| 8202c94b
-    assertThat(outcome.exceptionNow()).hasMessageContaining("applied except for its new indexes");
-=======
+  }
+
+  @Test
   void enforcesOldUniqueKeyUntilItsReplacementIsComplete() {
     database.run("CREATE UNIQUE INDEX i ON t (tenant, code)");
     startDdl("ALTER TABLE t DROP KEY i, ADD UNIQUE KEY i (code, tenant, id)");
@@ -450,18 +426,6 @@ class IndexBuildTest {
                 "SELECT COUNT(*), COUNT(DISTINCT added) FROM t FORCE INDEX (i) WHERE added > '2000-01-01'"))
         .containsExactly((ROW_COUNT + 1) + " | 1");
     database.assertStorageIsConsistent();
-  }
-
-  @Test
-  void failsWhenKeyColumnNameMovesToAnotherColumnDuringBuild() {
-    startDdl("ALTER TABLE t ADD INDEX i (code), COMMENT 'new'");
-    database.loop.runUntil(() -> !getIndexStates().isEmpty());
-    database.run("ALTER TABLE t RENAME COLUMN code TO old_code, ADD code INT");
-    finishDdl();
-
-    assertThat(outcome.exceptionNow()).hasMessageContaining("Another statement changed table 't'");
-    assertThat(getIndexStates()).isEmpty();
->>>>>>> patch
   }
 
   @Test
@@ -494,7 +458,6 @@ class IndexBuildTest {
     assertThat(getIndexStates()).isEmpty();
   }
 
-<<<<<<< HEAD
   /** A row that is not queued when a range lock is released waits for the next writer too. */
   @Test
   void queuesWholePageOfEachShardUnderRangeLock() {
@@ -565,8 +528,8 @@ class IndexBuildTest {
 
   private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
-||||||| 8202c94b
-=======
+  }
+
   @Test
   void resumesAbandonedBuildAtItsCheckpoints() {
     database.run(
@@ -611,7 +574,6 @@ class IndexBuildTest {
       while (database.loop.runNextTask()) {}
       database.loop.advanceTime(SECONDS.toNanos(1));
     }
->>>>>>> patch
   }
 
   private Cancellable startDdl(String sql) {
