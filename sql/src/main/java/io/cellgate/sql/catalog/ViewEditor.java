@@ -163,8 +163,7 @@ final class ViewEditor {
     return new PlanContext(
         catalog,
         database,
-        List.of(),
-        collation,
+        List.of(), false, collation,
         false,
         _ -> {
           throw SqlError.VIEW_WITH_VARIABLE.toException(

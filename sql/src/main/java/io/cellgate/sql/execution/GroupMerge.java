@@ -69,10 +69,7 @@ if (group == null) { break; }
     return null;
   }
 
-  @Override
-  public boolean isFinished() {
-    return isInputFinished;
-  }
+  
 
   /** Returns null if {@code group} does not satisfy HAVING. */
   private @Nullable EncodedRow projectGroup(Row group) {

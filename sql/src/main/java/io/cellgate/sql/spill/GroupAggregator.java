@@ -83,7 +83,7 @@ public final class GroupAggregator {
 
   private void writeRun() {
     RowStore run = new RowStore(memory).spill();
-    groups.drainPartialGroups(run::startRow);
+    groups.drainPartialGroups(EncodedRow.NO_KEY, run::startRow);
     runs.add(run);
     countMemory();
   }
