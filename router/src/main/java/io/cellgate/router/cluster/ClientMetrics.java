@@ -11,14 +11,8 @@ public record ClientMetrics(
     LongAdder remoteReplicaReads,
     LongAdder primaryReads,
     LongAdder hedges,
-<<<<<<< HEAD
-||||||| 8202c94b
-    LongAdder readsBehindOwnWrites,
-=======
     LongAdder probes,
     LongAdder readsWaitingForPrimary,
-    LongAdder readsBehindOwnWrites,
->>>>>>> patch
     LongAdder singleShardCommits,
     LongAdder crossShardCommits) {
   static ClientMetrics register(Counters counters) {
@@ -29,14 +23,8 @@ public record ClientMetrics(
         counters.getCounter("router_reads_remote_replica_total"),
         counters.getCounter("router_reads_primary_total"),
         counters.getCounter("router_reads_hedged_total"),
-<<<<<<< HEAD
-||||||| 8202c94b
-        counters.getCounter("router_reads_behind_own_writes_total"),
-=======
         counters.getCounter("router_latency_probes_total"),
         counters.getCounter("router_reads_waited_for_primary_total"),
-        counters.getCounter("router_reads_behind_own_writes_total"),
->>>>>>> patch
         counters.getCounter("router_commits_single_shard_total"),
         counters.getCounter("router_commits_cross_shard_total"));
   }

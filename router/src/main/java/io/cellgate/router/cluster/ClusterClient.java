@@ -1,13 +1,7 @@
 package io.cellgate.router.cluster;
 
-<<<<<<< HEAD
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-||||||| 8202c94b
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-=======
->>>>>>> patch
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -29,13 +23,7 @@ import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.router.routing.NodeLatency;
 import io.cellgate.router.routing.ReadMetrics.RefusalCause;
 import io.cellgate.router.routing.RecentWrites;
-<<<<<<< HEAD
-import io.cellgate.router.routing.ShardRoute;
 import io.cellgate.transport.MalformedMessageException;
-||||||| 8202c94b
-import io.cellgate.router.routing.ShardRoute;
-=======
->>>>>>> patch
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
@@ -64,7 +52,6 @@ public final class ClusterClient implements Cluster {
           "router_unknown_outcomes_total");
 
   /**
-<<<<<<< HEAD
    * How long a starting router waits for a complete strong cut. After that, even with clock drift,
    * the staleness bound covers every write from before its start.
    */
@@ -72,14 +59,6 @@ public final class ClusterClient implements Cluster {
       MAX_STALENESS_NANOS + MILLISECONDS.toNanos(200);
 
   private static final long FAILOVER_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
-||||||| 8202c94b
-  /** How long a starting router holds its reads back for a strong cut. */
-  private static final long START_ROUND_TIMEOUT_NANOS = SECONDS.toNanos(2);
-=======
-   * After this, with 5% for clock drift, the staleness bound covers what the router acknowledged
-   * before it started. Its start round then need not be complete.
-   */
-  private static final long START_ROUND_TIMEOUT_NANOS = MAX_STALENESS_NANOS * 105 / 100;
 
   private static final Map<Integer, RefusalCause> CAUSE_BY_ERROR_CODE =
       Map.of(
@@ -88,7 +67,6 @@ public final class ClusterClient implements Cluster {
           ClusterError.NO_PRIMARY.getCode(), RefusalCause.NO_PRIMARY);
 
   private static final int READS_PER_SAMPLE = 64;
->>>>>>> patch
 
   private final ClusterMonitor monitor;
   private final EventLoop loop;

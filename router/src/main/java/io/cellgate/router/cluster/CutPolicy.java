@@ -18,24 +18,13 @@ interface CutPolicy {
       // A router that has just started does not know which writes it has acknowledged.
       case ROUTER_WRITES ->
           client.getMonitor().getRecentWrites().hasStartCut()
-<<<<<<< HEAD
               ? new RouterWritesPolicy(client)
-||||||| 8202c94b
-      case ROUTER_WRITES -> new RouterWritesPolicy(client);
-=======
-              ? new RouterWritesPolicy(client, options.minPosition())
->>>>>>> patch
               : new StrongReadPolicy(client);
       case STRONG -> new StrongReadPolicy(client);
     };
   }
 
-<<<<<<< HEAD
   /** Returns whether a cached result, which has passed no uncertainty check, may answer a read. */
-||||||| 8202c94b
-=======
-  /** Returns whether a cached result at the cut may answer a read. */
->>>>>>> patch
   default boolean allowsCache() {
     return true;
   }

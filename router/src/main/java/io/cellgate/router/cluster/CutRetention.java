@@ -1,5 +1,6 @@
 package io.cellgate.router.cluster;
 
+import io.cellgate.transport.protocol.Request;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -48,7 +49,7 @@ final class CutRetention {
     lease = current;
     ReplyCollector.collect(
         client.getShardCount(),
-        (shard, onReply) -> current.retain(shard, target, /* isCutFixed= */ false, onReply),
+        (shard, onReply) -> current.retainMovableCut(shard, target, onReply),
         onReplies);
   }
 
@@ -118,10 +119,12 @@ final class CutRetention {
   }
 
   private void retainUnfinishedShards(long position) {
+    ReplicaCall.Target target =
+        new ReplicaCall.Target(position, Request.ReadOptions.UNCHECKED, client.getLoop().nanoTime());
     for (int shard : requireNonNull(unfinishedShards)) {
       if (!getLease().hasShard(shard)) {
         // If this fails, the scan goes on until the history ends, and is then refused.
-        getLease().retainForScan(shard, position);
+        getLease().retainFixedCut(shard, target, () -> {});
       }
     }
     unfinishedShards = null;
@@ -133,24 +136,11 @@ final class CutRetention {
   }
 
   private void retainForStatement(ReplicaCall.Target firstBatch) {
-    long now = client.getLoop().nanoTime();
-    ReplicaCall.Target target =
-        new ReplicaCall.Target(
-            firstBatch.position(),
-            firstBatch.maxStalenessNanos(),
-            now,
-            now - firstBatch.startNanoTime(),
-            0);
     BitSet checked = new BitSet();
     checkedShards = checked;
     for (int shard = 0; shard < client.getShardCount(); shard++) {
       int retainedShard = shard;
-      getLease()
-          .retain(
-              shard,
-              target,
-              /* isCutFixed= */ true,
-              reply -> checked.set(retainedShard, reply instanceof Reply.Reached));
+      getLease().retainFixedCut(shard, firstBatch, () -> checked.set(retainedShard));
     }
   }
 

@@ -318,21 +318,13 @@ final class CutSession implements ShardSession {
         };
     policy.findUncertaintyLimit(
         request.shard(),
-<<<<<<< HEAD
         // A first page with a continuation has checked the whole shard.
         limit ->
             readShard(
                 request,
                 target.withUncertaintyLimit(request.continuation() == null ? limit : 0),
                 listener),
-        callback);
-||||||| 8202c94b
-        limit -> readShard(request, target.withUncertaintyLimit(limit), listener),
-        callback);
-=======
-        limit -> readShard(request, target.withUncertaintyLimit(limit), listener),
         refusal -> listener.onReply(refusal, -1));
->>>>>>> patch
   }
 
   private void readShard(

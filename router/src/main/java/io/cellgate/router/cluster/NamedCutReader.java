@@ -108,6 +108,11 @@ final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
   }
 
   @Override
+  public long getRecoveryEpoch(int shard) {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   public void demoteHolder(int shard, Holder holder) {
     getRanking(shard).sort(Comparator.comparing(holder::equals));
   }
@@ -121,7 +126,7 @@ final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
     return directory
         .getLiveCuts()
         .filter(status -> status.id() == cut.id())
-        .<Reply>map(status -> new Reply.Reached(status.logIndex()))
+        .<Reply>map(status -> new Reply.Reached(status.logIndex(), status.recoveryEpoch()))
         .findFirst()
         .orElseGet(() -> new Reply.Failed(createError(shard, directory)));
   }

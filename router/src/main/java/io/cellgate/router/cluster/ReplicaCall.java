@@ -45,6 +45,18 @@ public final class ReplicaCall {
           position, Request.ReadOptions.UNCHECKED, startNanoTime, 0, uncertaintyLimit);
     }
 
+    /** Returns the target of a later batch of the same statement. */
+    Target withStartTime(long nanoTime) {
+      return new Target(
+          position,
+          maxStalenessNanos,
+          nanoTime,
+          maxStalenessNanos == Request.ReadOptions.UNCHECKED
+              ? 0
+              : statementAgeNanos + nanoTime - startNanoTime,
+          uncertaintyLimit);
+    }
+
     Target withUncertaintyLimit(long limit) {
       return limit == uncertaintyLimit
           ? this

@@ -17,15 +17,11 @@ final class RouterWritesPolicy implements CutPolicy {
   private final ClusterClient client;
   private final ClusterMonitor monitor;
   private final RecentWrites writes;
-  private final long token;
 
   /** No write above this must be seen: it was acknowledged later. */
   private long maxPosition;
 
-  private boolean isYielding;
-
-  RouterWritesPolicy(ClusterClient client, long token) {
-    this.token = token;
+  RouterWritesPolicy(ClusterClient client) {
     this.client = client;
     this.monitor = client.getMonitor();
     this.writes = monitor.getRecentWrites();
@@ -35,12 +31,6 @@ final class RouterWritesPolicy implements CutPolicy {
   public void findMinPosition(List<ShardRequest> requests, Scope scope, LongConsumer callback) {
     if (maxPosition == 0) {
       maxPosition = writes.getHighestPosition();
-<<<<<<< HEAD
-||||||| 8202c94b
-      maxPosition = monitor.getVisibleWritePosition();
-=======
-      applyFailoverLimit();
->>>>>>> patch
     }
     long position = scope == Scope.CLUSTER ? writes.getHighestPosition() : 0;
     for (int index = 0; index < requests.size() && scope != Scope.CLUSTER; index++) {
@@ -52,36 +42,12 @@ final class RouterWritesPolicy implements CutPolicy {
                   ? writes.getKeyPosition(request.shard(), ByteKey.computeHash(request.arguments()))
                   : writes.getShardPosition(request.shard()));
     }
-<<<<<<< HEAD
     position = Math.min(position, maxPosition);
-||||||| 8202c94b
-    if (position > monitor.getFailoverLimit()) {
-      client.getMetrics().readsBehindOwnWrites().increment();
-    }
-    position = Math.min(position, maxPosition);
-=======
->>>>>>> patch
     if (monitor.isRaisingWhenClosed()) {
-      waitUntilClosed(position, client.getLoop().nanoTime() + ReplicaCall.TIMEOUT_NANOS, callback);
+      waitUntilClosed(position, callback);
     } else {
-      callback.accept(limitPosition(position));
+      callback.accept(position);
     }
-  }
-
-  /** A token that is above the limit already waits for the failed shard, so yielding is futile. */
-  private void applyFailoverLimit() {
-    long limit = monitor.getFailoverLimit();
-    if (limit < maxPosition && token <= limit) {
-      maxPosition = limit;
-      isYielding = true;
-    }
-  }
-
-  private long limitPosition(long position) {
-    if (isYielding && position > maxPosition) {
-      client.getMetrics().readsBehindOwnWrites().increment();
-    }
-    return Math.min(position, maxPosition);
   }
 
   /** The arguments only predict the keys of a lookup, whose reply names those that it did read. */
@@ -112,40 +78,11 @@ final class RouterWritesPolicy implements CutPolicy {
     return keyHashes.length == 0;
   }
 
-<<<<<<< HEAD
-  /** At the deadline the cut is raised anyway, so the read is refused and misses no write. */
-  private void waitUntilClosed(long position, long deadlineNanoTime, LongConsumer callback) {
-    if (position <= monitor.getLowestClosedPosition()
-        || client.getLoop().nanoTime() - deadlineNanoTime >= 0) {
-      callback.accept(position);
-    } else {
-      client
-          .getLoop()
-          .schedule(
-              POLL_INTERVAL_NANOS, () -> waitUntilClosed(position, deadlineNanoTime, callback));
-    }
-||||||| 8202c94b
-  /** The wait ends, because a shard that does not advance lowers the limit or leaves the cut. */
-  private void waitUntilClosed(long position, LongConsumer callback) {
-    maxPosition = Math.min(maxPosition, monitor.getFailoverLimit());
-    long limitedPosition = Math.min(position, maxPosition);
-    if (limitedPosition <= monitor.getLowestClosedPosition()) {
-      callback.accept(limitedPosition);
-    } else {
-      client.getLoop().schedule(POLL_INTERVAL_NANOS, () -> waitUntilClosed(position, callback));
-    }
-=======
   /** After the timeout the cut is raised anyway, so the read is refused and misses no write. */
   private void waitUntilClosed(long position, LongConsumer callback) {
     client
         .getProgressWaiters()
         .runWhen(
-            () -> {
-              applyFailoverLimit();
-              return Math.min(position, maxPosition)
-                  <= Math.max(token, monitor.getLowestClosedPosition());
-            },
-            () -> callback.accept(limitPosition(position)));
->>>>>>> patch
+            () -> position <= monitor.getLowestClosedPosition(), () -> callback.accept(position));
   }
 }

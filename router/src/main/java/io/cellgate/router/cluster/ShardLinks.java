@@ -34,14 +34,7 @@ public final class ShardLinks {
   private final int shard;
   private final ClusterMonitor monitor;
   private final EventLoop loop;
-<<<<<<< HEAD
-  private final List<NodeLink> links;
-  private final int localMask;
   private final PrimaryWaitQueue primaryWaitQueue;
-||||||| 8202c94b
-  private final List<NodeLink> links;
-  private final int localMask;
-=======
   private final Function<ReplicaSpec, Member> createMember;
 
   /**
@@ -50,7 +43,6 @@ public final class ShardLinks {
   private final List<Member> members = new ArrayList<>();
 
   private List<ReplicaSpec> specs = List.of();
->>>>>>> patch
   private long primaryBudgetNanoTime;
 
   ShardLinks(
@@ -63,22 +55,6 @@ public final class ShardLinks {
     this.shard = shard;
     this.monitor = monitor;
     this.loop = loop;
-<<<<<<< HEAD
-    this.links =
-        monitor.getTopology().getReplicas(shard).stream()
-            .map(replica ->
-                new NodeLink(replica.id(), loop, network, monitor.getClock(), onNotification))
-            .toList();
-    this.localMask = getSiteMask(monitor.getSite());
-    this.primaryWaitQueue = new PrimaryWaitQueue(loop, this::findCallablePrimary);
-||||||| 8202c94b
-    this.links =
-        monitor.getTopology().getReplicas(shard).stream()
-            .map(replica ->
-                new NodeLink(replica.id(), loop, network, monitor.getClock(), onNotification))
-            .toList();
-    this.localMask = getSiteMask(monitor.getSite());
-=======
     this.createMember =
         spec ->
             new Member(
@@ -86,7 +62,7 @@ public final class ShardLinks {
                 new NodeLink(spec.id(), loop, network, monitor.getClock(), onNotification),
                 latencyByNodeId.apply(spec.nodeId()),
                 spec.site().equals(monitor.getSite()));
->>>>>>> patch
+    this.primaryWaitQueue = new PrimaryWaitQueue(loop, this::findCallablePrimary);
     this.primaryBudgetNanoTime = loop.nanoTime();
     getRoute();
   }
@@ -159,27 +135,17 @@ public final class ShardLinks {
    * do not show that, since its site's tracker may be down.
    */
   @Nullable NodeLink findResponsivePrimary() {
-<<<<<<< HEAD
     NodeLink primary = findCallablePrimary();
-    boolean isLost = monitor.isStalled(shard) && !monitor.getRoute(shard).hasResponsivePrimary();
+    boolean isLost = monitor.isStalled(shard) && !getRoute().hasResponsivePrimary();
     return isLost ? null : primary;
   }
 
   /** Returns false if reports are only late, as after a pause of this router. */
   public boolean hasLostPrimary() {
-    ShardRoute route = monitor.getRoute(shard);
+    ShardRoute route = getRoute();
     return route.primaryIndex() < 0
         && (monitor.isStalled(shard)
-            || route.replicas().stream().allMatch(ShardRoute.Replica.UNUSABLE::equals));
-||||||| 8202c94b
-    NodeLink primary = findPrimary();
-    boolean isLost = monitor.isInFailover(shard) && !monitor.getRoute(shard).hasResponsivePrimary();
-    return primary == null || primary.isBackingOff() || isLost ? null : primary;
-=======
-    NodeLink primary = findPrimary();
-    boolean isLost = monitor.isStalled(shard) && !getRoute().hasResponsivePrimary();
-    return primary == null || primary.isBackingOff() || isLost ? null : primary;
->>>>>>> patch
+            || !route.isReadable());
   }
 
   Rank getRank(int replicaIndex, long position) {
@@ -308,51 +274,7 @@ public final class ShardLinks {
   }
 
   boolean isLocal(int replicaIndex) {
-<<<<<<< HEAD
-    return (localMask & (1 << replicaIndex)) != 0;
-  }
-
-  int getPrimaryMask() {
-    int primaryIndex = monitor.getRoute(shard).primaryIndex();
-    return primaryIndex < 0 ? 0 : 1 << primaryIndex;
-  }
-
-  /** Returns a mask of the replicas in the site of {@code replicaIndex}. */
-  int getSiteMask(int replicaIndex) {
-    return getSiteMask(monitor.getTopology().getReplicas(shard).get(replicaIndex).site());
-  }
-
-  private int getSiteMask(String site) {
-    List<ReplicaSpec> replicas = monitor.getTopology().getReplicas(shard);
-    return IntStream.range(0, replicas.size())
-        .filter(index -> replicas.get(index).site().equals(site))
-        .map(index -> 1 << index)
-        .sum();
-||||||| 8202c94b
-    return (localMask & (1 << replicaIndex)) != 0;
-  }
-
-  /**
-   * Returns a mask of the primary and, unless it is -1, of the replicas in the site of {@code
-   * replicaIndex}.
-   */
-  int getPrimaryAndSiteMask(int replicaIndex) {
-    int primaryIndex = monitor.getRoute(shard).primaryIndex();
-    return (primaryIndex < 0 ? 0 : 1 << primaryIndex)
-        | (replicaIndex < 0
-            ? 0
-            : getSiteMask(monitor.getTopology().getReplicas(shard).get(replicaIndex).site()));
-  }
-
-  private int getSiteMask(String site) {
-    List<ReplicaSpec> replicas = monitor.getTopology().getReplicas(shard);
-    return IntStream.range(0, replicas.size())
-        .filter(index -> replicas.get(index).site().equals(site))
-        .map(index -> 1 << index)
-        .sum();
-=======
     return getMember(replicaIndex).isLocal();
->>>>>>> patch
   }
 
   void chargePrimaryRead() {

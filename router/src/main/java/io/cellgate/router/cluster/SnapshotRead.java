@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 
 /**
  * One request to a retained snapshot. It tries each possible holder in turn, and again while one is
- * unreachable or overloaded.
+ * unreachable, overloaded or catching up after a restart.
  */
 final class SnapshotRead {
   /** A lost connection, such as after a pause of this router, does not mean a lost holder. */
@@ -31,6 +31,9 @@ final class SnapshotRead {
   interface Holders {
     /** Returns the replicas to ask, in order. */
     List<Holder> getPossibleHolders(int shard);
+
+    /** Returns that of the snapshot, or {@link Long#MAX_VALUE} if only its pages show it. */
+    long getRecoveryEpoch(int shard);
 
     /** Makes later pages start with another replica. */
     void demoteHolder(int shard, Holder holder);
@@ -61,7 +64,7 @@ final class SnapshotRead {
     this.callback = callback;
   }
 
-  static boolean hasError(Reply reply, ClusterError code) {
+  private static boolean hasError(Reply reply, ClusterError code) {
     return reply instanceof Reply.Failed(DatabaseException error) && error.hasCode(code);
   }
 
@@ -70,7 +73,30 @@ final class SnapshotRead {
     tryHolders(holders.getPossibleHolders(shard));
   }
 
+  /** A holder that was cut off from a recovery still has the writes that it discarded. */
+  private boolean failIfRecovered(long snapshotEpoch) {
+    if (client.getMonitor().getRoute(shard).recoveryEpoch() <= snapshotEpoch) {
+      return false;
+    }
+    callback.onReply(
+        new Reply.Failed(
+            ClusterError.SNAPSHOT_UNAVAILABLE,
+            "Shard " + shard + " had a forced recovery after this snapshot was taken"),
+        -1);
+    return true;
+  }
+
+  private long getSnapshotEpoch(Reply reply) {
+    long knownEpoch = holders.getRecoveryEpoch(shard);
+    return reply instanceof Reply.Rows rows
+        ? Math.min(knownEpoch, rows.readSet().recoveryEpoch())
+        : knownEpoch;
+  }
+
   private void tryHolders(List<Holder> remaining) {
+    if (failIfRecovered(holders.getRecoveryEpoch(shard))) {
+      return;
+    }
     if (remaining.isEmpty()) {
       retryOrFail();
       return;
@@ -82,12 +108,12 @@ final class SnapshotRead {
             request,
             reply -> {
               boolean isTemporary =
-                  reply instanceof Reply.Unavailable || hasError(reply, ClusterError.OVERLOADED);
+                  reply instanceof Reply.Unavailable || hasError(reply, ClusterError.OVERLOADED) || hasError(reply, ClusterError.NOT_FRESH);
               if (isTemporary || hasError(reply, ClusterError.SNAPSHOT_UNAVAILABLE)) {
                 hasUnreachableHolder |= isTemporary;
                 holders.demoteHolder(shard, holder);
                 tryHolders(remaining.subList(1, remaining.size()));
-              } else {
+              } else if (!failIfRecovered(getSnapshotEpoch(reply))) {
                 callback.onReply(reply, holder.replicaIndex());
               }
             });

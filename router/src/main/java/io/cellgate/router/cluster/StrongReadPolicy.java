@@ -72,13 +72,7 @@ final class StrongReadPolicy implements CutPolicy {
               onRefusal.accept(
                   new Reply.Failed(
                       ClusterError.NO_PRIMARY,
-<<<<<<< HEAD
                       "Refused: shard %d has no reachable primary, which a strong read or a router that has just started needs"
-||||||| 8202c94b
-                      "Refused: shard %d has no reachable primary, which read_mode = 'strong' needs"
-=======
-                      "Refused: shard %d has no reachable primary, which a strong read needs"
->>>>>>> patch
                           .formatted(shard)));
             } else {
               onLimit.accept(limitByShard.merge(shard, late.getLimit(shard), Math::min));

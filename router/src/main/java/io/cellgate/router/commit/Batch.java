@@ -61,18 +61,8 @@ final class Batch {
   /** The requests of each shard whose result a later cut can change. */
   private final Map<Participant, List<ShardRequest>> repeatableWorks = new LinkedHashMap<>(2);
 
-<<<<<<< HEAD
-  private final Set<Participant> awaitedParticipants = new LinkedHashSet<>();
-  private final Map<Integer, List<Page>> pagesByShard = new HashMap<>();
-||||||| 8202c94b
-  private final Set<Participant> awaitedParticipants = new LinkedHashSet<>();
-  private final Map<Integer, List<Page>> pagesByShard = new HashMap<>();
-  private final List<Participant> rangeHolders = new ArrayList<>(0);
-=======
   private final Set<Participant> awaitedParticipants = new LinkedHashSet<>(2);
   private final Map<Integer, List<Page>> pagesByShard = new HashMap<>(2);
-  private final List<Participant> rangeHolders = new ArrayList<>(0);
->>>>>>> patch
   private int attemptCount;
   private boolean hasStartedRound;
   private boolean awaitsRound;
@@ -148,19 +138,10 @@ final class Batch {
     if (!snapshot.isPerStatement() && !transaction.isAutocommit()) {
       startRound();
     }
-<<<<<<< HEAD
     sendRepeatableWorks();
   }
 
   private void sendRepeatableWorks() {
-    Set<Participant> targets = new LinkedHashSet<>(repeatableWorks.keySet());
-    targets.addAll(transaction.getUnconfirmedParticipants());
-    send(List.copyOf(targets));
-||||||| 8202c94b
-    Set<Participant> targets = new LinkedHashSet<>(repeatableWorks.keySet());
-    targets.addAll(transaction.getUnconfirmedParticipants());
-    send(List.copyOf(targets));
-=======
     List<Participant> targets = new ArrayList<>(repeatableWorks.keySet());
     for (Participant participant : transaction.getUnconfirmedParticipants()) {
       if (!repeatableWorks.containsKey(participant)) {
@@ -168,7 +149,6 @@ final class Batch {
       }
     }
     send(targets);
->>>>>>> patch
   }
 
   /** A snapshot that outlasts its first batch cannot move freely, so it must be a strong cut. */
@@ -220,39 +200,19 @@ final class Batch {
   private void sendRequest(Participant participant, Consumer<Reply> onReply) {
     List<ShardRequest> works = repeatableWorks.getOrDefault(participant, List.of());
     boolean locksRanges =
-<<<<<<< HEAD
         snapshot.isPerStatement()
             && (attemptCount >= FIRST_ATTEMPT_WITH_RANGES || snapshot.isPaged())
             && !works.isEmpty();
     // A request that only confirms a page must not end the transaction before the next page.
     boolean ends = ending == Ending.CONFIRM_LOCKS || (ending != Ending.NONE && !works.isEmpty());
     participant.hasStatementRanges |= locksRanges;
-||||||| 8202c94b
-        snapshot.isPerStatement() && attemptCount >= FIRST_ATTEMPT_WITH_RANGES && !works.isEmpty();
-    if (locksRanges) {
-      rangeHolders.add(participant);
-    }
-=======
-        snapshot.isPerStatement() && attemptCount >= FIRST_ATTEMPT_WITH_RANGES && !works.isEmpty();
-    if (locksRanges) {
-      rangeHolders.add(participant);
-    }
-    // Without works it only confirms a page that has a continuation, so the statement is not over.
-    boolean commits = ending == Ending.COMMIT && !works.isEmpty();
->>>>>>> patch
     participant.lastBatch = number;
     awaitedParticipants.add(participant);
     new PrimaryCall(
             client,
             transaction,
             participant,
-<<<<<<< HEAD
             ends && ending == Ending.COMMIT,
-||||||| 8202c94b
-            ending == Ending.COMMIT,
-=======
-            commits,
->>>>>>> patch
             commitId ->
                 new Request.Execute(
                     transaction.id,
@@ -265,13 +225,7 @@ final class Batch {
                     snapshot.getCut(),
                     snapshot.getOptions(locksRanges),
                     transaction.getLockWaitTimeoutNanos(),
-<<<<<<< HEAD
                     ends,
-||||||| 8202c94b
-                    ending != Ending.NONE,
-=======
-                    commits || ending == Ending.CONFIRM_LOCKS,
->>>>>>> patch
                     commitId,
                     works),
             reply -> {
@@ -403,13 +357,7 @@ final class Batch {
   }
 
   private void succeed(boolean hasEnded) {
-<<<<<<< HEAD
-    Map<Integer, Iterator<Page>> iterators = new HashMap<>();
-    pagesByShard.forEach((shard, pages) -> iterators.put(shard, pages.iterator()));
-    List<Page> pages =
-        requests.stream()
-            .map(request -> requireNonNull(iterators.get(request.shard())).next())
-            .toList();
+    List<Page> pages = listPages();
     if (!snapshot.isPaged()) {
       transaction.unlockStatementRanges();
     }
@@ -419,22 +367,6 @@ final class Batch {
     } else {
       callback.onSuccess(pages);
     }
-||||||| 8202c94b
-    Map<Integer, Iterator<Page>> iterators = new HashMap<>();
-    pagesByShard.forEach((shard, pages) -> iterators.put(shard, pages.iterator()));
-    List<Page> pages =
-        requests.stream()
-            .map(request -> requireNonNull(iterators.get(request.shard())).next())
-            .toList();
-    unlockRanges();
-    transaction.finishBatch(requests, hasEnded);
-    callback.onSuccess(pages);
-=======
-    List<Page> pages = listPages();
-    unlockRanges();
-    transaction.finishBatch(requests, hasEnded);
-    callback.onSuccess(pages);
->>>>>>> patch
   }
 
   /** Returns the pages in the order of the requests. */

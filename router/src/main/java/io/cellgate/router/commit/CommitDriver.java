@@ -59,14 +59,8 @@ final class CommitDriver {
     this.callback = callback;
   }
 
-<<<<<<< HEAD
   void commit(TransactionId owner, List<Participant> participants, List<Guard> guards) {
-||||||| 8202c94b
-  void commit(TransactionId owner, List<Participant> participants) {
-=======
-  void commit(TransactionId owner, List<Participant> participants) {
     subscribeToRecords();
->>>>>>> patch
     for (Participant participant : participants) {
       callShard(
           participant.shard,
@@ -156,7 +150,7 @@ final class CommitDriver {
                 : ClusterError.CONFLICT.toException(
                     "Rolled back: a primary failed during the commit; try restarting transaction"));
       }
-      case PREPARED, EXPIRED, WITHDRAWN ->
+      case PREPARED, EXPIRED ->
           finished.onFailure(
               ClusterError.OUTCOME_UNKNOWN.toException(
                   "Commit outcome unknown: shards "

@@ -35,9 +35,6 @@ final class PrimaryCall {
   /** The time that a failover gets after such a request. */
   private static final long MIN_FAILOVER_NANOS = SECONDS.toNanos(3);
 
-  /** Before the same primary is asked again: it may have been reconnecting, or not yet serving. */
-  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(60);
-
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(15);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(160);
 
@@ -54,12 +51,8 @@ final class PrimaryCall {
   private final Consumer<Reply> callback;
   private @Nullable Long deadlineNanoTime;
   private boolean isDeadlineExtended;
-<<<<<<< HEAD
   private long backoffNanos = MIN_BACKOFF_NANOS;
-||||||| 8202c94b
-=======
   private boolean isAnsweredByFollower;
->>>>>>> patch
 
   PrimaryCall(
       ClusterClient client,
@@ -86,15 +79,12 @@ final class PrimaryCall {
       retryOrFail();
       return;
     }
-<<<<<<< HEAD
     if (!link.equals(participant.link)) {
       backoffNanos = MIN_BACKOFF_NANOS;
-||||||| 8202c94b
-=======
-    if (participant.isOpened() && !link.equals(participant.link)) {
-      // The previous replica may still be primary, and would keep the transaction open.
-      participant.send(new Request.Rollback(transaction.id));
->>>>>>> patch
+      if (participant.isOpened()) {
+        // The previous replica may still be primary, and would keep the transaction open.
+        participant.send(new Request.Rollback(transaction.id));
+      }
     }
     participant.link = link;
     TransactionId commitId = commits ? client.createId() : null;
@@ -167,22 +157,10 @@ final class PrimaryCall {
   }
 
   private void waitForConnection() {
-<<<<<<< HEAD
     retryUntilTimeout(
         _ -> client.getLoop().schedule(WRITABLE_POLL_NANOS, this::send),
         ClusterError.OVERLOADED,
         "has more requests from this router than the network carries");
-||||||| 8202c94b
-    retryUntilTimeout(
-        WRITABLE_POLL_NANOS,
-        ClusterError.OVERLOADED,
-        "has more requests from this router than the network carries");
-=======
-    if (checkDeadline(
-        ClusterError.OVERLOADED, "has more requests from this router than the network carries")) {
-      client.getLoop().schedule(WRITABLE_POLL_NANOS, this::send);
-    }
->>>>>>> patch
   }
 
   private void onNotCommitted(DatabaseException error) {
@@ -194,36 +172,13 @@ final class PrimaryCall {
   }
 
   private void retryOrFail() {
-<<<<<<< HEAD
-    if (participant.opened) {
+    if (participant.hasLocks) {
       callback.accept(new Reply.Failed(createLostPrimaryError(participant.shard)));
     } else {
       retryUntilTimeout(this::waitForPrimary, ClusterError.NO_PRIMARY, "has no reachable primary");
-||||||| 8202c94b
-    if (participant.opened) {
-      callback.accept(
-          new Reply.Failed(
-              ClusterError.CONFLICT,
-              "Rolled back: the primary of shard "
-                  + participant.shard
-                  + " failed or moved; try restarting transaction"));
-    } else {
-      retryUntilTimeout(RETRY_DELAY_NANOS, ClusterError.NO_PRIMARY, "has no reachable primary");
-=======
-    if (participant.hasLocks) {
-      callback.accept(
-          new Reply.Failed(
-              ClusterError.CONFLICT,
-              "Rolled back: the primary of shard "
-                  + participant.shard
-                  + " failed or moved; try restarting transaction"));
-    } else if (checkDeadline(ClusterError.NO_PRIMARY, "has no reachable primary")) {
-      waitForPrimary();
->>>>>>> patch
     }
   }
 
-<<<<<<< HEAD
   static DatabaseException createLostPrimaryError(int shard) {
     return ClusterError.CONFLICT.toException(
         "Rolled back: the primary of shard "
@@ -253,32 +208,10 @@ final class PrimaryCall {
   /** Fails the call, or passes its deadline to {@code scheduleRetry}. */
   private void retryUntilTimeout(
       LongConsumer scheduleRetry, ClusterError timeoutError, String cause) {
-||||||| 8202c94b
-  private void retryUntilTimeout(long delayNanos, ClusterError timeoutError, String cause) {
-=======
-  /** Sends again as soon as the route names another primary. */
-  private void waitForPrimary() {
-    ShardLinks links = client.getLinks(participant.shard);
-    long retryNanoTime = client.getLoop().nanoTime() + RETRY_DELAY_NANOS;
-    client
-        .getProgressWaiters()
-        .runWhen(
-            () -> {
-              NodeLink primary = links.findPrimary();
-              return (primary != null && !primary.equals(participant.link))
-                  || client.getLoop().nanoTime() - retryNanoTime >= 0;
-            },
-            this::send);
-  }
-
-  /** Returns whether there is time for another attempt, and otherwise fails the call. */
-  private boolean checkDeadline(ClusterError timeoutError, String cause) {
->>>>>>> patch
     long now = client.getLoop().nanoTime();
     if (deadlineNanoTime == null) {
       deadlineNanoTime = now + TIMEOUT_NANOS;
     }
-<<<<<<< HEAD
     if (now - deadlineNanoTime > 0) {
       callback.accept(
           new Reply.Failed(
@@ -286,23 +219,6 @@ final class PrimaryCall {
               "Refused: shard " + participant.shard + " " + cause + "; nothing was written"));
     } else {
       scheduleRetry.accept(deadlineNanoTime);
-||||||| 8202c94b
-    if (now - deadlineNanoTime > 0) {
-      callback.accept(
-          new Reply.Failed(
-              timeoutError,
-              "Refused: shard " + participant.shard + " " + cause + "; nothing was written"));
-    } else {
-      client.getLoop().schedule(delayNanos, this::send);
-=======
-    if (now - deadlineNanoTime <= 0) {
-      return true;
->>>>>>> patch
     }
-    callback.accept(
-        new Reply.Failed(
-            timeoutError,
-            "Refused: shard " + participant.shard + " " + cause + "; nothing was written"));
-    return false;
   }
 }

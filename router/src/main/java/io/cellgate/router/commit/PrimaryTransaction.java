@@ -9,33 +9,21 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.Page;
-<<<<<<< HEAD
 import io.cellgate.core.shard.PageMeter;
-||||||| 8202c94b
-=======
 import io.cellgate.core.shard.RetryState;
->>>>>>> patch
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.CommitWait;
 import io.cellgate.router.commit.Batch.Ending;
-<<<<<<< HEAD
 import io.cellgate.transport.protocol.Guard;
-||||||| 8202c94b
-=======
 import io.cellgate.transport.protocol.NodeLink;
->>>>>>> patch
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
-<<<<<<< HEAD
-import java.util.LinkedHashMap;
-||||||| 8202c94b
-=======
 import java.util.ArrayList;
->>>>>>> patch
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -58,14 +46,9 @@ public final class PrimaryTransaction implements Transaction {
   private final ClusterClient client;
   private final long minPosition;
   private final Map<Integer, Participant> participants = new TreeMap<>();
-<<<<<<< HEAD
   private final LockRelease lockRelease;
-||||||| 8202c94b
-  private final ProbeFilter probeFilter = new ProbeFilter();
-=======
   private final @Nullable RetryState previousAttempt;
   private RetryState.@Nullable ChangedRow changedRow;
->>>>>>> patch
   private long lockWaitTimeoutNanos;
   private long position;
   private int nextBatch;
@@ -89,12 +72,7 @@ public final class PrimaryTransaction implements Transaction {
     this.minPosition = options.minPosition();
     this.lockWaitTimeoutNanos = options.lockWaitTimeoutNanos();
     this.snapshot = new SnapshotState(options.isolation());
-<<<<<<< HEAD
     this.lockRelease = new LockRelease(client.getLoop());
-    this.id = client.createId();
-||||||| 8202c94b
-    this.id = client.createId();
-=======
     RetryState retry = options.retryState();
     this.previousAttempt =
         retry != null && client.getLoop().nanoTime() - retry.abortNanoTime() < MAX_RETRY_DELAY_NANOS
@@ -105,7 +83,6 @@ public final class PrimaryTransaction implements Transaction {
         previousAttempt == null
             ? newId
             : new TransactionId(previousAttempt.startPosition(), newId.nonce());
->>>>>>> patch
   }
 
   @Override
@@ -147,14 +124,8 @@ public final class PrimaryTransaction implements Transaction {
                 || (participants.size() == 1
                     && participants.containsKey(requests.getFirst().shard())));
     if (singleShard) {
-<<<<<<< HEAD
       startBatch(
-          requests, mayStatementWrite || hasWrites() ? Ending.COMMIT : Ending.RELEASE, callback);
-||||||| 8202c94b
-      startBatch(requests, Ending.COMMIT, callback);
-=======
-      startBatch(requests, Ending.COMMIT, CommitWait.delaySuccess(client, this, callback));
->>>>>>> patch
+          requests, mayStatementWrite || hasWrites() ? Ending.COMMIT : Ending.RELEASE, CommitWait.delaySuccess(client, this, callback));
       return;
     }
     execute(

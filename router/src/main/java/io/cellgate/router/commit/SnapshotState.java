@@ -115,15 +115,12 @@ final class SnapshotState {
 
   StatementOptions getOptions(boolean locksRanges) {
     boolean repeatsSnapshot = !locksRows && snapshotBatch < statementBatch;
-    boolean followsLocks =
-        locksRows && readsWithoutLocks && isRepeatable() && snapshotBatch >= statementBatch;
     return new StatementOptions(
         isolation,
         statementBatch,
         snapshotBatch,
         isStrongCut,
         repeatsSnapshot,
-        locksRanges,
-        followsLocks);
+        locksRanges);
   }
 }

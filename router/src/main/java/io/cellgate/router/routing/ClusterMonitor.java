@@ -64,14 +64,10 @@ public final class ClusterMonitor {
   private long updateCount;
   private long lastUpdateNanoTime;
   private long firstReportNanoTime;
-<<<<<<< HEAD
   private long lastReadableNanoTime;
   private volatile boolean isCutOff;
   private volatile boolean reachesNodes = true;
-||||||| 8202c94b
-=======
   private volatile Topology topology;
->>>>>>> patch
   private volatile List<ShardRoute> routes;
   private volatile long siteCut;
   private volatile long lowestClosedPosition;
@@ -107,74 +103,23 @@ public final class ClusterMonitor {
             .toList();
 
     this.routes = computeRoutes();
-<<<<<<< HEAD
     this.lastReadableNanoTime = loop.nanoTime();
-||||||| 8202c94b
-=======
     this.readMetrics = new ReadMetrics(shards.size());
->>>>>>> patch
     this.recentWrites = new RecentWrites(shards.size());
     this.availability = new AvailabilityDetector(loop.nanoTime());
     this.recoveryDetector = new RecoveryDetector(topology, spec.site(), loop.nanoTime());
-<<<<<<< HEAD
     this.tracker =
-        topology.getTrackers(spec.site()).contains(spec)
-            ? new SiteTracker(
-                topology,
-                spec.site(),
-                loop,
-                network,
-                clock,
-                (index, report) -> recordReport(index, report, false))
-            : null;
-    for (String site : topology.getSites()) {
-      for (RouterSpec other : topology.getTrackers(site)) {
-        if (!other.equals(spec)) {
-          var _ =
-              new Subscription(
-                  other.id(),
-                  loop,
-                  network,
-                  batch ->
-                      SiteTracker.readBatch(
-                          batch,
-                          topology,
-                          clock,
-                          (index, report) -> recordReport(index, report, true)),
-                  () -> {});
-        }
-      }
-    }
-||||||| 8202c94b
-    this.tracker =
-        topology.getTrackers(spec.site()).contains(spec)
-            ? new SiteTracker(topology, spec.site(), loop, network, clock, this::recordReport)
-            : null;
-    for (String site : topology.getSites()) {
-      for (RouterSpec other : topology.getTrackers(site)) {
-        if (!other.equals(spec)) {
-          var _ =
-              new Subscription(
-                  other.id(),
-                  loop,
-                  network,
-                  batch -> SiteTracker.readBatch(batch, clock, this::recordReport),
-                  () -> {});
-        }
-      }
-    }
-=======
-    this.tracker = new SiteTracker(topology, spec, loop, network, clock, this::recordReport);
+        new SiteTracker(topology, spec, loop, network, clock, createReportListener(false));
+    SiteTracker.ReportListener relayedListener = createReportListener(true);
     this.trackers =
         new Subscriptions(id ->
             new Subscription(
                 id,
                 loop,
                 network,
-                batch -> SiteTracker.readBatch(batch, clock, this::recordReport),
+                batch -> SiteTracker.readBatch(batch, shards.size(), clock, relayedListener),
                 () -> {}));
     updateSubscriptions();
->>>>>>> patch
     loop.schedule(UPDATE_INTERVAL_NANOS, this::updateRoutes);
   }
 
@@ -261,13 +206,7 @@ public final class ClusterMonitor {
     return failoverLimit;
   }
 
-<<<<<<< HEAD
-||||||| 8202c94b
-  public boolean isInFailover(int shard) {
-    return shards.get(shard).isInFailover();
-=======
   /** Returns whether the replicas of {@code shard} report, but have stopped advancing. */
->>>>>>> patch
   public boolean isStalled(int shard) {
     return shards.get(shard).isStalled();
   }
@@ -337,17 +276,6 @@ public final class ClusterMonitor {
         readMetrics.getRefusalCounts(shard));
   }
 
-<<<<<<< HEAD
-  private void recordReport(int topologyIndex, ReplicaReport report, boolean isRelayed) {
-    shards
-        .get(shardIndexes[topologyIndex])
-        .record(replicaIndexes[topologyIndex], report, isRelayed, loop.nanoTime());
-||||||| 8202c94b
-  private void recordReport(int topologyIndex, ReplicaReport report) {
-    shards
-        .get(shardIndexes[topologyIndex])
-        .record(replicaIndexes[topologyIndex], report, loop.nanoTime());
-=======
   private Stream<String> streamAvoidedLocalIds(ShardRoute route) {
     return IntStream.range(0, route.specs().size())
         .filter(index -> !route.getReplica(index).rankIfBehind().isBetterThan(Rank.LAGGING))
@@ -356,9 +284,9 @@ public final class ClusterMonitor {
         .map(ReplicaSpec::id);
   }
 
-  private void recordReport(int shard, int replicaNumber, ReplicaReport report) {
-    shards.get(shard).record(replicaNumber, report, loop.nanoTime());
->>>>>>> patch
+  private SiteTracker.ReportListener createReportListener(boolean isRelayed) {
+    return (shard, replicaNumber, report) ->
+        shards.get(shard).record(replicaNumber, report, isRelayed, loop.nanoTime());
   }
 
   private void updateRoutes() {
@@ -402,10 +330,7 @@ public final class ClusterMonitor {
   /** A pause of this process says nothing about the replicas, so the delay starts again. */
   private void updateIsCutOff() {
     long now = loop.nanoTime();
-    boolean hasReadableReplica =
-        routes.stream()
-            .flatMap(route -> route.replicas().stream())
-            .anyMatch(replica -> !replica.equals(ShardRoute.Replica.UNUSABLE));
+    boolean hasReadableReplica = routes.stream().anyMatch(ShardRoute::isReadable);
     if (hasReadableReplica || now - lastUpdateNanoTime > MIN_PAUSE_NANOS) {
       lastReadableNanoTime = now;
     }
@@ -417,27 +342,13 @@ public final class ClusterMonitor {
     long limit = Long.MAX_VALUE;
     for (int shard = 0; shard < shards.size(); shard++) {
       ShardHealth health = shards.get(shard);
-<<<<<<< HEAD
       health.checkStall();
-||||||| 8202c94b
-      health.checkFailover(getRoute(shard), lastUpdateNanoTime);
-=======
-      health.checkStall(lastUpdateNanoTime);
->>>>>>> patch
       if (health.getClosedPosition() >= siteCut) {
         lowestClosed = Math.min(lowestClosed, health.getClosedPosition());
-<<<<<<< HEAD
         limit =
             health.isInFailover(lastUpdateNanoTime)
                 ? Math.min(limit, health.getClosedPosition())
                 : limit;
-||||||| 8202c94b
-        limit = health.isInFailover() ? Math.min(limit, health.getClosedPosition()) : limit;
-=======
-        if (health.isStalled() && health.hasNoPrimary(lastUpdateNanoTime)) {
-          limit = Math.min(limit, health.getClosedPosition());
-        }
->>>>>>> patch
       }
     }
     lowestClosedPosition = lowestClosed;

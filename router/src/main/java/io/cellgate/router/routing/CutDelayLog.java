@@ -18,7 +18,8 @@ final class CutDelayLog {
   private int slowestShard;
   private long maxDelayNanos;
   private long inDoubtNanosAtMax;
-<<<<<<< HEAD
+  private int laggingShard;
+  private long maxLagNanos;
   private int excludedShard;
   private long maxExcludedLagNanos;
 
@@ -27,17 +28,14 @@ final class CutDelayLog {
     if (lagNanos > maxExcludedLagNanos) {
       excludedShard = shard;
       maxExcludedLagNanos = lagNanos;
-||||||| 8202c94b
-=======
-  private int laggingShard;
-  private long maxLagNanos;
+    }
+  }
 
   /** Records the shard whose closed position is lowest, even if the site cut has left it behind. */
   void recordLag(int shard, long lagNanos) {
     if (lagNanos > maxLagNanos) {
       laggingShard = shard;
       maxLagNanos = lagNanos;
->>>>>>> patch
     }
   }
 
@@ -53,17 +51,12 @@ final class CutDelayLog {
       inDoubtNanosAtMax = inDoubtNanos;
     }
     if (++sampleCount == SAMPLES_PER_PERIOD) {
-<<<<<<< HEAD
       if (maxExcludedLagNanos > 0) {
         LOGGER.info(
             "Shard {} is {} ms behind the leading shard, so the site cut does not wait for it",
             excludedShard,
             NANOSECONDS.toMillis(maxExcludedLagNanos));
       }
-      if (maxDelayNanos >= MIN_LOGGED_DELAY_NANOS) {
-||||||| 8202c94b
-      if (maxDelayNanos >= MIN_LOGGED_DELAY_NANOS) {
-=======
       // Other shards then wait for their transactions with that one, and are not the cause.
       if (maxLagNanos >= Math.max(MIN_LOGGED_DELAY_NANOS, maxDelayNanos / 2)) {
         LOGGER.info(
@@ -72,7 +65,6 @@ final class CutDelayLog {
             NANOSECONDS.toMillis(maxLagNanos),
             NANOSECONDS.toMillis(maxDelayNanos));
       } else if (maxDelayNanos >= MIN_LOGGED_DELAY_NANOS) {
->>>>>>> patch
         LOGGER.info(
             "Shard {} delayed the site cut by {} ms, {} ms of it for an undecided transaction",
             slowestShard,
@@ -81,12 +73,8 @@ final class CutDelayLog {
       }
       sampleCount = 0;
       maxDelayNanos = 0;
-<<<<<<< HEAD
       maxExcludedLagNanos = 0;
-||||||| 8202c94b
-=======
       maxLagNanos = 0;
->>>>>>> patch
     }
   }
 }

@@ -88,23 +88,11 @@ public final class RecentWrites {
     for (int shard = 0; shard < positionByShard.length(); shard++) {
       recordCommit(shard, position, null);
     }
-<<<<<<< HEAD
-||||||| 8202c94b
-    startState = isComplete ? StartState.COMPLETE : StartState.PARTIAL;
-=======
     recordAcknowledgement(position);
->>>>>>> patch
     hasStartCut = true;
   }
 
-<<<<<<< HEAD
   /** Returns whether reads cover the writes that the router acknowledged before its restart. */
-||||||| 8202c94b
-  public StartState getStartState() {
-    return startState;
-=======
-  /** Returns whether the writes that this router acknowledged before its restart are covered. */
->>>>>>> patch
   public boolean hasStartCut() {
     return hasStartCut;
   }

@@ -29,30 +29,21 @@ final class ShardHealth {
   /**
    * Two idle intervals. A primary that only looks silent, as its tracker is down, advances more.
    */
-  private static final long STALL_NANOS = MILLISECONDS.toNanos(200);
+  private static final long FAILOVER_STALL_NANOS = MILLISECONDS.toNanos(200);
 
-<<<<<<< HEAD
   /** A stall that lasts longer is no ordinary election. */
   private static final long MAX_FAILOVER_STALL_NANOS = MILLISECONDS.toNanos(1500);
 
   /** The longest interval between the reports of a node that makes no progress. */
   private static final long LIVE_PRIMARY_REPORT_AGE_NANOS = MILLISECONDS.toNanos(200);
-||||||| 8202c94b
-  /** A primary that reports but has lost its quorum is about to be replaced after this. */
-  private static final long QUORUM_STALL_NANOS = SECONDS.toNanos(1);
-=======
-  /** A tracker repeats DOWN after each attempt to connect, which can take a liveness timeout. */
-  private static final long DOWN_VALIDITY_NANOS = 2 * Connection.LIVENESS_TIMEOUT_NANOS;
 
   /** A replica after these is incoming. */
   private static final int VOTER_COUNT = 5;
->>>>>>> patch
 
   private static final class ReplicaState {
     final int number;
     final boolean local;
     ReplicaReport report = ReplicaReport.DOWN;
-    boolean hasReported;
     boolean reportedDown;
     boolean isReportedPrimary;
 
@@ -96,12 +87,6 @@ final class ShardHealth {
     setTopology(topology, nanoTime);
   }
 
-<<<<<<< HEAD
-  /** {@code isRelayed} is false for a report of this router's own tracker. */
-  void record(int replicaIndex, ReplicaReport report, boolean isRelayed, long nanoTime) {
-||||||| 8202c94b
-  void record(int replicaIndex, ReplicaReport report, long nanoTime) {
-=======
   /** Adopts the shard's replicas in {@code topology}, and keeps the reports of those that stay. */
   void setTopology(Topology topology, long nanoTime) {
     if (specs.equals(topology.getReplicas(shard))) {
@@ -134,13 +119,16 @@ final class ShardHealth {
     return -1;
   }
 
-  /** Ignores the report of a replica that is not in the topology. */
-  void record(int replicaNumber, ReplicaReport report, long nanoTime) {
+  /**
+   * Ignores the report of a replica that is not in the topology.
+   *
+   * @param isRelayed false for a report of this router's own tracker
+   */
+  void record(int replicaNumber, ReplicaReport report, boolean isRelayed, long nanoTime) {
     int replicaIndex = findIndex(replicaNumber);
     if (replicaIndex < 0) {
       return;
     }
->>>>>>> patch
     ReplicaState replica = replicas.get(replicaIndex);
     recoveryEpoch = Math.max(recoveryEpoch, report.recoveryEpoch());
     // With two trackers, the slower one repeats older reports, or has lost its own connection.
@@ -153,16 +141,9 @@ final class ShardHealth {
       replica.isDownForThisRouter = false;
     }
     replica.report = report;
-    replica.hasReported = true;
     replica.reportedDown = report.equals(ReplicaReport.DOWN);
-<<<<<<< HEAD
     replica.isDownForThisRouter |= replica.reportedDown && !isRelayed;
-    replica.isReportedPrimary = report.primaryIndex() == replicaIndex;
-||||||| 8202c94b
-    replica.isReportedPrimary = report.primaryIndex() == replicaIndex;
-=======
     replica.isReportedPrimary = report.primaryNumber() == replicaNumber;
->>>>>>> patch
     replica.reportNanoTime = nanoTime;
     if (!replica.reportedDown) {
       lastReportNanoTime = nanoTime;
@@ -184,21 +165,13 @@ final class ShardHealth {
   }
 
   /**
-<<<<<<< HEAD
    * Returns whether replicas report, but none receives anything from a primary. Any thread may call
    * it.
-||||||| 8202c94b
-   * Returns whether the closed position has stopped for lack of a primary. That lasts until it
-   * advances again. Any thread may call it.
-=======
-   * Returns whether replicas report, but the closed position has stopped. Any thread may call it.
->>>>>>> patch
    */
   boolean isStalled() {
     return isStalled;
   }
 
-<<<<<<< HEAD
   /**
    * Returns whether the shard seems to have lost its primary recently. Unlike {@link #isStalled},
    * this waits for no further report, since a wrong guess only delays acknowledgements. A shard
@@ -218,52 +191,6 @@ final class ShardHealth {
   void checkStall() {
     // Up to the last report: a router that hears nothing, as after a pause, knows of no stall.
     isStalled = lastReportNanoTime - lastAdvanceNanoTime >= FAILOVER_STALL_NANOS;
-||||||| 8202c94b
-  /** Updates {@link #isInFailover}. */
-  void checkFailover(ShardRoute route, long now) {
-    if (closedPosition > lastAdvancedPosition) {
-      lastAdvancedPosition = closedPosition;
-      lastAdvanceNanoTime = now;
-      isInFailover = false;
-    } else {
-      // Up to the last report: a router that hears nothing, as after a pause, knows of no stall.
-      long stallNanos = lastReportNanoTime - lastAdvanceNanoTime;
-      if (stallNanos
-          >= (route.hasResponsivePrimary() ? QUORUM_STALL_NANOS : FAILOVER_STALL_NANOS)) {
-        isInFailover = true;
-      }
-    }
-=======
-  /** Updates {@link #isStalled}. */
-  void checkStall(long now) {
-    if (closedPosition > lastAdvancedPosition) {
-      lastAdvancedPosition = closedPosition;
-      lastAdvanceNanoTime = now;
-    }
-    // Up to the last report: a router that hears nothing, as after a pause, knows of no stall.
-    isStalled = lastReportNanoTime - lastAdvanceNanoTime >= STALL_NANOS;
-  }
-
-  /**
-   * Returns whether a majority of the replicas reports that it has no primary. Those that are down
-   * count too, unless a replica reports a lease. Silence is no evidence, since a slow primary or
-   * tracker looks the same.
-   */
-  boolean hasNoPrimary(long now) {
-    int witnessCount = 0;
-    int downCount = 0;
-    boolean hasLease = false;
-    for (ReplicaState replica : getVoters()) {
-      long ageNanos = now - replica.reportNanoTime;
-      if (replica.reportedDown) {
-        downCount += ageNanos < DOWN_VALIDITY_NANOS ? 1 : 0;
-      } else if (replica.hasReported && ageNanos < UNRESPONSIVE_AFTER_NANOS) {
-        witnessCount += replica.report.hasPrimaryContact() ? 0 : 1;
-        hasLease |= replica.report.hasPrimaryContact() && replica.isReportedPrimary;
-      }
-    }
-    return witnessCount + (hasLease ? 0 : downCount) > getVoters().size() / 2;
->>>>>>> patch
   }
 
   ShardRoute computeRoute(long now) {
@@ -275,7 +202,7 @@ final class ShardHealth {
       if (now - replica.reportNanoTime < UNRESPONSIVE_AFTER_NANOS) {
         highestClosed = Math.max(highestClosed, report.closedPosition());
         // A candidate that is cut off has the highest term, and deposes nobody.
-        if (report.primaryIndex() >= 0 && report.term() > term && !isSuperseded(report)) {
+        if (report.primaryNumber() >= 0 && report.term() > term && !isSuperseded(report)) {
           term = report.term();
           primaryIndex = findIndex(report.primaryNumber());
         }

@@ -15,15 +15,7 @@ import io.cellgate.transport.Service;
 import io.cellgate.transport.protocol.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
-<<<<<<< HEAD
 import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-||||||| 8202c94b
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-=======
->>>>>>> patch
 
 /**
  * The tracker role: collects the reports of one site's nodes and republishes them in batches, so
@@ -60,68 +52,17 @@ final class SiteTracker {
           report.writeTo(unpublished.writeVarInt(shard).writeVarInt(replicaNumber));
           listener.onReport(shard, replicaNumber, report);
         };
-<<<<<<< HEAD
-    List<ReplicaSpec> replicas = topology.getReplicas();
-    IntStream.range(0, replicas.size())
-        .filter(index -> replicas.get(index).site().equals(site))
-        .boxed()
-        .collect(
-            Collectors.groupingBy(
-                index -> replicas.get(index).nodeId(), LinkedHashMap::new, Collectors.toList()))
-        .forEach((nodeId, indexes) ->
-            nodes.add(
-                new Subscription(
-                    nodeId,
-                    loop,
-                    network,
-                    message -> readBatch(message, topology, clock, relay),
-                    () -> indexes.forEach(index -> relay.onReport(index, ReplicaReport.DOWN)))));
-||||||| 8202c94b
-    List<ReplicaSpec> replicas = topology.getReplicas();
-    IntStream.range(0, replicas.size())
-        .filter(index -> replicas.get(index).site().equals(site))
-        .boxed()
-        .collect(
-            Collectors.groupingBy(
-                index -> replicas.get(index).nodeId(), LinkedHashMap::new, Collectors.toList()))
-        .forEach((nodeId, indexes) ->
-            nodes.add(
-                new Subscription(
-                    nodeId,
-                    loop,
-                    network,
-                    message -> readBatch(message, clock, relay),
-                    () -> indexes.forEach(index -> relay.onReport(index, ReplicaReport.DOWN)))));
-=======
     nodes =
         new Subscriptions(nodeId ->
             new Subscription(
                 nodeId,
                 loop,
                 network,
-                message -> readBatch(message, clock, relay),
+                message -> readBatch(message, topology.getShardCount(), clock, relay),
                 () -> reportDown(nodeId, relay)));
->>>>>>> patch
     network.listen(Service.TRACKING, this::acceptSubscriber);
   }
 
-<<<<<<< HEAD
-  private record IndexedReport(int index, ReplicaReport report) {
-    static IndexedReport readFrom(ByteReader reader, Topology topology) {
-      int index = reader.readVarInt();
-      int shard = topology.getReplicas().get(index).shard();
-      ReplicaReport report = ReplicaReport.readFrom(reader);
-      if (report.primaryIndex() != -1) {
-        Objects.checkIndex(report.primaryIndex(), topology.getReplicas(shard).size());
-      }
-      return new IndexedReport(index, report);
-||||||| 8202c94b
-  /** Decodes a batch that a node or {@link #publish} sent. */
-  static void readBatch(ByteReader batch, PositionClock clock, ReportListener listener) {
-    clock.observe(batch.readLong());
-    while (batch.getRemaining() > 0) {
-      listener.onReport(batch.readVarInt(), ReplicaReport.readFrom(batch));
-=======
   void setTopology(Topology newTopology) {
     topology = newTopology;
     boolean isTracker = topology.getTrackers(router.site()).contains(router);
@@ -139,25 +80,26 @@ final class SiteTracker {
     }
   }
 
-  /** Decodes a batch that a node or {@link #publish} sent. */
-  static void readBatch(ByteReader batch, PositionClock clock, ReportListener listener) {
-    clock.observe(batch.readLong());
-    while (batch.getRemaining() > 0) {
-      listener.onReport(batch.readVarInt(), batch.readVarInt(), ReplicaReport.readFrom(batch));
->>>>>>> patch
+  /** Replica numbers are not checked, because a move can reach the sender before this router. */
+  private record NumberedReport(int shard, int replicaNumber, ReplicaReport report) {
+    static NumberedReport readFrom(ByteReader reader, int shardCount) {
+      return new NumberedReport(
+          Objects.checkIndex(reader.readVarInt(), shardCount),
+          reader.readVarInt(),
+          ReplicaReport.readFrom(reader));
     }
   }
 
   /** Decodes a batch that a node or {@link #publish} sent. */
   static void readBatch(
-      ByteReader batch, Topology topology, PositionClock clock, ReportListener listener) {
+      ByteReader batch, int shardCount, PositionClock clock, ReportListener listener) {
     long position = decodeMessage(batch, ByteReader::readLong);
-    List<IndexedReport> reports = new ArrayList<>();
+    List<NumberedReport> reports = new ArrayList<>();
     while (batch.getRemaining() > 0) {
-      reports.add(decodeMessage(batch, reader -> IndexedReport.readFrom(reader, topology)));
+      reports.add(decodeMessage(batch, reader -> NumberedReport.readFrom(reader, shardCount)));
     }
     clock.observe(position);
-    reports.forEach(entry -> listener.onReport(entry.index(), entry.report()));
+    reports.forEach(entry -> listener.onReport(entry.shard(), entry.replicaNumber(), entry.report()));
   }
 
   void publish() {
