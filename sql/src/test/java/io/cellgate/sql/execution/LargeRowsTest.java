@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.sql.spill.QueryMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,7 +75,7 @@ class LargeRowsTest {
         new ByteWriter().writeBytes(field).writeBytes(field).writeBytes(field).toByteArray();
     QueryMemory memory = database.resources.createQueryMemory(() -> 1);
     SortedMerge merge =
-        new SortedMerge(List.of(new RowBuffer(row, memory), new RowBuffer(row, memory)), memory);
+        new SortedMerge(List.of(new RowBuffer(row, row.length, memory), new RowBuffer(row, row.length, memory)), memory);
 
     assertThat(merge.pollRow()).isNotNull();
     assertThat(database.resources.getUsedBytes()).isEqualTo(2L * row.length + 2L * field.length);

@@ -46,11 +46,6 @@ public final class TestLoop implements EventLoop {
     return true;
   }
 
-  /** Forgets all pending tasks, as a crash does. */
-  public void discardTasks() {
-    tasks.clear();
-  }
-
   /** Lets time pass without running a task, as a busy loop does. */
   public void advanceTime(long nanos) {
     nowNanos += nanos;
