@@ -78,16 +78,10 @@ class ShardHealthTest {
     for (int index = 0; index < closedMillis.length; index++) {
       long position = toNanos(closedMillis[index]);
       health.record(
-<<<<<<< HEAD
           index,
           new ReplicaReport(true, 1, 0, position, position, position, 0),
           true,
           toNanos(nowMillis));
-||||||| 8202c94b
-          index, new ReplicaReport(true, 1, 0, position, position, 0), toNanos(nowMillis));
-=======
-          index, new ReplicaReport(true, 1, 0, true, position, position, 0), toNanos(nowMillis));
->>>>>>> patch
     }
     return health.computeRoute(toNanos(nowMillis));
   }

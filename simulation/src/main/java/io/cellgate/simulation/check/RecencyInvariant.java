@@ -17,7 +17,7 @@ abstract class RecencyInvariant implements HistoryInvariant {
   @Override
   public final void check(VersionOrder order) {
     for (SessionRecord session : order.getSessions()) {
-      for (Observation read : order.getAllReads(session)) {
+      for (Observation read : session.getObservations()) {
         SessionRecord writer =
             order.findMissedWriter(
                 session,

@@ -53,19 +53,12 @@ public final class SinglePrimary {
     highestTermsByTime.put(time, getHighestTerm());
   }
 
-<<<<<<< HEAD
   /** Lets later entries replace those committed so far. */
   public void expireCommits() {
     entriesByIndex.clear();
     closedPositionsByIndex.clear();
   }
 
-  /** Returns the highest term that has had a primary, or 0. */
-  public long getHighestTerm() {
-||||||| 8202c94b
-  /** Returns the highest term that has had a primary, or 0. */
-  public long getHighestTerm() {
-=======
   /** Returns the highest term that had had a primary at {@code time}, or 0. */
   public long getHighestTerm(long time) {
     Map.Entry<Long, Long> entry = highestTermsByTime.floorEntry(time);
@@ -73,7 +66,6 @@ public final class SinglePrimary {
   }
 
   private long getHighestTerm() {
->>>>>>> patch
     return primariesByTerm.isEmpty() ? 0 : primariesByTerm.lastKey();
   }
 

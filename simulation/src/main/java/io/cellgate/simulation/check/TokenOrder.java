@@ -9,7 +9,7 @@ final class TokenOrder implements HistoryInvariant {
   public void check(VersionOrder order) {
     for (SessionRecord session : order.getSessions()) {
       long token = session.getPlan().token();
-      for (Observation read : order.getAllReads(session)) {
+      for (Observation read : session.getObservations()) {
         SessionRecord writer =
             order.findMissedWriter(
                 session,

@@ -4,8 +4,6 @@ import io.cellgate.simulation.runtime.InvariantViolation;
 import io.cellgate.simulation.workload.Observation;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionRecord;
-import io.cellgate.simulation.workload.UnorderedAbsence;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -68,22 +66,6 @@ public final class VersionOrder {
 
   boolean isCommitted(SessionRecord session) {
     return session.getOutcome() == SessionRecord.Outcome.COMMITTED || hasEffect(session);
-  }
-
-  /** Returns the observations of {@code session}, and the absences that no moved row explains. */
-  List<Observation> getAllReads(SessionRecord session) {
-    List<Observation> reads = new ArrayList<>(session.getObservations());
-    for (UnorderedAbsence absence : session.getUnorderedAbsences()) {
-      Observation read = absence.read();
-      Predicate<SessionRecord> isConcurrent =
-          writer ->
-              !writer.isAcknowledgedBefore(read.startTime())
-                  && (!session.isFinished() || writer.getCommitTime() <= session.getEndTime());
-      if (!absence.isMovable() || findMissedWriter(session, read, isConcurrent) == null) {
-        reads.add(read);
-      }
-    }
-    return reads;
   }
 
   /** Returns a session other than {@code reader} whose write the read missed and that matches. */

@@ -21,25 +21,6 @@ import org.jspecify.annotations.Nullable;
  * Starts and removes the replicas of one node process, and rebuilds one of several as the node
  * command does.
  */
-<<<<<<< HEAD
-record NodeProgram(
-    SimulatedNode host, SimulatedProcess process, Node node, NodeReplication replication) {
-  void startReplicas() {
-    if (hostsSeveralReplicas()) {
-      node.setCorruptionHandler((spec, _) -> stopCorrupted(host.getReplica(spec)));
-      replication.setConflictHandler((spec, conflict) -> {
-        if (!conflict.isLossAccepted()) {
-          throw conflict;
-        }
-        stopCorrupted(host.getReplica(spec));
-      });
-||||||| 8202c94b
-record NodeProgram(
-    SimulatedNode host, SimulatedProcess process, Node node, NodeReplication replication) {
-  void startReplicas() {
-    if (hostsSeveralReplicas()) {
-      node.setCorruptionHandler((spec, _) -> stopCorrupted(host.getReplica(spec)));
-=======
 final class NodeProgram {
   final SimulatedProcess process;
   private final SimulatedNode host;
@@ -56,6 +37,12 @@ final class NodeProgram {
     this.node = node;
     this.replication = replication;
     node.setCorruptionHandler(this::stopCorrupted);
+    replication.setConflictHandler((spec, conflict) -> {
+      if (!conflict.isLossAccepted()) {
+        throw conflict;
+      }
+      stopCorrupted(spec, conflict);
+    });
   }
 
   /** Makes the running replicas those of the cluster's newest topology. */
@@ -69,7 +56,6 @@ final class NodeProgram {
         node.removeReplica(replica.getSpec(), () -> {});
         replication.discardShard(replica.getShard());
       }
->>>>>>> patch
     }
     for (HostedReplica replica : assigned) {
       if (started.putIfAbsent(replica.getShard(), replica) == null) {
@@ -125,7 +111,7 @@ final class NodeProgram {
             cluster.getDurabilityCheck().recordFragmented(spec.shard(), position, command));
   }
 
-  private void stopCorrupted(ReplicaSpec spec, EngineCorruptedException error) {
+  private void stopCorrupted(ReplicaSpec spec, RuntimeException error) {
     if (host.isRebuiltAsAWhole()) {
       throw error;
     }

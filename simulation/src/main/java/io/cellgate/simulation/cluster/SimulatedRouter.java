@@ -92,15 +92,8 @@ public final class SimulatedRouter extends Member {
                     new ResultStore(
                         cluster.getTopology().getShardCount(),
                         cluster.getConfig().readCache().capacityBytes(),
-<<<<<<< HEAD
-                        cluster.getConfig().readCache().readsPerRefresh()))),
-||||||| 8202c94b
-                        cluster.getConfig().readCache().readsPerRefresh())),
-                cluster.getTime()),
-=======
                         cluster.getConfig().readCache().readsPerRefresh())),
                 this::getUndetectableNanos),
->>>>>>> patch
             monitor,
             network,
             clock);

@@ -4,13 +4,6 @@ import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import java.util.function.LongSupplier;
 
-<<<<<<< HEAD
-/** A running router, as its clients see it. */
-public record Gateway(SimulatedProcess process, ClusterClient cluster) {}
-||||||| 8202c94b
-/** A running router, as its clients see it. */
-public record Gateway(SimulatedProcess process, ClusterClient cluster, long startTime) {}
-=======
 /**
  * A running router, as its clients see it.
  *
@@ -19,4 +12,3 @@ public record Gateway(SimulatedProcess process, ClusterClient cluster, long star
  */
 public record Gateway(
     SimulatedProcess process, ClusterClient cluster, LongSupplier undetectableNanos) {}
->>>>>>> patch

@@ -24,8 +24,6 @@ final class ListStatementRun extends StatementRun {
   /** Whether each operation has its own request, as the keys of a short SQL key list do. */
   private boolean isSplit;
 
-  private boolean hasSeveralPages;
-
   ListStatementRun(SessionRecord session, int statementIndex, int firstWriteId, long startTime) {
     super(session, statementIndex, firstWriteId, startTime);
     int writeId = firstWriteId;
@@ -75,11 +73,6 @@ final class ListStatementRun extends StatementRun {
         .tryCommitDirectly(
             createRequestPerOperation(),
             new CheckedCallback<>(session, onResult, callback::onFailure));
-  }
-
-  @Override
-  boolean hasSeveralPages() {
-    return hasSeveralPages;
   }
 
   private void sendBatch(ShardSession shards, boolean commits, Callback<Long> callback) {
@@ -146,7 +139,6 @@ final class ListStatementRun extends StatementRun {
         }
       }
       if (page.continuation() != null) {
-        hasSeveralPages = true;
         nextRequests.add(request.withContinuation(page.continuation()));
       }
     }

@@ -29,8 +29,6 @@ public final class SessionRecord {
   private final long startTime;
   final List<Observation> observations = new ArrayList<>();
 
-  final List<UnorderedAbsence> unorderedAbsences = new ArrayList<>();
-
   /** The writes that a commit would make, by write id. */
   final NavigableMap<Integer, Row> writes = new TreeMap<>();
 
@@ -43,22 +41,9 @@ public final class SessionRecord {
   long endTime = -1;
   boolean idleInTransaction;
 
-<<<<<<< HEAD
-||||||| 8202c94b
-  /** The router's lowest failover limit while it chose the cut. */
-  long failoverLimit = Long.MAX_VALUE;
-
-  /** When the router started, if that was without a complete strong cut. */
-  long partialStartTime = -1;
-
-=======
-  /** The router's lowest failover limit while it chose the cut. */
-  long failoverLimit = Long.MAX_VALUE;
-
   /** The maximum of {@link Gateway#undetectableNanos} when the session or a statement began. */
   long undetectableNanos;
 
->>>>>>> patch
   SessionRecord(int id, String routerId, SessionPlan plan, long startTime) {
     this.id = id;
     this.routerId = routerId;
@@ -78,20 +63,6 @@ public final class SessionRecord {
     return routerId;
   }
 
-<<<<<<< HEAD
-||||||| 8202c94b
-  /** Returns whether a failover let this session miss {@code writer}, which used its router. */
-  public boolean isExemptFromSeeing(SessionRecord writer) {
-    return writer.position > failoverLimit || writer.endTime <= partialStartTime;
-  }
-
-=======
-  /** Returns whether a failover let this session miss {@code writer}, which used its router. */
-  public boolean isExemptFromSeeing(SessionRecord writer) {
-    return writer.position > failoverLimit;
-  }
-
->>>>>>> patch
   public SessionPlan getPlan() {
     return plan;
   }
@@ -135,10 +106,6 @@ public final class SessionRecord {
 
   public List<Observation> getObservations() {
     return observations;
-  }
-
-  public List<UnorderedAbsence> getUnorderedAbsences() {
-    return unorderedAbsences;
   }
 
   public long getUndetectableNanos() {

@@ -12,13 +12,6 @@ import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
-<<<<<<< HEAD
-||||||| 8202c94b
-import io.cellgate.router.routing.ClusterMonitor;
-import io.cellgate.router.routing.RecentWrites.StartState;
-=======
-import io.cellgate.router.routing.ClusterMonitor;
->>>>>>> patch
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord.Outcome;
@@ -100,39 +93,6 @@ final class SessionRun {
     }
   }
 
-<<<<<<< HEAD
-||||||| 8202c94b
-  /** Samples the router's view of failovers for as long as it may still be choosing the cut. */
-  private void recordExemptions() {
-    if (record.isFinished() || record.position != 0) {
-      return;
-    }
-    ClusterMonitor monitor = gateway.cluster().getMonitor();
-    StartState startState = monitor.getRecentWrites().getStartState();
-    record.failoverLimit = Math.min(record.failoverLimit, monitor.getFailoverLimit());
-    if (startState == StartState.PARTIAL) {
-      record.partialStartTime = gateway.startTime();
-    }
-    isCutDelayed |= startState == StartState.PENDING || monitor.isRaisingWhenClosed();
-    if (isCutDelayed) {
-      gateway.process().scheduleSample(SAMPLE_INTERVAL_NANOS, this::recordExemptions);
-    }
-  }
-
-=======
-  /** Samples the router's view of failovers for as long as it may still be choosing the cut. */
-  private void recordExemptions() {
-    if (record.isFinished() || record.position != 0) {
-      return;
-    }
-    ClusterMonitor monitor = gateway.cluster().getMonitor();
-    record.failoverLimit = Math.min(record.failoverLimit, monitor.getFailoverLimit());
-    if (monitor.isRaisingWhenClosed()) {
-      gateway.process().scheduleSample(SAMPLE_INTERVAL_NANOS, this::recordExemptions);
-    }
-  }
-
->>>>>>> patch
   /** Closes the session at an arbitrary moment, as a client that disconnects does. */
   void interrupt() {
     if (session != null && !record.isFinished()) {
@@ -183,16 +143,8 @@ final class SessionRun {
     }
     Consumer<Long> onSuccess =
         position -> {
-<<<<<<< HEAD
           if (plan.mode() != Mode.LATE_LOOKUPS) {
             requireNonNull(session).endStatement();
-||||||| 8202c94b
-          if (isCutDelayed) {
-            recordExemptions();
-=======
-          if (gateway.cluster().getMonitor().isRaisingWhenClosed()) {
-            recordExemptions();
->>>>>>> patch
           }
           record.position = position;
           if (commits) {

@@ -31,7 +31,6 @@ final class SqlStatementRun extends StatementRun implements RowSink {
   private final Kind kind;
   private final String condition;
   private final boolean isDescending;
-  private final boolean scansIndexDescending;
   private final int limit;
   private final PlannedStatement planned;
   private final Map<Integer, int[]> listsByAddress = new HashMap<>();
@@ -49,11 +48,9 @@ final class SqlStatementRun extends StatementRun implements RowSink {
     this.table = table;
     this.environment = new SqlEnvironment(gateway, statement.pageSize());
     this.kind = accesses.getFirst().kind();
-    boolean prefersIndex = random.nextInt(3) == 0;
-    this.condition = table.formatCondition(statement, prefersIndex);
+    this.condition = table.formatCondition(statement, random.nextInt(3) == 0);
     this.isDescending = random.nextBoolean();
     boolean isOrdered = random.nextInt(3) == 0;
-    this.scansIndexDescending = prefersIndex && isOrdered && isDescending;
     // The final state is read by a scan of all rows.
     boolean isFullScan =
         statement.operations().values().stream()
@@ -106,17 +103,6 @@ final class SqlStatementRun extends StatementRun implements RowSink {
           }
           callback.onSuccess(shards.getPosition());
         });
-  }
-
-  @Override
-  boolean hasSeveralPages() {
-    return statement.pageSize() != Integer.MAX_VALUE;
-  }
-
-  /** A write raises the row's version, which is part of its index key. */
-  @Override
-  boolean canWriteMoveRowBehindScan() {
-    return scansIndexDescending;
   }
 
   @Override

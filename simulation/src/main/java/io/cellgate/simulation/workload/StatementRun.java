@@ -62,7 +62,6 @@ abstract class StatementRun {
     if (writeIds.length == 0 && access.kind() == Operation.Kind.UPDATE) {
       session.writes.remove(access.writeId());
     }
-<<<<<<< HEAD
     if (writeIds.length > 0 || access.kind() != Operation.Kind.SCAN_SKIP_LOCKED) {
       session.observations.add(
           new Observation(
@@ -71,64 +70,9 @@ abstract class StatementRun {
               access.kind(),
               statementIndex,
               startTime));
-||||||| 8202c94b
-    if (writeIds.length > 0 || provesAbsence(access.kind())) {
-      session.observations.add(
-          new Observation(
-              access.row(),
-              removeOwnWrites(access, writeIds),
-              access.kind(),
-              statementIndex,
-              startTime));
-=======
-    if (writeIds.length == 0 && access.kind() == Operation.Kind.SCAN_SKIP_LOCKED) {
-      return;
-    }
-    Observation observation =
-        new Observation(
-            access.row(),
-            removeOwnWrites(access, writeIds),
-            access.kind(),
-            statementIndex,
-            startTime);
-    if (writeIds.length > 0 || !canMissInsert(access.kind())) {
-      session.observations.add(observation);
-    } else {
-      session.unorderedAbsences.add(new UnorderedAbsence(observation, canWriteMoveRowBehindScan()));
->>>>>>> patch
     }
   }
 
-<<<<<<< HEAD
-||||||| 8202c94b
-  /** As in InnoDB, a locking scan at READ COMMITTED can miss a row that is inserted behind it. */
-  private boolean provesAbsence(Operation.Kind kind) {
-    boolean canMissInsert =
-        kind.isLocking()
-            && session.getPlan().isolation() == IsolationLevel.READ_COMMITTED
-            && statement.pageSize() != Integer.MAX_VALUE;
-    return !canMissInsert && kind != Operation.Kind.SCAN_SKIP_LOCKED;
-  }
-
-=======
-  boolean canWriteMoveRowBehindScan() {
-    return false;
-  }
-
-  /** Returns whether the finished statement may have read a shard in several requests. */
-  abstract boolean hasSeveralPages();
-
-  /**
-   * As in InnoDB, a locking statement at READ COMMITTED can miss a row that is inserted behind it.
-   * It must still find every row that was acknowledged before it began.
-   */
-  private boolean canMissInsert(Operation.Kind kind) {
-    return kind.isLocking()
-        && session.getPlan().isolation() == IsolationLevel.READ_COMMITTED
-        && hasSeveralPages();
-  }
-
->>>>>>> patch
   private int[] removeOwnWrites(Access access, int[] writeIds) {
     int length = writeIds.length;
     Row row = access.row();

@@ -19,22 +19,14 @@ import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.simulation.workload.Operation;
 import io.cellgate.simulation.workload.Row;
-<<<<<<< HEAD
 import io.cellgate.simulation.workload.SessionPlan;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
-||||||| 8202c94b
-=======
->>>>>>> patch
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
-<<<<<<< HEAD
 import io.cellgate.transport.protocol.SnapshotKind;
-||||||| 8202c94b
-=======
->>>>>>> patch
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.List;
 import java.util.Set;
@@ -219,23 +211,9 @@ final class ForcedRecoveryScenarioTest extends Scenario {
       node.start();
     }
     runForMillis(1000);
-<<<<<<< HEAD
     cluster
         .getReplicas(1)
         .forEach(replica -> replica.execute(node -> node.acceptDataLoss(EntryId.NONE)));
-||||||| 8202c94b
-    cluster.getReplicas(1).forEach(replica -> replica.execute(Replica::acceptDataLoss));
-    runForMillis(5000);
-    assertThat(cluster.findPrimary(1)).isNotNull();
-=======
-    long position = cluster.findPrimary(0).findStatus().closedPosition();
-    cluster
-        .getReplicas(1)
-        .forEach(hosted -> hosted.execute(replica -> replica.raiseClock(position)));
-    cluster.getReplicas(1).forEach(replica -> replica.execute(Replica::acceptDataLoss));
-    runForMillis(5000);
-    assertThat(cluster.findPrimary(1)).isNotNull();
->>>>>>> patch
   }
 
   /** Blocks all traffic between the replicas of two shards. */
@@ -276,7 +254,6 @@ final class ForcedRecoveryScenarioTest extends Scenario {
     assertThat(countCommittedWrites(X, Y, Z)).containsExactly(0, 0, 0);
   }
 
-<<<<<<< HEAD
   /** Leaves a write in doubt on all shards. The caller has separated some of them. */
   private void prepareOnAllShards(Consumer<SimulatedProcess> routerFault) {
     cluster
@@ -421,11 +398,7 @@ final class ForcedRecoveryScenarioTest extends Scenario {
       cachedPosition[0] = follower.findStatus().closedPosition();
       assertThat(readAtClosedPosition(follower)).isInstanceOf(Reply.Rows.class);
     });
-    Request.ReadOptions options =
-        new Request.ReadOptions(cachedPosition[0], Cluster.MAX_STALENESS_NANOS, 0);
-    assertThat(callDirectly(follower, new Request.GetChanges(options, cachedPosition[0])))
-        .isInstanceOfSatisfying(
-            Reply.Changes.class, changes -> assertThat(changes.isComplete()).isFalse());
+    assertThat(fetchChanges(follower, cachedPosition[0], cachedPosition[0]).isComplete()).isFalse();
     assertThat(readAtClosedPosition(follower)).isNotInstanceOf(Reply.Rows.class);
     sendLookupResult.run();
     assertThat(readAtClosedPosition(follower)).isNotInstanceOf(Reply.Rows.class);
@@ -467,126 +440,5 @@ final class ForcedRecoveryScenarioTest extends Scenario {
         });
     start("a", planWrite(X, Y, Z));
     runForMillis(2000);
-||||||| 8202c94b
-=======
-  /**
-   * Prepares on all shards and discards the PREPARE of shard 1. Shard 2 learns that and aborts,
-   * while shard 0 stays in doubt until {@link #heal}.
-   */
-  private void abortOnlyOnShardTwo(Runnable beforeAbort) {
-    addFault(separateShards(0, 1));
-    Cancellable partition = separateShards(1, 2);
-    cluster
-        .getNetwork()
-        .addSendListener((_, _, message) -> {
-          if (message instanceof NodeLink.Frame frame
-              && frame.body() instanceof Request.GetTransactionStatus request) {
-            commitId = request.commitId();
-          }
-        });
-    injectFaultAt(CommitStep.PREPARE, 3, SimulatedProcess::kill);
-    start("a", planWrite(X, Y, Z));
-    runForMillis(3000);
-    commitPosition = cluster.findPrimary(0).findStatus().closedPosition();
-    recoverFromBackups();
-    beforeAbort.run();
-    partition.cancel();
-    for (int millis = 0; !cluster.findPrimary(2).findStatus().inDoubt().isEmpty(); millis++) {
-      assertThat(millis).as("the time until shard 2 aborts").isLessThan(5000);
-      runForMillis(1);
-    }
-    addFault(separateShards(0, 2));
-    runForMillis(500);
-    assertThat(cluster.findPrimary(0).findStatus().inDoubt()).hasSize(1);
-  }
-
-  private void sendCommitDecision(Request decision, HostedReplica replica) {
-    getRouter("b").call(replica, List.of(decision), _ -> {});
-    runForMillis(500);
-  }
-
-  @Test
-  void delayedCommitOfARouterIsIgnoredAfterAnotherShardAborted() {
-    abortOnlyOnShardTwo(() -> {});
-    sendCommitDecision(new Request.Resolve(commitId, commitPosition), cluster.findPrimary(0));
-    heal();
-    runForMillis(5000);
-
-    assertThat(countCommittedWrites(X, Y, Z)).containsExactly(0, 0, 0);
-  }
-
-  @Test
-  void withdrawnVoteOutlastsAFailover() {
-    abortOnlyOnShardTwo(() -> {});
-    getNode(0, 0).losePower();
-    simulation.waitUntilSolved(() -> cluster.findPrimary(0) == null ? "no primary" : null);
-    sendCommitDecision(new Request.Resolve(commitId, commitPosition), cluster.findPrimary(0));
-    heal();
-    runForMillis(5000);
-
-    assertThat(countCommittedWrites(X, Y, Z)).containsExactly(0, 0, 0);
-  }
-
-  @Test
-  void followerForgetsACommitThatARouterLookedUp() {
-    HostedReplica follower = getReplica(0, 4);
-    Runnable sendLookupResult =
-        () -> sendCommitDecision(new Request.Committed(commitId, commitPosition), follower);
-    abortOnlyOnShardTwo(() -> {
-      sendLookupResult.run();
-      assertThat(readAtClosedPosition(follower)).isInstanceOf(Reply.Rows.class);
-    });
-    assertThat(readAtClosedPosition(follower)).isNotInstanceOf(Reply.Rows.class);
-    sendLookupResult.run();
-    assertThat(readAtClosedPosition(follower)).isNotInstanceOf(Reply.Rows.class);
-
-    long cachedPosition = follower.findStatus().closedPosition();
-    heal();
-    runForMillis(3000);
-    assertThat(follower.findStatus().inDoubt()).isEmpty();
-    assertThat(
-            callDirectly(
-                follower,
-                new Request.GetChanges(
-                    cachedPosition,
-                    Cluster.MAX_STALENESS_NANOS,
-                    List.of(new Request.GetChanges.Cursor(0, cachedPosition)))))
-        .isInstanceOfSatisfying(
-            Reply.ChangeBatch.class,
-            batch -> assertThat(batch.shards().getFirst().start()).isGreaterThan(cachedPosition));
-  }
-
-  private Reply readAtClosedPosition(HostedReplica replica) {
-    return readDirectly(
-        replica, replica.findStatus().closedPosition(), Request.ReadOptions.UNCHECKED);
-  }
-
-  @Test
-  void shardThatRecoversInIsolationDoesNotFenceACommittedTransaction() {
-    runForMillis(15_000);
-    Cancellable partition = separateShards(0, 2);
-    Set<Machine> recovering = SimulatedCluster.getMachines(cluster.getNodes(1));
-    injectFaultAt(
-        CommitStep.RESOLVE,
-        1,
-        router -> {
-          cluster.getNodes(1).forEach(Member::losePower);
-          router.kill();
-        });
-    start("a", planWrite(X, Y, Z));
-    runForMillis(2000);
-    Cancellable isolation =
-        cluster
-            .getNetwork()
-            .partition(
-                (sender, receiver) -> recovering.contains(sender) != recovering.contains(receiver));
-    recoverFromBackups();
-    isolation.cancel();
-    runForMillis(5000);
-    partition.cancel();
-    runForMillis(5000);
-
-    assertThat(countCommittedWrites(X, Y, Z)).containsExactly(1, 0, 1);
->>>>>>> patch
   }
 }

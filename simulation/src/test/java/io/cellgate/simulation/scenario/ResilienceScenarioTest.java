@@ -73,34 +73,32 @@ class ResilienceScenarioTest extends Scenario {
   }
 
   @ParameterizedTest
-<<<<<<< HEAD
-  @ValueSource(strings = {"a", "b"})
-  void noReadWaitsThroughASiteLossAndWritesResume(String lostSite) {
-||||||| 8202c94b
-  @ValueSource(strings = {"a", "b"})
-  void onlyReadsOfTheRoutersOwnWritesWaitThroughASiteLossAndWritesResume(String lostSite) {
-=======
-  @CsvSource({
-    "a, true, true",
-    "b, true, true",
-    "a, false, true",
-    "b, false, true",
-    "a, true, false",
-    "b, true, false",
-    "a, false, false",
-    "b, false, false"
-  })
-  void onlyReadsOfTheRoutersOwnWritesWaitThroughASiteLossAndWritesResume(
-      String lostSite, boolean isKilled, boolean waitsForPrimaryReply) {
-    getRouter("c")
-        .findGateway()
-        .cluster()
-        .getCommitSubscriptions()
-        .setEnabled(!waitsForPrimaryReply);
-    // A follower acknowledges a round trip earlier, which the other shard can need to close the
-    // cut.
-    int normalMillis = waitsForPrimaryReply ? 10 : 45;
->>>>>>> patch
+  @CsvSource({"a, false", "b, false", "a, true", "b, true"})
+  void noReadWaitsThroughASiteLossAndWritesResume(String lostSite, boolean isKilled) {
+    // The first write of X after the loss is 200 ms later, so it waits in place of these reads.
+    assertThat(readOwnWritesThroughSiteLoss(lostSite, isKilled))
+        .allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
+  }
+
+  /** A follower acknowledges a round trip earlier, which the other shard needs to close the cut. */
+  @ParameterizedTest
+  @CsvSource({"a, false", "b, false", "a, true", "b, true"})
+  void followerAcknowledgementsDelayReadsByAtMostARoundTrip(String lostSite, boolean isKilled) {
+    getRouter("c").findGateway().cluster().getCommitSubscriptions().setEnabled(true);
+    List<SessionRecord> reads = readOwnWritesThroughSiteLoss(lostSite, isKilled);
+
+    assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 45);
+    // Long before and after the failover, only reads that follow a write of X take longer.
+    for (List<SessionRecord> steadyReads : List.of(reads.subList(0, 40), reads.subList(120, 240))) {
+      assertThat(steadyReads)
+          .allMatch(read -> getDurationMillis(read) <= 20)
+          .filteredOn(read -> getDurationMillis(read) > 10)
+          .hasSizeLessThanOrEqualTo(steadyReads.size() / 4);
+    }
+  }
+
+  /** Returns the reads of written rows, and checks the writes and the other reads. */
+  private List<SessionRecord> readOwnWritesThroughSiteLoss(String lostSite, boolean isKilled) {
     List<SessionRecord> writes = new ArrayList<>();
     List<SessionRecord> otherReads = new ArrayList<>();
     String otherSite = lostSite.equals("a") ? "b" : "a";
@@ -120,40 +118,9 @@ class ResilienceScenarioTest extends Scenario {
             });
 
     assertThat(otherReads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
-<<<<<<< HEAD
-    // The first write of X after the loss is 200 ms later, so it waits in place of these reads.
-    assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
-||||||| 8202c94b
-    assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) < 800);
-    // Only those that began before the router detected the failover, and after a write of X.
-    // X's primary is in site a, so its loss leaves no such write.
-    assertThat(reads)
-        .filteredOn(read -> getDurationMillis(read) > 10)
-        .hasSizeLessThanOrEqualTo(lostSite.equals("b") ? 6 : 0);
-=======
-    assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) < 800);
-    // Long before and after the failover, only reads that follow a write of X take longer.
-    for (List<SessionRecord> steadyReads : List.of(reads.subList(0, 40), reads.subList(120, 240))) {
-      assertThat(steadyReads)
-          .allMatch(read -> getDurationMillis(read) <= 20)
-          .filteredOn(read -> getDurationMillis(read) > 10)
-          .hasSizeLessThanOrEqualTo(waitsForPrimaryReply ? 0 : steadyReads.size() / 4);
-    }
-    // Only those that began before the router detected the failover, and after a write of X.
-    // X's primary is in site a, so its loss leaves no such write.
-    if (isKilled || lostSite.equals("a")) {
-      assertThat(reads)
-          .filteredOn(read -> getDurationMillis(read) > normalMillis)
-          .hasSizeLessThanOrEqualTo(lostSite.equals("b") ? 6 : 0);
-    } else {
-      // A silent primary may only be slow. Detection takes its lease and the followers' reports.
-      int detectionRound = 40 + (800 + 200) / ROUND_MILLIS;
-      assertThat(reads.subList(detectionRound, reads.size()))
-          .allMatch(read -> getDurationMillis(read) <= normalMillis);
-    }
->>>>>>> patch
     // Below the timeout of a connection to the silent primary.
     assertThat(writes).allMatch(write -> write.isSuccessful() && getDurationMillis(write) < 1800);
+    return reads;
   }
 
   @Test

@@ -108,7 +108,6 @@ final class RouterWritesScenarioTest extends Scenario {
 
     assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(1);
     // That was a strong read. Later ones rely on the start cut.
-<<<<<<< HEAD
     runForMillis(200);
     assertThat(getMonitor("a").getRecentWrites().hasStartCut()).isTrue();
     assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(1);
@@ -135,12 +134,6 @@ final class RouterWritesScenarioTest extends Scenario {
     } else {
       assertFailedWith(read, ClusterError.NO_PRIMARY, ClusterError.NOT_FRESH);
     }
-||||||| 8202c94b
-=======
-    simulation.waitUntilSolved(
-        () -> getMonitor("a").getRecentWrites().hasStartCut() ? null : "no start cut");
-    assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(1);
->>>>>>> patch
   }
 
   @ParameterizedTest
@@ -188,20 +181,10 @@ final class RouterWritesScenarioTest extends Scenario {
     getMonitor("c").setRaisingWhenClosed(raisesWhenClosed);
     run("c", planWrite(X));
     runForMillis(200);
-<<<<<<< HEAD
     addFault(getNode(1, 0).pause());
     runForMillis(300);
     SessionRecord write = start("c", SessionPlan.create(mode, Statement.create(Kind.APPEND, X)));
     runForMillis(200);
-||||||| 8202c94b
-    addFault(getNode(1, 0).pause());
-    runForMillis(500);
-    run("c", planWrite(X));
-=======
-    getNode(1, 0).crash();
-    runForMillis(500);
-    run("c", planWrite(X));
->>>>>>> patch
     SessionRecord readInFailover =
         run("c", SessionPlan.create(Mode.CUT, Statement.create(Kind.SCAN, X, Y)));
 
@@ -275,18 +258,6 @@ final class RouterWritesScenarioTest extends Scenario {
     run("a", planWrite(X));
 
     assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X, Y)))).containsExactly(1, 0);
-  }
-
-  @Test
-  void guaranteeHoldsForATokenThatIsAheadOfTheShardWithoutAPrimary() {
-    getNode(1, 0).crash();
-    runForMillis(500);
-    long token = run("c", planWrite(OTHER_ROW)).getPosition();
-    run("c", planWrite(X));
-    assertThat(getMonitor("c").getFailoverLimit()).isLessThan(token);
-
-    assertThat(countSeenWrites(run("c", planRead(Mode.CUT, X).withToken(token))))
-        .containsExactly(1);
   }
 
   @Test

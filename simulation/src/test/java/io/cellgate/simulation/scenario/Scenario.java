@@ -1,5 +1,6 @@
 package io.cellgate.simulation.scenario;
 
+import io.cellgate.core.shard.Cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -221,6 +222,18 @@ abstract class Scenario {
         replica,
         new Request.Read(
             options, ListProgram.createFullScan(replica.getShard(), Integer.MAX_VALUE)));
+  }
+
+  /** Returns the changes above {@code knownPosition} of a replica that has closed {@code position}. */
+  Reply.Changes fetchChanges(HostedReplica replica, long position, long knownPosition) {
+    Request request =
+        new Request.GetChanges(
+            position,
+            Cluster.MAX_STALENESS_NANOS,
+            List.of(new Request.GetChanges.Cursor(replica.getShard(), knownPosition)));
+    Reply.Changes changes = ((Reply.ChangeBatch) callDirectly(replica, request)).shards().getFirst();
+    assertThat(changes.isAvailable()).isTrue();
+    return changes;
   }
 
   Reply callDirectly(HostedReplica replica, Request request) {
