@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Writes an archive that CompatibilityIT opens.
+# Writes an archive that CompatibilityIT and UnfinishedWorkIT open.
 # Usage: create-fixture.sh RELEASED_CELLGATE OUTPUT.tar.gz [PORT [KILL|TERM [OPTIONS OF cluster up]]]
 # Run it once for each release that changes a stored format. Never regenerate an existing archive.
 set -euo pipefail
@@ -21,6 +21,12 @@ run_sql -e "CREATE USER no_rights IDENTIFIED BY 'secret'; CREATE USER reader IDE
   CREATE USER writer IDENTIFIED BY 'secret'; CREATE USER administrator IDENTIFIED BY 'secret';
   GRANT SELECT ON *.* TO reader; GRANT SELECT, INSERT, UPDATE, DELETE ON *.* TO writer;
   GRANT ALL ON *.* TO administrator"
+# The order of amount differs from that of id.
+rows=$(python3 -c 'print(",".join(f"({i}, {i * 37 % 240}, REPEAT(0, 1000))" for i in range(240)))')
+for table in exported plain_build unique_build staged_build; do
+  run_sql <<<"CREATE TABLE $table (id INT PRIMARY KEY, amount INT NOT NULL, padding TEXT); INSERT INTO $table VALUES $rows"
+done
+run_sql -e "CREATE INDEX by_amount ON exported (amount)"
 # The engines flush once a minute. Later writes are only in the logs.
 sleep 75
 "$cellgate" export "${cluster[@]}" --database app --tables accounts --output "$work_directory/export"
@@ -30,6 +36,24 @@ sleep 75
   --output "$work_directory/unfinished-export" >"$work_directory/export.log" 2>&1 &
 until grep -qs 'Exporting at' "$work_directory/export.log"; do sleep 0.05; done
 kill -9 $!
+
+# An export with a filter on an indexed column, killed after its first files.
+"$cellgate" export "${cluster[@]}" --database app --tables exported --where 'amount < 60' --format csv --rate 10kB \
+  --file-size 10kB --output "$work_directory/partial-export" >"$work_directory/export.log" 2>&1 &
+until [ -e "$work_directory/partial-export/exported/shard-0001-00001.csv" ]; do sleep 0.05; done
+kill -9 $!
+
+# Three index builds that wait for a locked row until the processes end.
+{
+  echo "BEGIN;"
+  printf 'SELECT id FROM %s WHERE id = 180 FOR UPDATE;\n' plain_build unique_build staged_build
+  while sleep 1; do echo "SELECT 1;"; done
+} | run_sql >/dev/null 2>&1 &
+sleep 1
+run_sql -e "CREATE INDEX by_amount ON plain_build (amount)" 2>/dev/null &
+run_sql -e "CREATE UNIQUE INDEX by_amount ON unique_build (amount, id)" 2>/dev/null &
+run_sql -e "ALTER TABLE staged_build ADD fee INT NOT NULL DEFAULT 5, ADD INDEX by_amount (amount, fee)" 2>/dev/null &
+sleep 3
 
 run_sql -e "UPDATE accounts SET balance = balance + id; SELECT @@position_token" >"$work_directory/token.txt"
 sleep 1

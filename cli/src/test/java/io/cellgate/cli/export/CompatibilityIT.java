@@ -5,10 +5,8 @@ import static io.cellgate.cli.harness.Queries.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
-import io.cellgate.cli.local.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -18,7 +16,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,12 +29,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Opens what earlier releases stored: a cluster with a log tail and an undecided transaction, two
  * exports and a token. compatibility/create-fixture.sh wrote them; format-1 is 711bf83, killed.
- * 8202c94-killed has shared nodes, and the others a node per replica.
+ * 8202c94-killed and b02c3719-killed have shared nodes, and the others a node per replica.
  */
 @ParameterizedClass
-@ValueSource(strings = {"format-1", "711bf83-stopped", "8202c94-killed", "8202c94-stopped"})
+@ValueSource(
+    strings = {
+      "format-1",
+      "711bf83-stopped",
+      "8202c94-killed",
+      "8202c94-stopped",
+      "b02c3719-killed"
+    })
 class CompatibilityIT {
-  private static final Path RESOURCE_DIRECTORY = Path.of("src/test/resources/compatibility");
+  private static final List<String> UNICODE_14_FIXTURES = List.of("format-1", "711bf83-stopped");
 
   @Parameter String fixture;
 
@@ -55,17 +59,13 @@ class CompatibilityIT {
   @BeforeParameterizedClassInvocation
   static void startCluster(String fixture) throws Exception {
     directory = Files.createDirectory(temporaryDirectory.resolve(fixture));
-    String archive = RESOURCE_DIRECTORY.resolve(fixture + ".tar.gz").toString();
-    CommandResult.run(new ProcessBuilder("tar", "-xzf", archive, "-C", directory.toString()))
-        .requireSuccess();
-    Path dataDirectory = directory.resolve("cellgate-test-" + UUID.randomUUID());
-    Files.move(directory.resolve("cluster"), dataDirectory);
-    cluster = TestCluster.start(dataDirectory, LocalCluster.Options.DEFAULT);
+    cluster = CompatibilityFixtures.startCluster(fixture, directory);
     stored = cluster.connect("b");
     reloaded = cluster.connect("b", cluster.createDatabase());
     execute(
         reloaded,
-        Files.readAllLines(RESOURCE_DIRECTORY.resolve("data.sql")).toArray(String[]::new));
+        Files.readAllLines(CompatibilityFixtures.DIRECTORY.resolve("data.sql"))
+            .toArray(String[]::new));
   }
 
   @AfterParameterizedClassInvocation
@@ -143,7 +143,7 @@ class CompatibilityIT {
   @Test
   void storedColumnsKeepUnicode14WeightsAndNewColumnsGetUnicode9() throws SQLException {
     String definition = queryRows(stored, "SHOW CREATE TABLE key_text").getFirst();
-    if (fixture.startsWith("8202c94")) {
+    if (!UNICODE_14_FIXTURES.contains(fixture)) {
       assertThat(definition).contains("COLLATE=utf8mb4_0900_ai_ci");
       return;
     }
