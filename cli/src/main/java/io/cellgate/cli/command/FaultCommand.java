@@ -7,13 +7,9 @@ import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Durations;
 import java.io.PrintWriter;
 import java.time.Duration;
-<<<<<<< HEAD
-import java.util.Map;
-||||||| 8202c94b
-=======
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
->>>>>>> patch
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -51,20 +47,14 @@ final class FaultCommand {
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
       try (ClusterAdmin admin = new ClusterAdmin(config)) {
-<<<<<<< HEAD
-        requireDelivery(admin.partitionSite(site));
-||||||| 8202c94b
-        admin.partitionSite(site);
-=======
         if (site != null && sites == null && !oneWay) {
-          admin.partitionSite(site);
+          requireDelivery(admin.partitionSite(site));
           output.println("Site " + site + " is partitioned.");
         } else if (site == null && sites != null) {
           partitionBetween(admin, sites, output);
         } else {
           throw new CommandException("give either --site SITE, or --between SITE,SITE [--one-way]");
         }
->>>>>>> patch
       }
     }
 
@@ -73,7 +63,7 @@ final class FaultCommand {
         throw new CommandException(
             "--between takes two different sites, such as a,b, not " + String.join(",", pair));
       }
-      admin.partitionBetween(pair.get(0), pair.get(1), oneWay);
+      requireDelivery(admin.partitionBetween(pair.get(0), pair.get(1), oneWay));
       output.printf(
           "Site %s cannot %s site %s.%n", pair.get(0), oneWay ? "send to" : "reach", pair.get(1));
     }
@@ -124,7 +114,7 @@ final class FaultCommand {
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
       try (ClusterAdmin admin = new ClusterAdmin(config)) {
-        admin.setDiskDelay(id, delay);
+        requireDelivery(admin.setDiskDelay(id, delay));
       }
       output.println("The disk of " + id + " takes " + Durations.format(delay) + " longer.");
     }

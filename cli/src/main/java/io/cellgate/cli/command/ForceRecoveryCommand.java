@@ -13,14 +13,7 @@ import io.cellgate.server.config.Placement;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
-<<<<<<< HEAD
 import java.util.concurrent.atomic.AtomicReference;
-||||||| 8202c94b
-import java.util.Set;
-=======
-import java.util.Objects;
-import java.util.Set;
->>>>>>> patch
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,8 +49,8 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
   @Override
   void execute(ClusterConfig config, PrintWriter output) {
     try (ClusterAdmin admin = new ClusterAdmin(config)) {
-      ClusterStatus status = waitUntilLogsAreCompared(config, admin);
-      List<RecoveryPlan> plans = createPlans(config, status);
+      ClusterStatus status = waitUntilLogsAreCompared(admin);
+      List<RecoveryPlan> plans = createPlans(admin.getConfig(), status);
       printReplicas(plans, status, output);
       plans.forEach(ForceRecoveryCommand::requireRunningQuorum);
       requireSingleHistory(plans, output);
@@ -77,17 +70,11 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
           ClusterAdmin.formatErrors(
               admin.sendRequest(
                   nodeIds,
-<<<<<<< HEAD
                   new AdminRequest.AcceptDataLoss(
                       plans.stream()
                           .collect(
                               Collectors.toMap(
                                   RecoveryPlan::shard, plan -> plan.findNewestLast(position))))));
-||||||| 8202c94b
-              admin.sendRequest(nodeIds, new AdminRequest.AcceptDataLoss(Set.copyOf(shards))));
-=======
-                  new AdminRequest.AcceptDataLoss(Set.copyOf(shards), findHighestClock(status))));
->>>>>>> patch
       if (!errors.isEmpty()) {
         throw new CommandException(
             "some nodes did not answer, but the recovery can still start within a minute:"
@@ -108,7 +95,7 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
   }
 
   /** Returns a status in which each shard that can recover has compared all its running logs. */
-  private ClusterStatus waitUntilLogsAreCompared(ClusterConfig config, ClusterAdmin admin) {
+  private ClusterStatus waitUntilLogsAreCompared( ClusterAdmin admin) {
     AtomicReference<ClusterStatus> latest = new AtomicReference<>();
     Polling.waitUntilResolved(
         "nothing was changed, because the logs could not be compared",
@@ -116,8 +103,8 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
         () -> {
           ClusterStatus status = admin.getStatus();
           latest.set(status);
-          return createPlans(config, status).stream()
-              .filter(plan -> plan.running().size() >= Placement.QUORUM_SIZE)
+          return createPlans(admin.getConfig(), status).stream()
+              .filter(plan -> plan.runningVoterCount() >= Placement.QUORUM_SIZE)
               .filter(
                   plan -> !plan.findUnconfirmedReplicas().equals(plan.findConflictingReplicas()))
               .map(plan ->
@@ -132,7 +119,7 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
 
   private List<RecoveryPlan> createPlans(ClusterConfig config, ClusterStatus status) {
     return selectShards(config, status).stream()
-        .map(shard -> RecoveryPlan.fromStatus(shard, status))
+        .map(shard -> RecoveryPlan.fromStatus(config.getShard(shard), status))
         .toList();
   }
 
@@ -160,28 +147,12 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
 
   private static long findHighestClock(ClusterStatus status) {
     return status.replicas().stream()
-<<<<<<< HEAD
         .flatMap(replica -> Stream.ofNullable(replica.state()))
         .mapToLong(state -> state.closedPosition() + state.lagNanos())
         .max()
         .orElseThrow();
-||||||| 8202c94b
-  private static List<ClusterStatus.Replica> getRunningReplicas(int shard, ClusterStatus status) {
-    return status.getReplicas(shard).stream().filter(replica -> replica.state() != null).toList();
-=======
-        .map(ClusterStatus.Replica::state)
-        .filter(Objects::nonNull)
-        .mapToLong(state -> state.closedPosition() + state.lagNanos())
-        .max()
-        .orElseThrow();
   }
 
-  private static List<ClusterStatus.Replica> getRunningReplicas(int shard, ClusterStatus status) {
-    return status.getReplicas(shard).stream().filter(replica -> replica.state() != null).toList();
->>>>>>> patch
-  }
-
-<<<<<<< HEAD
   /** Only the operator knows which of two histories is the right one. */
   private static void requireSingleHistory(List<RecoveryPlan> plans, PrintWriter output) {
     List<RecoveryPlan> conflicts =
@@ -230,15 +201,7 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
   }
 
   private static void requireRunningQuorum(RecoveryPlan plan) {
-    int runningCount = plan.running().size();
-||||||| 8202c94b
-  private static void requireRunningQuorum(int shard, ClusterStatus status) {
-    int runningCount = getRunningReplicas(shard, status).size();
-=======
-  private static void requireRunningQuorum(int shard, ClusterStatus status) {
-    long runningCount =
-        status.getVoters(shard).stream().filter(replica -> replica.state() != null).count();
->>>>>>> patch
+    long runningCount = plan.runningVoterCount();
     if (runningCount < Placement.QUORUM_SIZE) {
       throw new CommandException(
           "only %d replicas of shard %d are running, and recovery takes %d; start more nodes, with empty data directories if need be, or use 'cluster replace-node'"

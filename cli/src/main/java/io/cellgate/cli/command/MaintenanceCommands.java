@@ -52,7 +52,10 @@ final class MaintenanceCommands {
       }
       List<String> ids = selector.selectIds(config);
       try (ClusterAdmin admin = new ClusterAdmin(config)) {
-<<<<<<< HEAD
+        if (isDryRun) {
+          checkStop(ids, admin, output);
+          return;
+        }
         requireQuorumWithout(ids, admin);
         List<String> undrainedIds =
             admin.getProcessStatuses(ids).entrySet().stream()
@@ -67,137 +70,40 @@ final class MaintenanceCommands {
           admin.sendRequest(undrainedIds, new AdminRequest.SetDraining(false));
           throw e;
         }
-||||||| 8202c94b
-        requireQuorumWithout(ids, admin.getStatus());
-        setDraining(admin, ids, true, output);
-=======
-        if (isDryRun) {
-          checkStop(ids, admin.getStatus(), output);
-          return;
-        }
-        List<String> lostQuorums = StopCheck.create(ids, admin.getStatus()).findLostQuorums();
-        if (!lostQuorums.isEmpty()) {
-          throw new CommandException("nothing was drained:" + Polling.formatProblems(lostQuorums));
-        }
-        setDraining(admin, ids, true, output);
->>>>>>> patch
         admin.waitUntilDrained(ids);
         Polling.waitUntilResolved(
             "the processes are drained but must keep running; retry later, or use 'cuts release'."
                 + " Retained snapshots did not end or gain another holder",
             SNAPSHOT_TIMEOUT,
-<<<<<<< HEAD
-            () -> findDependentSnapshots(ids, admin.getStatus()));
+            () -> admin.checkStop(ids).findLostSnapshots());
         if (!errors.isEmpty()) {
           throw new CommandException(
               "these processes stay in service if they run, and the others are drained; repeat the command when they answer, or select only the others:"
                   + Polling.formatProblems(errors));
         }
-||||||| 8202c94b
-            () -> findDependentSnapshots(ids, admin.getStatus()));
-=======
-            () -> StopCheck.create(ids, admin.getStatus()).findLostSnapshots());
->>>>>>> patch
       }
       output.println(
           "Drained. The processes can be stopped; 'cluster undrain' returns them to service.");
     }
 
-<<<<<<< HEAD
     private static void requireQuorumWithout(List<String> ids, ClusterAdmin admin) {
       Polling.waitUntilResolved(
           "the drain is refused, because too few other replicas were in service",
           QUORUM_TIMEOUT,
-          () -> findShardsWithoutQuorum(ids, admin.getStatus()));
+          () -> admin.checkStop(ids).findLostQuorums());
     }
 
-    private static List<String> findShardsWithoutQuorum(List<String> ids, ClusterStatus status) {
-      List<String> problems = new ArrayList<>();
-      for (int shard = 0; shard < status.countShards(); shard++) {
-        List<ClusterStatus.Replica> replicas = status.getReplicas(shard);
-        long remainingCount =
-            replicas.stream()
-                .filter(replica -> !ids.contains(replica.node()) && isInService(replica))
-                .count();
-        if (replicas.stream().anyMatch(replica -> ids.contains(replica.node()))
-            && remainingCount < Placement.QUORUM_SIZE) {
-          problems.add(
-              "draining would leave shard "
-                  + shard
-                  + " with "
-                  + remainingCount
-                  + " replicas in service, and a quorum takes "
-                  + Placement.QUORUM_SIZE);
-        }
-||||||| 8202c94b
-    private static void requireQuorumWithout(List<String> ids, ClusterStatus status) {
-      for (int shard = 0; shard < status.countShards(); shard++) {
-        List<ClusterStatus.Replica> replicas = status.getReplicas(shard);
-        long remainingCount =
-            replicas.stream()
-                .filter(replica -> !ids.contains(replica.node()) && isInService(replica))
-                .count();
-        if (replicas.stream().anyMatch(replica -> ids.contains(replica.node()))
-            && remainingCount < Placement.QUORUM_SIZE) {
-          throw new CommandException(
-              "draining would leave shard "
-                  + shard
-                  + " with "
-                  + remainingCount
-                  + " replicas in service, and a quorum takes "
-                  + Placement.QUORUM_SIZE);
-        }
-=======
-    private static void checkStop(List<String> ids, ClusterStatus status, PrintWriter output) {
-      List<String> problems = new ArrayList<>(StopCheck.create(ids, status).findProblems());
+    private static void checkStop(List<String> ids, ClusterAdmin admin, PrintWriter output) {
+ ClusterStatus status = admin.getStatus();
+      List<String> problems = new ArrayList<>(StopCheck.create(ids, admin.getConfig(), status).findProblems());
       if (status.routers().stream().anyMatch(router -> ids.contains(router.id()))
           && status.routers().stream()
               .noneMatch(router -> !ids.contains(router.id()) && takesClients(router))) {
         problems.add("no other router takes clients");
->>>>>>> patch
       }
-<<<<<<< HEAD
-      return problems;
-    }
-
-    /** Describes each snapshot that one of {@code ids} holds, and no undrained replica does. */
-    private static List<String> findDependentSnapshots(List<String> ids, ClusterStatus status) {
-      List<String> problems = new ArrayList<>();
-      for (ClusterStatus.Replica replica : status.replicas()) {
-        for (RetainedSnapshotStatus snapshot : getCompleteSnapshots(replica)) {
-          if (ids.contains(replica.node())
-              && status.getReplicas(replica.shard()).stream()
-                  .filter(other -> !other.draining())
-                  .flatMap(other -> getCompleteSnapshots(other).stream())
-                  .noneMatch(held -> held.id() == snapshot.id())) {
-            problems.add(
-                "%s holds cut %016x (%s), which no undrained replica of its shard has"
-                    .formatted(replica.id(), snapshot.id(), CutsCommand.formatOwner(snapshot)));
-          }
-        }
-||||||| 8202c94b
-    }
-
-    /** Describes each snapshot that one of {@code ids} holds, and no undrained replica does. */
-    private static List<String> findDependentSnapshots(List<String> ids, ClusterStatus status) {
-      List<String> problems = new ArrayList<>();
-      for (ClusterStatus.Replica replica : status.replicas()) {
-        for (RetainedSnapshotStatus snapshot : getCompleteSnapshots(replica)) {
-          if (ids.contains(replica.node())
-              && status.getReplicas(replica.shard()).stream()
-                  .filter(other -> !other.draining())
-                  .flatMap(other -> getCompleteSnapshots(other).stream())
-                  .noneMatch(held -> held.id() == snapshot.id())) {
-            problems.add(
-                "%s holds cut %016x (%s), which no undrained replica of its shard has"
-                    .formatted(replica.id(), snapshot.id(), CutsCommand.formatOwner(snapshot)));
-          }
-        }
-=======
       if (!problems.isEmpty()) {
         throw new CommandException(
             "the processes cannot be stopped now:" + Polling.formatProblems(problems));
->>>>>>> patch
       }
       int primaryCount =
           status.nodes().stream()
@@ -213,42 +119,9 @@ final class MaintenanceCommands {
                       + " shards wait for an election."));
     }
 
-<<<<<<< HEAD
-    private static List<RetainedSnapshotStatus> getCompleteSnapshots(
-        ClusterStatus.Replica replica) {
-      NodeStatus state = replica.state();
-      return state == null
-          ? List.of()
-          : state.retainedSnapshots().stream()
-              .filter(snapshot -> snapshot.durable() || snapshot.kind() != SnapshotKind.EXPORT)
-              .toList();
-    }
-
-    private static boolean isInService(ClusterStatus.Replica replica) {
-      return replica.state() != null
-          && replica.problem().isEmpty()
-          && !replica.draining()
-          && replica.role() != ClusterStatus.Role.RECOVERING;
-||||||| 8202c94b
-    private static List<RetainedSnapshotStatus> getCompleteSnapshots(
-        ClusterStatus.Replica replica) {
-      NodeStatus state = replica.state();
-      return state == null
-          ? List.of()
-          : state.retainedSnapshots().stream()
-              .filter(snapshot -> snapshot.durable() || snapshot.kind() != SnapshotKind.EXPORT)
-              .toList();
-    }
-
-    private static boolean isInService(ClusterStatus.Replica replica) {
-      return replica.state() != null
-          && !replica.draining()
-          && replica.role() != ClusterStatus.Role.RECOVERING;
-=======
     private static boolean takesClients(ClusterStatus.Router router) {
       ProcessStatus process = router.process();
       return process != null && !process.draining() && process.server().problem().isEmpty();
->>>>>>> patch
     }
   }
 

@@ -2,21 +2,39 @@ package io.cellgate.cli.command;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.HistoryNotes;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicationStatus;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.ClusterStatus.Replica;
+import io.cellgate.server.config.PlacementMap;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
-/** What a forced recovery would do to the {@code running} replicas of {@code shard}. */
-record RecoveryPlan(int shard, List<Replica> running) {
-  static RecoveryPlan fromStatus(int shard, ClusterStatus status) {
-    return new RecoveryPlan(
-        shard,
-        status.getReplicas(shard).stream().filter(replica -> replica.state() != null).toList());
+/**
+ * What a forced recovery would do to the {@code running} voters of {@code shard}. A learner's log is no candidate.
+ *
+ * @param runningVoterCount of a joint configuration, that of the half with fewer
+ */
+record RecoveryPlan(int shard, List<Replica> running, long runningVoterCount) {
+  RecoveryPlan(int shard, List<Replica> running) {
+    this(shard, running, running.size());
+  }
+
+  static RecoveryPlan fromStatus(PlacementMap.Shard configuration, ClusterStatus status) {
+    int shard = configuration.voters().getFirst().shard();
+    Set<String> voterIds =
+        configuration.listVoterSets().stream().flatMap(List::stream).map(ReplicaSpec::id).collect(Collectors.toSet());
+    List<Replica> running =
+        status.getReplicas(shard).stream()
+            .filter(replica -> replica.state() != null && voterIds.contains(replica.id()))
+            .toList();
+    List<String> runningIds = running.stream().map(Replica::id).toList();
+    return new RecoveryPlan(shard, running, configuration.countVoters(voter -> runningIds.contains(voter.id())));
   }
 
   /** Returns the replica with the newest log; of several, the one that confirms the most others. */

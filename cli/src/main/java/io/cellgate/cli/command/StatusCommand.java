@@ -63,20 +63,12 @@ final class StatusCommand extends ClusterSubcommand {
     long downCount =
         status.nodes().stream().filter(node -> node.role() == ClusterStatus.Role.DOWN).count();
     output.printf(
-<<<<<<< HEAD
         "%n%d of %d shards have a primary that can serve. %d of %d nodes are down.%n",
         status.countServingShards(), status.countShards(), downCount, status.nodes().size());
-||||||| 8202c94b
-        "%n%d of %d shards have a primary. %d of %d nodes are down.%n",
-        servingCount, status.countShards(), downCount, status.nodes().size());
-=======
-        "%n%d of %d shards have a primary. %d of %d nodes are down.%n",
-        servingCount, status.countShards(), downCount, status.nodes().size());
     int moveCount = status.replicas().size() - status.countShards() * Placement.REPLICA_COUNT;
     if (moveCount > 0) {
       output.println(moveCount + " replicas are moving; 'cluster moves' shows the progress.");
     }
->>>>>>> patch
     Faults faults = Faults.read(config);
     faults
         .partitionedSites()

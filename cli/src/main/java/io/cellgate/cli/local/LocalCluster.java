@@ -219,30 +219,14 @@ public final class LocalCluster {
     if (portsChanged) {
       processes = reassignPorts(config, createPortSource(options, port));
     }
-<<<<<<< HEAD
-    ClusterConfig newConfig =
-        new ClusterConfig(
-            config.getFile(),
-            config.getSettings().withLinkRoundTrip(roundTrip),
-            new Placement(processes, config.getTopology().getReplicas()));
+    ClusterConfig newConfig = config.withSettings(settings).withProcesses(processes);
     if (portsChanged) {
       // No process runs, and all will read this one file.
       config
           .getProcessIds()
           .forEach(id -> DurableFiles.deleteTree(new DataDirectory(config, id).getAddressFile()));
     }
-    if (portsChanged || roundTripChanged) {
-||||||| 8202c94b
-    ClusterConfig newConfig =
-        new ClusterConfig(
-            config.getFile(),
-            config.getSettings().withLinkRoundTrip(roundTrip),
-            new Placement(processes, config.getTopology().getReplicas()));
-    if (portsChanged || roundTripChanged) {
-=======
-    ClusterConfig newConfig = config.withSettings(settings).withProcesses(processes);
     if (portsChanged || settingsChanged) {
->>>>>>> patch
       TopologyFile.write(newConfig);
     }
     if (password != null) {

@@ -219,13 +219,7 @@ class LocalClusterIT extends AbstractCommandsIT {
         new ClusterAdmin(new PlacementView(config), config.createCredentials("router-a-0"))) {
       assertThat(
               admin.sendRequest(
-<<<<<<< HEAD
-                  List.of("shard-0-a-0"), new AdminRequest.AcceptDataLoss(Map.of(0, EntryId.NONE))))
-||||||| 8202c94b
-              admin.sendRequest(List.of("shard-0-a-0"), new AdminRequest.AcceptDataLoss(Set.of(0))))
-=======
-                  List.of(getNodeId("shard-0-a-0")), new AdminRequest.AcceptDataLoss(Set.of(0), 0)))
->>>>>>> patch
+                  List.of(getNodeId("shard-0-a-0")), new AdminRequest.AcceptDataLoss(Map.of(0, EntryId.NONE))))
           .containsValue("only the operator may change a process");
     }
   }

@@ -193,14 +193,8 @@ class StatusPageIT {
           new ServerStatus(
               "",
               statesByNode.getOrDefault(process.id(), Map.of()),
-<<<<<<< HEAD
-              Map.of(),
-              process.isRouter() ? new ServerStatus.Router(1, 140_000_000, 0, List.of()) : null);
-||||||| 8202c94b
-              process.isRouter() ? new ServerStatus.Router(1, 140_000_000, 0, List.of()) : null);
-=======
+Map.of(),
               process.isRouter() ? createRouterStatus() : null);
->>>>>>> patch
       Map<String, Long> counters = Map.of("sql_errors_total{code=\"9003\"}", 7L);
       replies.put(
           process.id(),

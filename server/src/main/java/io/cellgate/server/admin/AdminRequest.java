@@ -4,15 +4,10 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.cellgate.replication.EntryId;
 import io.cellgate.server.config.Faults;
-<<<<<<< HEAD
 import java.util.Map;
-||||||| 8202c94b
-import java.util.Set;
-=======
 import io.cellgate.server.config.PlacementMap;
 import java.util.List;
 import java.util.Set;
->>>>>>> patch
 
 /**
  * A JSON message on {@code Service.ADMIN}. Each is answered in order by an {@link AdminReply}. Any
@@ -67,14 +62,6 @@ public sealed interface AdminRequest {
 
   record TransferPrimary(int shard, int replicaIndex) implements AdminRequest {}
 
-<<<<<<< HEAD
   /** Applies to those shards that the node hosts. Each has the end of its newest listed log. */
   record AcceptDataLoss(Map<Integer, EntryId> newestLastByShard) implements AdminRequest {}
-||||||| 8202c94b
-  /** Applies to those of {@code shards} that the node hosts. */
-  record AcceptDataLoss(Set<Integer> shards) implements AdminRequest {}
-=======
-  /** Applies to those of {@code shards} that the node hosts. */
-  record AcceptDataLoss(Set<Integer> shards, long clusterPosition) implements AdminRequest {}
->>>>>>> patch
 }

@@ -142,6 +142,12 @@ public final class ClusterAdmin implements AutoCloseable {
         .toList();
   }
 
+  /** Asks what would be lost if the processes {@code ids} stopped now. */
+  public StopCheck checkStop(Collection<String> ids) {
+    ClusterStatus status = getStatus();
+    return StopCheck.create(ids, getConfig(), status);
+  }
+
   /** Waits until every shard has a primary and every running process serves. */
   public void waitUntilServing(Duration timeout) {
     Polling.waitUntilResolved(
@@ -149,29 +155,19 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   /** Cuts {@code site} off from the others. Clients and admin commands still reach it. */
-<<<<<<< HEAD
   public Map<String, String> partitionSite(String site) {
-    config.getProcessIds(site);
-    return updateFaults(faults -> faults.withPartition(site));
-||||||| 8202c94b
-  public void partitionSite(String site) {
-    config.getProcessIds(site);
-    updateFaults(faults -> faults.withPartition(site));
-=======
-  public void partitionSite(String site) {
     getConfig().getProcessIds(site);
-    updateFaults(faults -> faults.withPartition(site));
->>>>>>> patch
+    return updateFaults(faults -> faults.withPartition(site));
   }
 
   /**
    * Stalls the traffic from {@code fromSite} to {@code toSite}, and unless {@code oneWay}, back.
    */
-  public void partitionBetween(String fromSite, String toSite, boolean oneWay) {
+  public Map<String, String> partitionBetween(String fromSite, String toSite, boolean oneWay) {
     getConfig().getProcessIds(fromSite);
     getConfig().getProcessIds(toSite);
     SiteLink link = new SiteLink(fromSite, toSite);
-    updateFaults(faults ->
+ return updateFaults(faults ->
         faults.withBlockedLinks(
             oneWay ? List.of(link) : List.of(link, new SiteLink(toSite, fromSite))));
   }
@@ -181,25 +177,15 @@ public final class ClusterAdmin implements AutoCloseable {
     return setLag(List.of(id), delay);
   }
 
-<<<<<<< HEAD
   public Map<String, String> setLag(List<String> ids, Duration delay) {
-    ids.forEach(id -> config.getProcess(config.getTopology().getProcessId(id)));
-    return updateFaults(faults -> faults.withLag(ids, delay));
-||||||| 8202c94b
-  public void setLag(List<String> ids, Duration delay) {
-    ids.forEach(id -> config.getProcess(config.getTopology().getProcessId(id)));
-    updateFaults(faults -> faults.withLag(ids, delay));
-=======
-  public void setLag(List<String> ids, Duration delay) {
     ids.forEach(id -> getConfig().getProcess(getConfig().getTopology().getProcessId(id)));
-    updateFaults(faults -> faults.withLag(ids, delay));
->>>>>>> patch
+    return updateFaults(faults -> faults.withLag(ids, delay));
   }
 
   /** Adds {@code delay} to each disk read and sync of a node, one at a time. */
-  public void setDiskDelay(String nodeId, Duration delay) {
+  public Map<String, String> setDiskDelay(String nodeId, Duration delay) {
     ProcessConfig node = getConfig().getNode(nodeId);
-    updateFaults(faults -> faults.withSyncDelay(node.id(), delay));
+ return updateFaults(faults -> faults.withSyncDelay(node.id(), delay));
   }
 
   public Map<String, String> healFaults() {
@@ -271,43 +257,25 @@ public final class ClusterAdmin implements AutoCloseable {
     client.close();
   }
 
-<<<<<<< HEAD
   /** Returns the error of each process that has not received the faults and cannot read them. */
   private Map<String, String> updateFaults(UnaryOperator<Faults> update) {
-    if (!config.getSettings().allowFaults()) {
-||||||| 8202c94b
-  private synchronized void updateFaults(UnaryOperator<Faults> update) {
-    if (!config.getSettings().allowFaults()) {
-=======
-  private synchronized void updateFaults(UnaryOperator<Faults> update) {
     if (!getConfig().getSettings().allowFaults()) {
->>>>>>> patch
       throw new CommandException(
           "fault injection is disabled: allow_faults is false in " + getConfig().getFile());
     }
-<<<<<<< HEAD
-    return Faults.callWithLock(config, () -> distributeFaults(update.apply(Faults.read(config))));
+    return Faults.callWithLock(getConfig(), () -> distributeFaults(update.apply(Faults.read(getConfig()))));
   }
 
   private Map<String, String> distributeFaults(Faults faults) {
-    faults.write(config);
-    List<String> ids = config.getProcessIds();
-||||||| 8202c94b
-    Faults faults = update.apply(Faults.read(config));
-    faults.write(config);
-    List<String> ids = config.getProcessIds();
-=======
-    Faults faults = update.apply(Faults.read(getConfig()));
     faults.write(getConfig());
     List<String> ids = getConfig().getProcessIds();
->>>>>>> patch
     Map<String, String> errors = sendRequest(ids, new AdminRequest.SetFaults(faults));
     if (errors.size() == ids.size() && !faults.equals(Faults.NONE)) {
       Faults.NONE.write(getConfig());
       throw new CommandException(
           "no process answered:" + Polling.formatProblems(formatErrors(errors)));
     }
-    boolean isLocalCluster = config.getDataRoot().equals(config.getFile().getParent());
+    boolean isLocalCluster = getConfig().getDataRoot().equals(getConfig().getFile().getParent());
     return isLocalCluster ? Map.of() : errors;
   }
 }

@@ -89,14 +89,7 @@ public record ClusterStatus(
   /**
    * One replica.
    *
-<<<<<<< HEAD
    * @param lagMillis how far its closed position is behind its clock, or the highest of its shard
-||||||| 8202c94b
-   * @param lagMillis how far its closed position is behind the highest of its shard
-=======
-   * @param lagMillis how far its closed position is behind the highest of its shard, plus the age
-   *     of that if it is over 500 ms
->>>>>>> patch
    * @param state null unless it runs; the JSON output has it in the node's {@code process}
    */
   public record Replica(
@@ -123,11 +116,6 @@ public record ClusterStatus(
       end++;
     }
     return replicas.subList(start, end);
-  }
-
-  /** Returns the replicas of {@code shard} without an incoming one. */
-  public List<Replica> getVoters(int shard) {
-    return getReplicas(shard).subList(0, Placement.REPLICA_COUNT);
   }
 
   public Node getNode(String id) {

@@ -1,14 +1,8 @@
 package io.cellgate.server.admin;
 
-<<<<<<< HEAD
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.shard.Cluster;
-||||||| 8202c94b
-import static java.util.Objects.requireNonNull;
-
-=======
->>>>>>> patch
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.router.routing.RouterStatus;
@@ -28,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Combines the processes' replies into a {@link ClusterStatus}. */
 public final class StatusAssembler {
-  /** Below this, a shard's newest closed position is as old as idle intervals and links make it. */
-  private static final long MIN_SHARD_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
   private final ClusterConfig config;
   private final Map<String, AdminReply> replies;
   private final boolean readsLockFiles;
@@ -48,19 +39,15 @@ public final class StatusAssembler {
   public ClusterStatus assembleStatus() {
     List<ReplicaSpec> specs = config.getTopology().getReplicas();
     long[] highestPositions = new long[config.getTopology().getShardCount()];
-    long[] shardLagNanos = new long[highestPositions.length];
     for (ReplicaSpec spec : specs) {
       NodeStatus state = findState(spec);
-      if (state != null && state.closedPosition() > highestPositions[spec.shard()]) {
-        highestPositions[spec.shard()] = state.closedPosition();
-        shardLagNanos[spec.shard()] = state.lagNanos() > MIN_SHARD_LAG_NANOS ? state.lagNanos() : 0;
+      if (state != null) {
+        highestPositions[spec.shard()] =
+            Math.max(highestPositions[spec.shard()], state.closedPosition());
       }
     }
     List<ClusterStatus.Replica> replicas =
-        specs.stream()
-            .map(spec ->
-                assembleReplica(spec, highestPositions[spec.shard()] + shardLagNanos[spec.shard()]))
-            .toList();
+        specs.stream().map(spec -> assembleReplica(spec, highestPositions[spec.shard()])).toList();
     ClusterStatus replicasOnly = new ClusterStatus("", List.of(), List.of(), replicas);
     Map<String, List<ClusterStatus.Replica>> replicasByNode =
         replicas.stream().collect(Collectors.groupingBy(ClusterStatus.Replica::node));
@@ -72,7 +59,7 @@ public final class StatusAssembler {
                 assembleNode(
                     node,
                     replicasByNode.getOrDefault(node.id(), List.of()),
-                    StopCheck.create(List.of(node.id()), replicasOnly)))
+                    StopCheck.create(List.of(node.id()), config, replicasOnly)))
             .toList(),
         replicas);
   }
@@ -99,41 +86,29 @@ public final class StatusAssembler {
         process);
   }
 
-  private ClusterStatus.Replica assembleReplica(ReplicaSpec spec, long currentPosition) {
+  private ClusterStatus.Replica assembleReplica(ReplicaSpec spec, long highestPosition) {
     AdminReply reply = getReply(spec.nodeId());
     ProcessStatus process = reply.status();
     NodeStatus state = findState(spec);
     ClusterStatus.Role absentRole =
         process == null ? ClusterStatus.Role.DOWN : ClusterStatus.Role.RECOVERING;
     ClusterStatus.Role role =
-        state == null ? absentRole : ClusterStatus.Role.valueOf(state.role().name());
+        state == null ? absentRole : getRole(state, highestPosition);
     return new ClusterStatus.Replica(
         spec.id(),
         spec.nodeId(),
         spec.site(),
         spec.shard(),
-<<<<<<< HEAD
-        state == null ? absentRole : getRole(state, highestPosition),
-||||||| 8202c94b
-        state == null ? absentRole : ClusterStatus.Role.valueOf(state.role().name()),
-=======
         process != null
                 && config.getShard(spec.shard()).toConfiguration().isLearner(spec.id())
                 && role != ClusterStatus.Role.PRIMARY
             ? ClusterStatus.Role.LEARNER
             : role,
->>>>>>> patch
         process != null && process.draining(),
         state == null ? 0 : state.readsServed(),
         state == null || state.appliedIndex() == 0
             ? null
-<<<<<<< HEAD
             : TimeUnit.NANOSECONDS.toMillis(getLagNanos(state, highestPosition)),
-||||||| 8202c94b
-            : TimeUnit.NANOSECONDS.toMillis(highestPosition - state.closedPosition()),
-=======
-            : TimeUnit.NANOSECONDS.toMillis(currentPosition - state.closedPosition()),
->>>>>>> patch
         state == null ? 0 : state.inDoubt().size(),
         process == null ? reply.error() : process.server().describeReplicaProblem(spec.id()),
         state);

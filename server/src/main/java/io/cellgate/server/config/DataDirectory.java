@@ -27,14 +27,10 @@ import org.slf4j.LoggerFactory;
  * ROOT/ID/lock           locked while the process runs; holds its pid
  * ROOT/ID/listening      holds the same pid once all ports are open
  * ROOT/ID/identity.json  the cluster, placement and process that own the directory
-<<<<<<< HEAD
+ * ROOT/ID/placement.json see {@link PlacementFile}
  * ROOT/ID/addresses.json the addresses that this process has bound ids to
  * ROOT/ID/instances.json the latest instances of this node and its peers
  * ROOT/ID.instance       the boot and directory that this node's instance belongs to
-||||||| 8202c94b
-=======
- * ROOT/ID/placement.json see {@link PlacementFile}
->>>>>>> patch
  * ROOT/ID.create         present from explicit cluster creation until the node's first start
  * ROOT/logs/ID.log       output of a process that the launcher started
  * </pre>

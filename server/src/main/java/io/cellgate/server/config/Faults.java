@@ -1,6 +1,5 @@
 package io.cellgate.server.config;
 
-<<<<<<< HEAD
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -8,12 +7,9 @@ import io.cellgate.server.CommandException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
-||||||| 8202c94b
-=======
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.cellgate.transport.netty.InjectedLinks.SiteLink;
->>>>>>> patch
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashSet;

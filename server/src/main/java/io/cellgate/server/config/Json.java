@@ -9,12 +9,8 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-<<<<<<< HEAD
 import io.cellgate.core.error.DiskErrors;
-||||||| 8202c94b
-=======
 import io.cellgate.core.topology.ReplicaSpec;
->>>>>>> patch
 import io.cellgate.node.NodeStatus;
 import io.cellgate.server.CommandException;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;

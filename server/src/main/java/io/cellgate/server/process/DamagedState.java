@@ -1,10 +1,12 @@
 package io.cellgate.server.process;
 
+import io.cellgate.core.error.CheckedFiles;
 import io.cellgate.server.config.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +41,15 @@ final class DamagedState {
     DurableFiles.deleteTree(rebuiltMarker);
     Files.move(stateDirectory, target, StandardCopyOption.ATOMIC_MOVE);
     awaitingRebuild = true;
+  }
+
+  /** Deletes the state and its earlier copies. A crash leaves all of the state or none. */
+  void deleteAll() throws IOException {
+    DurableFiles.deleteTree(discardedDirectory);
+    if (CheckedFiles.isPresent(stateDirectory)) {
+      Files.move(stateDirectory, discardedDirectory, StandardCopyOption.ATOMIC_MOVE);
+    }
+    Stream.of(discardedDirectory, damagedDirectory, rebuiltMarker).forEach(DurableFiles::deleteTree);
   }
 
   boolean isAwaitingRebuild() {

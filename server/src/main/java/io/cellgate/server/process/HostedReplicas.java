@@ -5,17 +5,23 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
 import io.cellgate.replication.NodeReplication;
+import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.transport.netty.NettyEventLoop;
 import java.io.IOException;
-import java.util.HashSet;
+import java.nio.file.Files;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +36,8 @@ final class HostedReplicas {
   /** A retired replica finishes the reads that routers have sent it. */
   private static final long DELETION_DELAY_NANOS = SECONDS.toNanos(2);
 
-  private final String nodeId;
+  private final ProcessContext context;
+ private final String nodeId;
   private final NettyEventLoop loop;
   private final Node node;
   private final NodeReplication replication;
@@ -42,21 +49,52 @@ final class HostedReplicas {
   /** The retired replicas whose engines are no longer in use. */
   private final Queue<ReplicaSpec> stopped = new ConcurrentLinkedQueue<>();
 
-  private boolean hasDeletedLeftovers;
+  private @Nullable ClusterConfig reconciledConfig;
 
   HostedReplicas(
       ProcessContext context,
       NettyEventLoop loop,
       Node node,
       NodeReplication replication,
-      NodeEngines engines) {
+      NodeEngines engines, ReplicaStarter starter) { this.context = context;
     this.nodeId = context.process().id();
     this.loop = loop;
     this.node = node;
     this.replication = replication;
     this.engines = engines;
-    this.starter =
-        new ReplicaStarter(context, loop, node, replication, engines, startedByShard.values());
+    this.starter = starter;
+  }
+
+  /**
+   * Returns the replicas that the node {@code nodeId} runs, at most one for each shard: those of
+   * {@code config}, and the retired ones among {@code storedSpecs}, which can hold the last copy of a cut.
+   */
+  static List<ReplicaSpec> selectRunnable(ClusterConfig config, String nodeId, List<ReplicaSpec> storedSpecs) {
+    List<ReplicaSpec> expected = config.getTopology().getHostedReplicas(nodeId);
+    Map<Integer, ReplicaSpec> newestByShard = new TreeMap<>();
+    Stream.concat(expected.stream(), storedSpecs.stream())
+        .sorted(Comparator.comparing((ReplicaSpec spec) -> !config.isRetired(spec)).thenComparingLong(ReplicaSpec::getSerialNumber))
+        .forEach(spec -> newestByShard.put(spec.shard(), spec));
+    // A stored replica that is newer than config owns its shard's log, and waits for the placement.
+    return newestByShard.values().stream()
+        .filter(spec -> config.findReplica(spec.id()) != null || config.isRetired(spec))
+        .toList();
+  }
+
+  /** Refuses a log that has a shard of which this node never had a replica, as after a wrong mount. */
+  void requireOwnLog(ClusterConfig config) {
+    Set<Integer> foreignShards = new TreeSet<>(loop.callAndWait(replication::listStoredShards));
+    Stream.concat(listKnown().stream(), config.getTopology().getHostedReplicas(nodeId).stream())
+        .forEach(spec -> foreignShards.remove(spec.shard()));
+    if (!foreignShards.isEmpty()) {
+      throw new CommandException(
+          "the log belongs to a replica of shard %d, which this node does not host"
+              .formatted(foreignShards.iterator().next()));
+    }
+  }
+
+  private List<ReplicaSpec> listKnown() {
+    return engines.listKnown(context.config(), nodeId);
   }
 
   /** Returns the replicas that were started and not deleted, running or not. */
@@ -71,6 +109,10 @@ final class HostedReplicas {
   boolean areAllVerified() {
     return !startedByShard.isEmpty()
         && startedByShard.values().stream().allMatch(starter::isVerified);
+  }
+
+  boolean isAnyVerified() {
+    return startedByShard.values().stream().anyMatch(starter::isVerified);
   }
 
   void permitDeletion(Set<String> ids) {
@@ -90,26 +132,43 @@ final class HostedReplicas {
       // The log has room for one replica of a shard.
       if (config.isRetired(spec)
           && (expectedShards.contains(spec.shard())
-              || (deletionNanoTime != null && System.nanoTime() - deletionNanoTime >= 0))) {
-        stopRetired(spec);
+              || (deletionNanoTime != null && System.nanoTime() - deletionNanoTime >= 0)) && isDeletable(spec)) { stopRetired(spec);
       }
     }
     for (ReplicaSpec spec = stopped.poll(); spec != null; spec = stopped.poll()) {
-      engines.delete(spec);
+      engines.deleteEngine(spec);
     }
-    if (!hasDeletedLeftovers) {
-      deleteLeftovers(config, expectedShards);
-      hasDeletedLeftovers = true;
+    if (!config.equals(reconciledConfig)) {
+      List<ReplicaSpec> openSpecs = engines.listSpecs();
+      List<ReplicaSpec> closedSpecs =
+          listKnown().stream().filter(Predicate.not(Set.copyOf(openSpecs)::contains)).filter(engines::isStored).toList();
+      List<ReplicaSpec> newSpecs =
+          selectRunnable(config, nodeId, closedSpecs).stream()
+              .filter(spec -> !startedByShard.containsKey(spec.shard()))
+              .toList();
+      closedSpecs.stream()
+          .filter(spec -> config.isRetired(spec) && !newSpecs.contains(spec) && isDeletable(spec))
+          .forEach(stopped::add);
+      if (!newSpecs.isEmpty()) {
+        if (reconciledConfig != null) {
+          newSpecs.forEach(this::discardPredecessorLog);
+        }
+        startReplicas(newSpecs, engines.openAll(newSpecs));
+      }
+      reconciledConfig = config;
     }
-    startReplicas(
-        expected.stream().filter(spec -> !startedByShard.containsKey(spec.shard())).toList());
-    starter.runRebuilds();
+  }
+
+  /** A replica with a conflict marker has the only copy of some writes. An I/O error can hide the marker. */
+  private boolean isDeletable(ReplicaSpec spec) {
+    return Files.notExists(engines.getConflictMarker(spec));
   }
 
   private void stopRetired(ReplicaSpec spec) {
     LOGGER.info("Deleting replica {}, which has left its shard", spec.id());
     startedByShard.remove(spec.shard());
     deletionNanoTimes.remove(spec.id());
+    starter.removeReplica(spec);
     loop.execute(() -> {
       node.removeReplica(spec, () -> stopped.add(spec));
       replication.discardShard(spec.shard());
@@ -117,37 +176,21 @@ final class HostedReplicas {
   }
 
   /**
-   * Deletes the replicas that retired while this node was stopped. One that is newer than {@code
-   * config} stays.
+   * {@code spec} was added while this process ran. What the log has of its shard is then that of a
+   * deleted replica, whose discard a crash has undone.
    */
-  private void deleteLeftovers(ClusterConfig config, Set<Integer> expectedShards) {
-    Set<Integer> keptShards = new HashSet<>(expectedShards);
-    for (ReplicaSpec spec : engines.listStored(config, nodeId)) {
-      if (config.isRetired(spec)) {
-        engines.delete(spec);
-      } else {
-        keptShards.add(spec.shard());
-      }
+  private void discardPredecessorLog(ReplicaSpec spec) {
+    if (!engines.isStored(spec)) {
+      loop.execute(() -> replication.discardShard(spec.shard()));
     }
-    loop.execute(() ->
-        replication.listStoredShards().stream()
-            .filter(shard -> !keptShards.contains(shard))
-            .forEach(replication::discardShard));
   }
 
-  private void startReplicas(List<ReplicaSpec> specs) throws IOException {
+  /** {@code openErrors} are those of {@link NodeEngines#openAll}. */
+  void startReplicas(List<ReplicaSpec> specs, Map<ReplicaSpec, RuntimeException> openErrors) throws IOException {
     for (ReplicaSpec spec : specs) {
-      if (spec.getSerialNumber() > 0 && !engines.isStored(spec)) {
-        // What the log has of this shard belongs to a retired replica.
-        loop.callAndWait(() -> {
-          replication.discardShard(spec.shard());
-          return true;
-        });
-      }
+      InitialCounters.registerReplicaCounters(context.counters(), spec);
       startedByShard.put(spec.shard(), spec);
     }
-    if (!specs.isEmpty()) {
-      starter.startAll(specs);
-    }
+    starter.startAll(specs, openErrors);
   }
 }

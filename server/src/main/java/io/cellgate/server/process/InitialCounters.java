@@ -14,7 +14,7 @@ final class InitialCounters {
       List.of(
           "node_single_shard_commits_total",
           "node_prepares_total",
-          "node_fences_total",
+          "node_fences_total", "node_rebuilds_total",
           "node_outcome_horizons_total",
           "node_resolve_report_requests_total",
           "node_recovered_transactions_total",
@@ -34,17 +34,18 @@ final class InitialCounters {
 
   private InitialCounters() {}
 
-  static void registerNodeCounters(Counters counters, List<ReplicaSpec> replicas) {
-    NODE_COUNTERS.forEach(counters::getCounter);
-    for (ReplicaSpec replica : replicas) {
-      counters.getCounter("node_replica_export_pages_total{shard=\"" + replica.shard() + "\"}");
+  static Counters createCounters(boolean isRouter) {
+    Counters counters = new Counters();
+    (isRouter ? ROUTER_COUNTERS : NODE_COUNTERS).forEach(counters::getCounter);
+    if (isRouter) {
+      for (ClusterError error : ClusterError.values()) {
+        counters.getCounter("sql_errors_total{code=\"" + error.getCode() + "\"}");
+      }
     }
+    return counters;
   }
 
-  static void registerRouterCounters(Counters counters) {
-    ROUTER_COUNTERS.forEach(counters::getCounter);
-    for (ClusterError error : ClusterError.values()) {
-      counters.getCounter("sql_errors_total{code=\"" + error.getCode() + "\"}");
-    }
+  static void registerReplicaCounters(Counters counters, ReplicaSpec replica) {
+    counters.getCounter("node_replica_export_pages_total{shard=\"" + replica.shard() + "\"}");
   }
 }

@@ -4,29 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.CheckedFiles;
 import io.cellgate.core.topology.ReplicaSpec;
-<<<<<<< HEAD
 import io.cellgate.server.CommandException;
-||||||| 8202c94b
-import io.cellgate.replication.disk.DiskErrors;
-=======
-import io.cellgate.replication.disk.DiskErrors;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.storage.DiskDelay;
->>>>>>> patch
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.EngineResources;
 import io.cellgate.storage.RocksEngine;
-import java.io.File;
 import java.io.IOException;
-<<<<<<< HEAD
-||||||| 8202c94b
 import java.io.UncheckedIOException;
-=======
-import java.io.UncheckedIOException;
->>>>>>> patch
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -48,30 +37,19 @@ final class NodeEngines implements AutoCloseable {
   /** Opening an engine mostly waits for syncs, and concurrent ones share a journal commit. */
   private static final int OPEN_THREAD_COUNT = 16;
 
-  private final Path stateDirectory;
-<<<<<<< HEAD
-  private final long clusterId;
-  private final List<ReplicaSpec> specs;
-||||||| 8202c94b
-  private final List<ReplicaSpec> specs;
-=======
+  private static final String CONFLICT_MARKER_NAME = "CONFLICT";
 
->>>>>>> patch
+ private final Path stateDirectory;
+  private final long clusterId;
   private final EngineResources resources;
   private final Map<ReplicaSpec, Engine> engines = new ConcurrentHashMap<>();
   private final Map<ReplicaSpec, DamagedState> damagedStates = new ConcurrentHashMap<>();
   private final Set<ReplicaSpec> unownedSpecs = ConcurrentHashMap.newKeySet();
   private final Set<ReplicaSpec> createdSpecs = ConcurrentHashMap.newKeySet();
 
-<<<<<<< HEAD
-  NodeEngines(Path stateDirectory, long clusterId, List<ReplicaSpec> specs, long cacheBytes) {
-    this.clusterId = clusterId;
-||||||| 8202c94b
-  NodeEngines(Path stateDirectory, List<ReplicaSpec> specs, long cacheBytes) {
-=======
   /** {@code replicaCount} sizes the write buffers. */
-  NodeEngines(Path stateDirectory, int replicaCount, long cacheBytes, DiskDelay diskDelay) {
->>>>>>> patch
+  NodeEngines(Path stateDirectory, long clusterId, int replicaCount, long cacheBytes, DiskDelay diskDelay) {
+    this.clusterId = clusterId;
     this.stateDirectory = stateDirectory;
     this.resources = new EngineResources(cacheBytes, replicaCount, diskDelay);
   }
@@ -83,14 +61,6 @@ final class NodeEngines implements AutoCloseable {
         : stateDirectory.resolve("replicas").resolve(spec.id()).resolve("engine");
   }
 
-<<<<<<< HEAD
-  /** Opens all engines in parallel, and returns why those that are corrupted did not open. */
-  Map<ReplicaSpec, RuntimeException> openAll() {
-    requireEnginesBesideLog();
-||||||| 8202c94b
-  /** Opens all engines in parallel, and returns why those that are corrupted did not open. */
-  Map<ReplicaSpec, RuntimeException> openAll() {
-=======
   /**
    * Opens the engines of {@code specs} in parallel, and returns why those that are corrupted did
    * not open.
@@ -98,7 +68,6 @@ final class NodeEngines implements AutoCloseable {
   Map<ReplicaSpec, RuntimeException> openAll(List<ReplicaSpec> specs) {
     specs.forEach(
         spec -> damagedStates.put(spec, new DamagedState(getDirectory(stateDirectory, spec))));
->>>>>>> patch
     long startNanoTime = System.nanoTime();
     Map<ReplicaSpec, RuntimeException> corruptions = new ConcurrentHashMap<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(OPEN_THREAD_COUNT)) {
@@ -109,28 +78,65 @@ final class NodeEngines implements AutoCloseable {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    LOGGER.info(
-        "Opened {} engines in {} ms",
+    if (corruptions.size() < specs.size()) { DurableFiles.deleteTree(getNoEnginesMarker()); }
+ LOGGER.info("Opened {} engines in {} ms",
         specs.size() - corruptions.size(),
         (System.nanoTime() - startNanoTime) / 1_000_000);
     return corruptions;
   }
 
   /**
-   * Engines are created before the log, so a log without any means a volume that is not mounted.
-   * Rebuilding the replicas one by one would delete their entries from that log.
+   * Runs before the log is opened. Engines are created before the log, so a log without any means a
+   * volume that is not mounted, unless a marker says that the node has none. Rebuilding {@code
+   * expectedSpecs} one by one would delete their entries from that log.
    */
-  private void requireEnginesBesideLog() {
+  void requireEnginesBesideLog(List<ReplicaSpec> expectedSpecs) {
+    if (!listEngineDirectories(stateDirectory).isEmpty()) {
+      return;
+    }
     Path logDirectory = stateDirectory.resolve("log");
-    File[] segments = logDirectory.toFile().listFiles((_, name) -> name.endsWith(".log"));
-    if (specs.size() > 1
-        && segments != null
-        && segments.length > 0
-        && specs.stream().allMatch(spec -> Files.notExists(getDirectory(stateDirectory, spec)))) {
+    // A node's only replica is rebuilt with the whole node, which keeps the log.
+    if (expectedSpecs.size() != 1
+        && listDirectory(logDirectory).stream().anyMatch(file -> file.toString().endsWith(".log"))
+        && !CheckedFiles.isPresent(getNoEnginesMarker())) {
       throw new CommandException(
           "%s has a log, but no replica's engine. Mount or restore 'replicas' there; if it is lost, delete %s to rebuild this node from its peers"
               .formatted(stateDirectory, logDirectory));
     }
+    DurableFiles.writeFile(getNoEnginesMarker(), "");
+  }
+
+  private Path getNoEnginesMarker() {
+    return stateDirectory.resolve("no-engines");
+  }
+
+  private static List<Path> listEngineDirectories(Path stateDirectory) {
+    return Stream.concat(Stream.of(stateDirectory), listDirectory(stateDirectory.resolve("replicas")).stream())
+        .filter(parent -> !Files.isRegularFile(parent) && !parent.endsWith("lost+found"))
+        .map(parent -> parent.resolve("engine"))
+        .filter(CheckedFiles::isPresent)
+        .toList();
+  }
+
+  /** Returns nothing only if {@code directory} is empty or missing; any other error is thrown. */
+  private static List<Path> listDirectory(Path directory) {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot list " + directory + ": " + e, e);
+    }
+  }
+
+  /** Returns the replicas of {@link #openAll} that have not been deleted. */
+  List<ReplicaSpec> listSpecs() {
+    return List.copyOf(damagedStates.keySet());
+  }
+
+  /** Does not block, and any thread may call it. */
+  boolean hasOneReplica() {
+    return damagedStates.size() == 1;
   }
 
   private void tryOpen(ReplicaSpec spec, Map<ReplicaSpec, RuntimeException> corruptions) {
@@ -180,12 +186,17 @@ final class NodeEngines implements AutoCloseable {
 
   /** While this file exists, the replica {@code spec} does not start. */
   Path getConflictMarker(ReplicaSpec spec) {
-    return getDirectory(stateDirectory, spec).resolve("CONFLICT");
+    return getDirectory(stateDirectory, spec).resolve(CONFLICT_MARKER_NAME);
   }
 
   /** Throws {@link java.io.UncheckedIOException} if the marker cannot be examined. */
   boolean hasConflictMarker(ReplicaSpec spec) {
     return CheckedFiles.isPresent(getConflictMarker(spec));
+  }
+
+  static boolean hasAnyConflictMarker(Path stateDirectory) {
+    return listEngineDirectories(stateDirectory).stream()
+        .anyMatch(directory -> CheckedFiles.isPresent(directory.resolve(CONFLICT_MARKER_NAME)));
   }
 
   Engine getEngine(ReplicaSpec spec) {
@@ -202,7 +213,6 @@ final class NodeEngines implements AutoCloseable {
     open(spec);
   }
 
-<<<<<<< HEAD
   /** Returns whether the replica {@code spec} has been emptied, and not verified since. */
   boolean isAwaitingRebuild(ReplicaSpec spec) {
     return requireNonNull(damagedStates.get(spec)).isAwaitingRebuild();
@@ -219,42 +229,37 @@ final class NodeEngines implements AutoCloseable {
     if (engine != null) {
       engine.close();
     }
-||||||| 8202c94b
-=======
+  }
+
   boolean isStored(ReplicaSpec spec) {
-    return Files.exists(getDirectory(stateDirectory, spec));
+    return CheckedFiles.isPresent(getDirectory(stateDirectory, spec));
   }
 
   /**
-   * Returns the replicas that have an engine directory, whether or not {@code config} lists them.
+   * Returns the replicas that the node {@code nodeId} has or once had: its initial ones, and those
+   * with a directory, whether or not {@code config} lists them.
    */
-  List<ReplicaSpec> listStored(ClusterConfig config, String nodeId) {
-    String[] ids = stateDirectory.resolve("replicas").toFile().list();
+  List<ReplicaSpec> listKnown(ClusterConfig config, String nodeId) {
     String site = config.getProcess(nodeId).site();
     return Stream.concat(
-            config.getInitialPlacement().replicas().stream()
-                .filter(spec -> spec.nodeId().equals(nodeId)),
-            Stream.ofNullable(ids)
-                .flatMap(Stream::of)
-                .flatMap(id -> Stream.ofNullable(ReplicaSpec.parseAdded(id, site))))
-        .filter(spec ->
-            spec.nodeId().equals(nodeId)
-                && spec.shard() < config.getTopology().getShardCount()
-                && isStored(spec))
+            config.getInitialPlacement().replicas().stream(),
+            listDirectory(stateDirectory.resolve("replicas")).stream()
+                .flatMap(path -> Stream.ofNullable(ReplicaSpec.parseAdded(path.getFileName().toString(), site))))
+        .filter(spec -> spec.nodeId().equals(nodeId) && spec.shard() < config.getTopology().getShardCount())
         .toList();
   }
 
-  /** Deletes the data of the stopped replica {@code spec}. */
-  void delete(ReplicaSpec spec) {
-    Engine engine = engines.remove(spec);
-    if (engine != null) {
-      engine.close();
-    }
-    damagedStates.remove(spec);
+  /** Deletes the data of the stopped replica {@code spec}. Its empty directory stays, for {@link #listKnown}. */
+  void deleteEngine(ReplicaSpec spec) throws IOException {
+    closeEngine(spec);
     Path directory = getDirectory(stateDirectory, spec);
-    DurableFiles.deleteTree(
-        spec.id().equals(spec.nodeId()) ? directory : requireNonNull(directory.getParent()));
->>>>>>> patch
+    if (listEngineDirectories(stateDirectory).equals(List.of(directory))) {
+      DurableFiles.writeFile(getNoEnginesMarker(), "");
+    }
+    new DamagedState(directory).deleteAll();
+    damagedStates.remove(spec);
+    unownedSpecs.remove(spec);
+    createdSpecs.remove(spec);
   }
 
   /** Records the end of each rebuild whose replica {@code isVerified}. */

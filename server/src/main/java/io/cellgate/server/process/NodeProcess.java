@@ -20,12 +20,8 @@ import io.cellgate.replication.disk.FileSystemDisk;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DurableFiles;
-<<<<<<< HEAD
 import io.cellgate.server.config.Hosts;
-||||||| 8202c94b
-=======
 import io.cellgate.server.config.PlacementMap;
->>>>>>> patch
 import io.cellgate.server.config.StartupSpace;
 import io.cellgate.server.process.StoredInstances.StaleInstanceException;
 import io.cellgate.sql.program.ProgramDecoder;
@@ -41,19 +37,10 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-<<<<<<< HEAD
-import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-||||||| 8202c94b
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-=======
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
->>>>>>> patch
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,12 +63,8 @@ public final class NodeProcess {
   private final DamagedState damagedState;
   private final RebuildGuard rebuildGuard;
   private final PositionClock clock;
-<<<<<<< HEAD
   private final Set<ReplicaSpec> ineligibleSpecs = new HashSet<>();
-||||||| 8202c94b
-=======
   private final SlowDiskFault slowDisk = new SlowDiskFault();
->>>>>>> patch
 
   private @Nullable NodeReplication openReplication;
 
@@ -103,20 +86,15 @@ public final class NodeProcess {
             config.getTopology().getHostedReplicas(id).stream()
                 .map(spec -> NodeEngines.getDirectory(process.stateDirectory, spec))
                 .toList());
-<<<<<<< HEAD
     StoredInstances instances = new StoredInstances(process.context.directory(), id);
     int rebuildCount = 0;
     while (rebuildCount <= MAX_REBUILD_COUNT) {
+      if (process.isRemoved()) {
+        process.deleteData();
+        return;
+      }
       if (process.runUntilCorrupted(instances)) {
         rebuildCount++;
-||||||| 8202c94b
-    for (int rebuildCount = 0; rebuildCount <= MAX_REBUILD_COUNT; rebuildCount++) {
-      process.runUntilCorrupted();
-=======
-    for (int rebuildCount = 0; rebuildCount <= MAX_REBUILD_COUNT; rebuildCount++) {
-      if (!process.runUntilCorrupted()) {
-        return;
->>>>>>> patch
       }
     }
     throw new CommandException(
@@ -128,34 +106,28 @@ public final class NodeProcess {
   }
 
   /**
-<<<<<<< HEAD
    * Returns with the corrupted log and engine set aside, so that the next run starts empty, or with
-   * its data intact, to run as a new instance or to retry after a media error.
+   * its data intact, to run as a new instance, to retry after a media error, or because it is removed.
    *
    * @return whether it began a rebuild that counts toward the limit
    */
   private boolean runUntilCorrupted(StoredInstances instances)
       throws IOException, InterruptedException {
-    BlockingQueue<Throwable> corruption = new LinkedBlockingQueue<>();
-||||||| 8202c94b
-  /** Returns with the corrupted log and engine set aside, so that the next run starts empty. */
-  private void runUntilCorrupted() throws IOException, InterruptedException {
-    BlockingQueue<Throwable> corruption = new LinkedBlockingQueue<>();
-=======
-   * Returns with the corrupted log and engine set aside, so that the next run starts empty; or
-   * false once the node is removed.
-   */
-  private boolean runUntilCorrupted() throws IOException {
     Queue<Throwable> corruption = new ConcurrentLinkedQueue<>();
     Thread mainThread = Thread.currentThread();
->>>>>>> patch
+    NodeEngines engines =
+        new NodeEngines(
+            stateDirectory,
+            context.config().getTopology().getClusterId(),
+            expectedReplicaCount,
+            (long) context.config().getSettings().nodeCacheMebibytes() << 20,
+            slowDisk);
     EventLoops loops =
         new EventLoops(
             "node",
             1,
             error -> {
-              if (isCorruption(error)
-                  || DiskErrors.isMediaError(error)
+              if (isCorruption(error, engines) || DiskErrors.isMediaError(error)
                   || error instanceof StaleInstanceException) {
                 corruption.add(error);
                 LockSupport.unpark(mainThread);
@@ -163,45 +135,35 @@ public final class NodeProcess {
                 ProcessContext.haltProcess(error);
               }
             });
-    NodeEngines engines =
-        new NodeEngines(
-            stateDirectory,
-<<<<<<< HEAD
-            context.config().getTopology().getClusterId(),
-            specs,
-            (long) context.config().getSettings().nodeCacheMebibytes() << 20);
-||||||| 8202c94b
-            specs,
-            (long) context.config().getSettings().nodeCacheMebibytes() << 20);
-=======
-            expectedReplicaCount,
-            (long) context.config().getSettings().nodeCacheMebibytes() << 20,
-            slowDisk);
->>>>>>> patch
     Throwable cause;
     try {
       cause = serveUntilCorrupted(loops.getLoops().getFirst(), instances, engines, corruption);
     } catch (IOException | RuntimeException e) {
-      if (!isCorruption(e) && !DiskErrors.isMediaError(e)) {
+      if (!isCorruption(e, engines) && !DiskErrors.isMediaError(e)) {
         throw e;
       }
       cause = e;
     }
-<<<<<<< HEAD
+    if (cause == null) {
+      closeResources(loops, engines);
+      return false;
+    }
+    List<ReplicaSpec> specs = engines.listSpecs();
     if (cause instanceof StaleInstanceException) {
       LOGGER.warn("Restarting as a new instance, unverified: {}", cause.getMessage());
       closeResources(loops, engines);
       instances.beginNewInstance();
       return false;
     }
-    if (!isCorruption(cause)) {
+    if (!isCorruption(cause, engines)) {
       LOGGER.error(
           "Keeping the data in {} and opening it again: {}", stateDirectory, cause.toString());
       closeResources(loops, engines);
       waitBeforeReopen();
       return false;
     }
-    if (DiskErrors.isMediaError(cause) && !rebuildGuard.selectReplaceable(specs).equals(specs)) {
+    // Without its placement, which the same outage can hide, the node cannot ask its shards.
+    if (DiskErrors.isMediaError(cause) && !(context.placement().isComplete() && rebuildGuard.selectReplaceable(specs).equals(specs))) {
       LOGGER.error(
           "Keeping the data in {} and opening it again, because fewer than three other replicas of one of its shards are running with data: {}",
           stateDirectory,
@@ -261,78 +223,46 @@ public final class NodeProcess {
   }
 
   private void closeResources(EventLoops loops, NodeEngines engines) throws IOException {
-||||||| 8202c94b
-    LOGGER.error(
-        "Rebuilding all replicas of this node from their peers, because its data is corrupted",
-        cause);
-    context.counters().getCounter("node_rebuilds_total").increment();
-    DurableFiles.deleteTree(creationMarker);
-    // Before anything is closed, so that a crash cannot leave a log without its engine.
-    damagedState.moveAside();
-=======
-    if (cause == null) {
-      LOGGER.info("Stopping, because this node was removed from the cluster");
-      context.placement().tryStore();
-      context.directory().deleteRollbackRecord();
-    } else {
-      LOGGER.error(
-          "Rebuilding all replicas of this node from their peers, because its data is corrupted",
-          cause);
-      context.counters().getCounter("node_rebuilds_total").increment();
-      DurableFiles.deleteTree(creationMarker);
-      // Before anything is closed, so that a crash cannot leave a log without its engine.
-      damagedState.moveAside();
-    }
->>>>>>> patch
     loops.close();
     engines.close();
     if (openReplication != null) {
       tryDiskOperation(openReplication::close);
     }
-<<<<<<< HEAD
-||||||| 8202c94b
-    DurableFiles.deleteTree(stateDirectory);
-=======
-    DurableFiles.deleteTree(stateDirectory);
-    return cause != null;
->>>>>>> patch
   }
 
   /** Returns whether {@code error} shows that the data of all of this node's replicas is lost. */
-  private boolean isCorruption(Throwable error) {
+  private static boolean isCorruption(Throwable error, NodeEngines engines) {
     if (error instanceof LogCorruptedException corruption) {
-      return corruption.getShard() < 0 || specs.size() == 1;
+      return corruption.getShard() < 0 || engines.hasOneReplica();
     }
-    return specs.size() == 1
+    return engines.hasOneReplica()
         && (error instanceof EngineCorruptedException
             || (error instanceof HistoryConflictException conflict && conflict.isLossAccepted()));
   }
 
-<<<<<<< HEAD
-  private Throwable serveUntilCorrupted(
-      NettyEventLoop loop,
-      StoredInstances instances,
-      NodeEngines engines,
-      BlockingQueue<Throwable> corruption)
-      throws IOException, InterruptedException {
-    Topology topology = context.config().getTopology();
-||||||| 8202c94b
-  private Throwable serveUntilCorrupted(
-      NettyEventLoop loop, NodeEngines engines, BlockingQueue<Throwable> corruption)
-      throws IOException, InterruptedException {
-    Topology topology = context.config().getTopology();
-=======
   /** Returns the corruption, or null once the node is removed. */
   private @Nullable Throwable serveUntilCorrupted(
-      NettyEventLoop loop, NodeEngines engines, Queue<Throwable> corruption) throws IOException {
+      NettyEventLoop loop, StoredInstances instances, NodeEngines engines, Queue<Throwable> corruption)
+      throws IOException, InterruptedException {
     ClusterConfig config = context.getCurrentConfig();
     Topology topology = config.getTopology();
->>>>>>> patch
     String nodeId = context.process().id();
     NettyNetwork network = new NettyNetwork(loop, context.credentials(), instances);
     context.enablePacing(loop);
     Path rollbackRecordDirectory = context.directory().createRollbackRecordDirectory();
 
+    List<ReplicaSpec> specs = topology.getHostedReplicas(nodeId);
+    engines.requireEnginesBesideLog(specs);
+    boolean createCluster = CheckedFiles.isPresent(creationMarker);
+    List<ReplicaSpec> storedSpecs =
+        engines.listKnown(context.config(), nodeId).stream().filter(engines::isStored).toList();
+    // An earlier release stored no placement, and its replicas are the initial ones.
+    if (createCluster || (!specs.isEmpty() && Set.copyOf(storedSpecs).equals(Set.copyOf(specs)))) {
+      context.placement().markComplete();
+    }
+    List<ReplicaSpec> initialSpecs =
+        context.placement().isComplete() ? HostedReplicas.selectRunnable(config, nodeId, storedSpecs) : List.of();
+    Map<ReplicaSpec, RuntimeException> openErrors = engines.openAll(initialSpecs);
     NodeLimits limits = NodeLimits.createDefault(Runtime.getRuntime().maxMemory());
     Node node =
         loop.callAndWait(() ->
@@ -357,91 +287,21 @@ public final class NodeProcess {
             logDisk,
             new FileSystemDisk(rollbackRecordDirectory),
             context.counters());
-<<<<<<< HEAD
-    boolean createCluster = CheckedFiles.isPresent(creationMarker);
-||||||| 8202c94b
-    boolean createCluster = Files.exists(creationMarker);
-=======
-    boolean createCluster = Files.exists(creationMarker);
-    List<ReplicaSpec> specs = topology.getHostedReplicas(nodeId);
-    // An earlier release stored no placement, and its replicas are the initial ones.
-    if (createCluster
-        || (!specs.isEmpty()
-            && Set.copyOf(engines.listStored(config, nodeId)).equals(Set.copyOf(specs)))) {
-      context.placement().markComplete();
-    }
->>>>>>> patch
     NodeReplication replication =
-<<<<<<< HEAD
-        LogOpener.openWithRetries(
-            () ->
-                loop.callAndWait(() ->
-                    NodeReplication.open(
-                        environment,
-                        ReplicationOptions.createDefault(specs.size()),
-                        createCluster)),
-            MEDIA_ERROR_TIMEOUT);
-||||||| 8202c94b
-        loop.callAndWait(() ->
-            NodeReplication.open(
-                environment, ReplicationOptions.createDefault(specs.size()), createCluster));
-=======
-        loop.callAndWait(() ->
+        LogOpener.openWithRetries(() ->         loop.callAndWait(() ->
             NodeReplication.openWithShards(
                 environment,
                 ReplicationOptions.createDefault(expectedReplicaCount),
                 createCluster,
-                specs.stream().map(ReplicaSpec::shard).toList()));
->>>>>>> patch
+                specs.stream().map(ReplicaSpec::shard).toList())), MEDIA_ERROR_TIMEOUT);
     openReplication = replication;
-<<<<<<< HEAD
     ReplicaStarter starter =
-        new ReplicaStarter(
-            loop,
-            node,
-            replication,
-            engines,
-            specs,
-            rebuildGuard,
-            ineligibleSpecs,
-            context.counters());
-    InitialCounters.registerNodeCounters(context.counters(), specs);
-    starter.startAll(openErrors);
-||||||| 8202c94b
-    ReplicaStarter starter =
-        new ReplicaStarter(loop, node, replication, engines, specs, context.counters());
-    starter.startAll(openErrors);
-=======
-    HostedReplicas hosted = new HostedReplicas(context, loop, node, replication, engines);
-    reconcileReplicas(hosted);
->>>>>>> patch
+        new ReplicaStarter(context, loop, node, replication, engines, rebuildGuard, ineligibleSpecs);
+    HostedReplicas hosted = new HostedReplicas(context, loop, node, replication, engines, starter);
+    hosted.requireOwnLog(config);
+    hosted.startReplicas(initialSpecs, openErrors);
     // The log now records the creation. From here on, an empty disk is a lost one.
     DurableFiles.deleteTree(creationMarker);
-<<<<<<< HEAD
-    ProcessController controller =
-        new ProcessController(
-            context,
-            loop,
-            new NodeServer(node, specs, logDisk, starter::getStopReasons),
-            Map.of(loop, network));
-    Supervisor supervisor = new Supervisor(context, controller);
-    checkInstance(instances, starter, 0);
-    supervisor.startListening(loop, network, Map.of());
-    for (long checkCount = 1; ; checkCount++) {
-      Throwable cause = corruption.poll(1, SECONDS);
-      if (cause != null) {
-        return cause;
-||||||| 8202c94b
-    ProcessController controller =
-        new ProcessController(
-            context, loop, new NodeServer(node, specs, logDisk), Map.of(loop, network));
-    Supervisor supervisor = new Supervisor(context, controller);
-    supervisor.startListening(loop, network, Map.of());
-    while (true) {
-      Throwable cause = corruption.poll(1, SECONDS);
-      if (cause != null) {
-        return cause;
-=======
     NodePlacement placement = new NodePlacement(context, loop, node, hosted);
     Thread mainThread = Thread.currentThread();
     Cancellable subscription =
@@ -460,21 +320,32 @@ public final class NodeProcess {
               new ProcessController(
                   context,
                   loop,
-                  new NodeServer(node, context, placement, slowDisk),
+                  new NodeServer(node, context, placement, slowDisk, starter::getStopReasons),
                   agent,
                   Map.of(loop, network)));
+      checkInstance(instances, hosted, 0);
       supervisor.startListening(loop, network, Map.of());
-      while (corruption.isEmpty()
-          && context.getCurrentConfig().getState(nodeId) != PlacementMap.State.REMOVED) {
-        boolean isComplete = context.placement().isComplete();
-        supervisor.runChecks();
-        context.directory().repairRollbackRecordDirectory(rollbackRecordDirectory);
-        reconcileReplicas(hosted);
-        if (damagedState.isAwaitingRebuild() && hosted.areAllVerified()) {
-          damagedState.markRebuilt();
+      long nextCheckNanoTime = System.nanoTime();
+      long checkCount = 0;
+      while (corruption.isEmpty() && !isRemoved()) {
+        if (context.placement().isComplete()) {
+          hosted.reconcile(context.placement().storeAndGetConfig());
         }
-        LockSupport.parkNanos(isComplete ? CHECK_INTERVAL_NANOS : STARTING_INTERVAL_NANOS);
->>>>>>> patch
+        if (System.nanoTime() - nextCheckNanoTime >= 0) {
+          supervisor.runChecks();
+          checkInstance(instances, hosted, checkCount++);
+          context.directory().repairRollbackRecordDirectory(rollbackRecordDirectory);
+          starter.runRebuilds();
+          if (checkCount % ELIGIBILITY_CHECK_SECONDS == 0) {
+            starter.restoreEligibility();
+          }
+          if (damagedState.isAwaitingRebuild() && hosted.areAllVerified()) {
+            damagedState.markRebuilt();
+          }
+          nextCheckNanoTime = System.nanoTime() + CHECK_INTERVAL_NANOS;
+        }
+        LockSupport.parkNanos(
+            hosted.listStarted().isEmpty() ? STARTING_INTERVAL_NANOS : nextCheckNanoTime - System.nanoTime());
       }
       return corruption.poll();
     } finally {
@@ -482,37 +353,24 @@ public final class NodeProcess {
     }
   }
 
-<<<<<<< HEAD
-      supervisor.runChecks();
-      checkInstance(instances, starter, checkCount);
-      context.directory().repairRollbackRecordDirectory(rollbackRecordDirectory);
-      starter.runRebuilds();
-      if (checkCount % ELIGIBILITY_CHECK_SECONDS == 0) {
-        starter.restoreEligibility();
-      }
-      if (damagedState.isAwaitingRebuild() && specs.stream().allMatch(starter::isVerified)) {
-        damagedState.markRebuilt();
-      }
-||||||| 8202c94b
-      supervisor.runChecks();
-      context.directory().repairRollbackRecordDirectory(rollbackRecordDirectory);
-      starter.runRebuilds();
-      if (damagedState.isAwaitingRebuild() && specs.stream().allMatch(starter::isVerified)) {
-        damagedState.markRebuilt();
-      }
-=======
-  /** The placement is stored first, so that a restart knows every replica that has run. */
-  private void reconcileReplicas(HostedReplicas hosted) throws IOException {
-    if (context.placement().isComplete()) {
-      ClusterConfig config = context.getCurrentConfig();
-      context.placement().tryStore();
-      hosted.reconcile(config);
->>>>>>> patch
+  private boolean isRemoved() {
+    return context.getCurrentConfig().getState(context.process().id()) == PlacementMap.State.REMOVED;
+  }
+
+  /** Deletes the data of this removed node, unless it has writes that their shard lacks. */
+  private void deleteData() {
+    LOGGER.info("Stopping, because this node was removed from the cluster");
+    context.placement().tryStore();
+    context.directory().deleteRollbackRecord();
+    if (NodeEngines.hasAnyConflictMarker(stateDirectory)) {
+      LOGGER.error("Keeping {}: a replica there has committed writes that its shard's primary lacks", stateDirectory);
+    } else {
+      DurableFiles.deleteTree(stateDirectory);
     }
   }
 
-  private void checkInstance(StoredInstances instances, ReplicaStarter starter, long seconds) {
-    if (!instances.wasVerified() && specs.stream().anyMatch(starter::isVerified)) {
+  private void checkInstance(StoredInstances instances, HostedReplicas hosted, long seconds) {
+    if (!instances.wasVerified() && hosted.isAnyVerified()) {
       instances.markVerified();
     }
     if (instances.isUnconfirmed() && seconds % 60 == UNCONFIRMED_WARNING_SECONDS) {

@@ -15,21 +15,9 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-<<<<<<< HEAD
-/** A {@link Node} under admin control. {@code specs} are all its replicas, running or not. */
-record NodeServer(
-    Node node,
-    List<ReplicaSpec> specs,
-    DelayedDisk logDisk,
-    Supplier<Map<String, String>> stopReasons)
-||||||| 8202c94b
-/** A {@link Node} under admin control. {@code specs} are all its replicas, running or not. */
-record NodeServer(Node node, List<ReplicaSpec> specs, DelayedDisk logDisk) implements Server {
-=======
 /** A {@link Node} under admin control. */
 record NodeServer(
-    Node node, ProcessContext context, NodePlacement placement, SlowDiskFault slowDisk)
->>>>>>> patch
+    Node node, ProcessContext context, NodePlacement placement, SlowDiskFault slowDisk, Supplier<Map<String, String>> stopReasons)
     implements Server {
   /** Bounds the time for which a status request occupies the event loop at once. */
   private static final int REPLICAS_PER_SLICE = 64;
@@ -44,20 +32,15 @@ record NodeServer(
           specs.subList(start, Math.min(start + REPLICAS_PER_SLICE, specs.size()));
       statuses.putAll(loop.callAndWait(() -> getStatuses(slice)));
     }
-<<<<<<< HEAD
     ServerStatus status = new ServerStatus("", statuses, stopReasons.get(), null);
-    return new ServerStatus(describeProblem(status), statuses, status.stopReasons(), null);
-||||||| 8202c94b
-    return new ServerStatus(describeProblem(statuses), statuses, null);
-=======
     // A replica that is being added or has just left is not expected to serve.
     List<ReplicaSpec> voters =
         specs.stream().filter(spec -> isLastingVoter(spec, config.getShard(spec.shard()))).toList();
     String problem =
         context.placement().isComplete()
-            ? describeProblem(voters, statuses)
+            ? describeProblem(voters, status)
             : "it has an empty disk, and waits for a majority of the processes to tell it its replicas";
-    return new ServerStatus(problem, statuses, null);
+    return new ServerStatus(problem, statuses, status.stopReasons(), null);
   }
 
   private static boolean isLastingVoter(ReplicaSpec spec, PlacementMap.Shard shard) {
@@ -67,7 +50,6 @@ record NodeServer(
 
   private List<ReplicaSpec> getSpecs(ClusterConfig config) {
     return config.getTopology().getHostedReplicas(context.process().id());
->>>>>>> patch
   }
 
   @Override
@@ -102,13 +84,7 @@ record NodeServer(
     return statuses;
   }
 
-<<<<<<< HEAD
-  private String describeProblem(ServerStatus status) {
-||||||| 8202c94b
-  private String describeProblem(Map<String, NodeStatus> statuses) {
-=======
-  private static String describeProblem(List<ReplicaSpec> specs, Map<String, NodeStatus> statuses) {
->>>>>>> patch
+  private static String describeProblem(List<ReplicaSpec> specs, ServerStatus status) {
     List<String> failingIds =
         specs.stream()
             .map(ReplicaSpec::id)

@@ -30,24 +30,35 @@ final class PeerRegistry {
 
   private record Bindings(List<ProcessAddress> peers) {}
 
-  private final Map<String, Peer> peers;
+  private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private final ChecksummedFile<Bindings> file;
-  private final Set<Integer> localShards;
+  private final String localId;
+ private final boolean isNode;
+
+  /** The content of {@link #file}. It can have processes that an outdated placement lacks. */
+  private Map<String, ProcessAddress> bindingsById = new TreeMap<>();
+
+  private Runnable changeListener = () -> {};
 
   /** Throws a {@link CommandException} if {@code localId} is bound to another address. */
   PeerRegistry(ClusterConfig config, String localId) {
+    this.localId = localId;
+ this.isNode = !config.getProcess(localId).isRouter();
     DataDirectory directory = new DataDirectory(config, localId);
     file = new ChecksummedFile<>(directory.getAddressFile(), Bindings.class);
-    peers = new ConcurrentHashMap<>(config.getPeers());
-    localShards = requireNonNull(peers.get(localId)).shards();
     Bindings stored = file.read();
     if (stored == null) {
       // A node that may have forgotten a replacement must not complete the old node's quorum.
       directory.deleteRollbackRecord();
     } else {
-      stored.peers().forEach(address -> restoreBinding(address, localId, config.getFile()));
+      stored.peers().forEach(address -> bindingsById.put(address.id(), address));
     }
-    storeBindings(peers);
+    addPeers(config);
+  }
+
+  /** Sets what runs after each change of the peers, in place of the previous listener. */
+  synchronized void setChangeListener(Runnable listener) {
+    changeListener = listener;
   }
 
   /** Returns a view that reflects later replacements. */
@@ -55,52 +66,32 @@ final class PeerRegistry {
     return Collections.unmodifiableMap(peers);
   }
 
-<<<<<<< HEAD
   /** Returns the addresses of the processes that have been replaced. */
   List<ProcessAddress> getReplacements() {
-    return listAddresses(peers, peer -> peer.generation() > 0);
-||||||| 8202c94b
-  /** Durably records {@code address} if it is a later generation, and returns whether it was. */
-  boolean replacePeer(ProcessAddress address) {
-    if (!mergePeer(address)) {
-      return false;
-    }
-    List<ProcessAddress> replaced =
-        peers.values().stream()
-            .filter(peer -> peer.generation() > 0)
-            .map(peer -> new ProcessAddress(peer.id(), peer.host(), peer.port(), peer.generation()))
-            .toList();
-    DurableFiles.writeFile(file, Json.formatIndented(new Replacements(FORMAT_VERSION, replaced)));
-    return true;
-=======
-  /**
-   * Adds what is new in {@code config}. The process {@code localId} must not pass for its own
-   * replacement.
-   */
-  void addPeers(ClusterConfig config, String localId) {
-    config
-        .getPeers()
-        .forEach((id, peer) ->
-            peers.merge(
-                id,
-                peer,
-                (known, _) ->
-                    peer.generation() > known.generation() && !id.equals(localId) ? peer : known));
+    return peers.values().stream()
+        .filter(peer -> peer.generation() > 0)
+        .sorted(Comparator.comparing(Peer::id))
+        .map(ProcessAddress::fromPeer)
+        .toList();
   }
 
-  /** Durably records {@code address} if it is a later generation, and returns whether it was. */
-  boolean replacePeer(ProcessAddress address) {
-    if (!mergePeer(address)) {
-      return false;
-    }
-    List<ProcessAddress> replaced =
-        peers.values().stream()
-            .filter(peer -> peer.generation() > 0)
-            .map(peer -> new ProcessAddress(peer.id(), peer.host(), peer.port(), peer.generation()))
+  /**
+   * Durably records the processes and generations that are new in {@code config}, or throws a {@link
+   * CommandException} and changes nothing. This process never takes its own replacement's generation.
+   */
+  synchronized void addPeers(ClusterConfig config) {
+    List<Peer> newPeers =
+        config.getPeers().values().stream()
+            .filter(peer -> {
+              Peer known = peers.get(peer.id());
+              return known == null
+                  || (peer.generation() > known.generation() && !peer.id().equals(localId));
+            })
+            .map(peer -> applyStoredBinding(peer, config.getFile()))
             .toList();
-    DurableFiles.writeFile(file, Json.formatIndented(new Replacements(FORMAT_VERSION, replaced)));
-    return true;
->>>>>>> patch
+    if (!newPeers.isEmpty()) {
+      storePeers(newPeers);
+    }
   }
 
   /** Durably records {@code address}, or throws a {@link CommandException} and changes nothing. */
@@ -109,21 +100,17 @@ final class PeerRegistry {
     if (known == null) {
       throw new CommandException("its topology file has no process with id " + address.id());
     }
-<<<<<<< HEAD
     Peer replacement = address.applyTo(known);
     if (ProcessAddress.fromPeer(known).excludes(replacement)) {
       throw new CommandException("it has " + known.id() + " at " + known.formatBinding());
     }
-    Map<String, Peer> newPeers = new HashMap<>(peers);
-    newPeers.put(known.id(), replacement);
-    storeBindings(newPeers);
-    peers.put(known.id(), replacement);
+    storePeers(List.of(replacement));
   }
 
-  private void restoreBinding(ProcessAddress stored, String localId, Path topologyFile) {
-    Peer configured = peers.get(stored.id());
-    if (configured == null || !stored.excludes(configured)) {
-      return;
+  private Peer applyStoredBinding(Peer configured, Path topologyFile) {
+    ProcessAddress stored = bindingsById.get(configured.id());
+    if (stored == null || !stored.excludes(configured)) {
+      return configured;
     }
     Peer bound = stored.applyTo(configured);
     String conflict =
@@ -138,48 +125,18 @@ final class PeerRegistry {
       throw new CommandException(conflict + "; change an address with 'cluster replace-node'");
     }
     LOGGER.warn("{}; using the latter", conflict);
-    peers.put(stored.id(), bound);
+    return bound;
   }
 
-  /** At generation 0, only the nodes that share a quorum with this process are bound. */
-  private void storeBindings(Map<String, Peer> source) {
-    file.writeIfChanged(
-        new Bindings(
-            listAddresses(
-                source,
-                peer ->
-                    peer.generation() > 0 || !Collections.disjoint(peer.shards(), localShards))));
-  }
-
-  private static List<ProcessAddress> listAddresses(
-      Map<String, Peer> source, Predicate<Peer> filter) {
-    return source.values().stream()
-        .filter(filter)
-        .sorted(Comparator.comparing(Peer::id))
-        .map(ProcessAddress::fromPeer)
-        .toList();
-||||||| 8202c94b
-    peers.put(
-        known.id(),
-        new Peer(
-            known.id(),
-            known.site(),
-            address.host(),
-            address.port(),
-            known.shards(),
-            address.generation()));
-    return true;
-=======
-    peers.put(
-        known.id(),
-        new Peer(
-            known.id(),
-            known.site(),
-            address.host(),
-            address.port(),
-            known.isNode(),
-            address.generation()));
-    return true;
->>>>>>> patch
+  /** At generation 0 only nodes bind each other: any two of them can come to share a quorum. */
+  private void storePeers(List<Peer> newPeers) {
+    Map<String, ProcessAddress> newBindings = new TreeMap<>(bindingsById);
+    newPeers.stream()
+        .filter(peer -> peer.generation() > 0 || (isNode && peer.isNode()))
+        .forEach(peer -> newBindings.put(peer.id(), ProcessAddress.fromPeer(peer)));
+    file.writeIfChanged(new Bindings(List.copyOf(newBindings.values())));
+    bindingsById = newBindings;
+    newPeers.forEach(peer -> peers.put(peer.id(), peer));
+    changeListener.run();
   }
 }

@@ -17,12 +17,13 @@ final class PlacementStore {
   private final String processId;
   private volatile boolean isComplete;
   private @Nullable ClusterConfig stored;
-  private boolean hasFailed;
+  private ClusterConfig firstCompleteConfig;
+ private boolean hasFailed;
 
   PlacementStore(ClusterConfig config, String processId) {
     PlacementMap map = PlacementFile.read(config, processId);
     this.view = new PlacementView(map == null ? config : config.withPlacementMap(map));
-    this.processId = processId;
+    this.processId = processId; this.firstCompleteConfig = view.getConfig();
     this.isComplete = map != null;
     this.stored = view.getConfig().getPlacementMap().equals(map) ? view.getConfig() : null;
   }
@@ -39,7 +40,17 @@ final class PlacementStore {
     return isComplete;
   }
 
-  void markComplete() {
+  /**
+   * Returns the newest configuration that a restart would know, or else that of the moment when the
+   * view became complete. Replicas start and are deleted only by it.
+   */
+  synchronized ClusterConfig storeAndGetConfig() {
+    tryStore();
+    return stored != null ? stored : firstCompleteConfig;
+  }
+
+  synchronized void markComplete() {
+    if (!isComplete) { firstCompleteConfig = view.getConfig(); }
     isComplete = true;
     tryStore();
   }

@@ -47,15 +47,9 @@ record ProcessContext(
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
     DataDirectory directory = new DataDirectory(config, id);
     directory.acquire();
-<<<<<<< HEAD
-    PeerRegistry addresses = new PeerRegistry(config, id);
-||||||| 8202c94b
-    PeerRegistry addresses = new PeerRegistry(config, directory);
-=======
-    PeerRegistry addresses = new PeerRegistry(config, directory);
     PlacementStore placement = new PlacementStore(config, id);
-    placement.getView().addListener(current -> addresses.addPeers(current, id));
->>>>>>> patch
+    PeerRegistry addresses = new PeerRegistry(config, id);
+    placement.getView().addListener(addresses::addPeers);
     return new ProcessContext(
         config,
         process,
@@ -63,7 +57,7 @@ record ProcessContext(
         placement,
         addresses,
         config.createCredentials(id, addresses.getPeers()),
-        EventCounters.createCounters(process.isRouter()));
+        InitialCounters.createCounters(process.isRouter()));
   }
 
   ClusterConfig getCurrentConfig() {

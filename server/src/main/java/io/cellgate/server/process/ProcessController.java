@@ -39,7 +39,7 @@ final class ProcessController {
   private final NettyEventLoop loop;
   private final Server server;
   private final PlacementAgent agent;
-  private final Map<NettyEventLoop, NettyNetwork> networks;
+  
   private final Path drainMarker;
   private final Path receivedFaultsFile;
   private volatile boolean draining;
@@ -58,7 +58,7 @@ final class ProcessController {
     this.loop = loop;
     this.server = server;
     this.agent = agent;
-    this.networks = networks;
+    context.addresses().setChangeListener(() -> networks.forEach((networkLoop, network) -> networkLoop.execute(network::closeOutdatedConnections)));
     this.drainMarker = context.directory().getPath().resolve("draining");
     this.receivedFaultsFile = context.directory().getPath().resolve("faults.json");
     if (CheckedFiles.isPresent(drainMarker)) {
@@ -95,11 +95,6 @@ final class ProcessController {
     }
     switch (request) {
       case AdminRequest.GetStatus _ -> {}
-<<<<<<< HEAD
-      case AdminRequest.SetFaults(Faults faults) -> receiveFaults(faults);
-||||||| 8202c94b
-      case AdminRequest.SetFaults(Faults faults) -> applyFaults(faults);
-=======
       case AdminRequest.ConfirmCatalog(long generation, long position) -> {
         if (!(server instanceof RouterServer router
             && router.sqlServer().requestCatalog(generation, position))) {
@@ -121,30 +116,16 @@ final class ProcessController {
         return createPlacementReply(null);
       }
       case AdminRequest.Repair _ -> agent.requestRepair();
-      case AdminRequest.SetFaults(Faults faults) -> applyFaults(faults);
->>>>>>> patch
+      case AdminRequest.SetFaults(Faults faults) -> receiveFaults(faults);
       case AdminRequest.SetDraining(boolean newDraining) -> setDraining(newDraining);
       case AdminRequest.SetAddress(ProcessAddress address) -> replacePeer(address);
       case AdminRequest.TransferPrimary(int shard, int replicaIndex) -> {
         Objects.checkIndex(replicaIndex, Placement.REPLICA_COUNT);
         executeOnReplicas(Set.of(shard), replica -> replica.transferPrimary(replicaIndex));
       }
-<<<<<<< HEAD
       case AdminRequest.AcceptDataLoss(Map<Integer, EntryId> newestLastByShard) ->
           newestLastByShard.forEach((shard, last) ->
               executeOnReplicas(Set.of(shard), replica -> replica.acceptDataLoss(last)));
-||||||| 8202c94b
-      case AdminRequest.AcceptDataLoss(Set<Integer> shards) ->
-          executeOnReplicas(shards, Replica::acceptDataLoss);
-=======
-      case AdminRequest.AcceptDataLoss(Set<Integer> shards, long clusterPosition) ->
-          executeOnReplicas(
-              shards,
-              replica -> {
-                replica.raiseClock(clusterPosition);
-                replica.acceptDataLoss();
-              });
->>>>>>> patch
     }
     return new AdminReply(getStatus(), "", context.placement().getView().getDigest(), null);
   }
@@ -178,7 +159,11 @@ final class ProcessController {
 
   /** Runs about once a second. */
   void runChecks() {
-    reloadFaults();
+    try {
+      reloadFaults();
+    } catch (CommandException e) {
+      LOGGER.warn("Keeping the previous faults: {}", e.getMessage());
+    }
     agent.runChecks();
   }
 
@@ -237,8 +222,7 @@ final class ProcessController {
       throw new CommandException("a running process cannot be replaced");
     }
     context.addresses().replacePeer(address);
-    networks.forEach(
-        (networkLoop, network) -> networkLoop.execute(network::closeOutdatedConnections));
+    
   }
 
   private void executeOnReplicas(Set<Integer> shards, Consumer<Replica> action) {

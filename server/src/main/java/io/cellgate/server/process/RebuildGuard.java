@@ -20,26 +20,30 @@ record RebuildGuard(ProcessContext context) {
     if (specs.isEmpty()) {
       return List.of();
     }
-    List<String> nodeIds =
-        specs.stream()
-            .flatMap(spec -> listPeers(spec).stream())
-            .map(ReplicaSpec::nodeId)
-            .distinct()
-            .toList();
     Map<String, ProcessStatus> statuses;
-    try (ClusterAdmin admin = new ClusterAdmin(context.config(), context.credentials())) {
-      statuses = admin.getProcessStatuses(nodeIds);
+    try (ClusterAdmin admin = new ClusterAdmin(context.placement().getView(), context.credentials())) {
+      // The primaries know of moves that this node's map lacks.
+      admin.getExchange().pull(listPeerNodeIds(specs));
+      statuses = admin.getProcessStatuses(listPeerNodeIds(specs));
     }
+    ClusterConfig config = context.getCurrentConfig();
     return specs.stream()
-        .filter(spec ->
-            listPeers(spec).stream().filter(peer -> hasData(peer, statuses)).count()
-                >= Placement.QUORUM_SIZE)
+        .filter(spec -> isReplaceable(spec, config.getShard(spec.shard()), peer -> hasData(peer, statuses)))
         .toList();
   }
 
-  private List<ReplicaSpec> listPeers(ReplicaSpec spec) {
-    return context.config().getReplicas(spec.shard()).stream()
-        .filter(replica -> !replica.equals(spec))
+  static boolean isReplaceable(ReplicaSpec spec, PlacementMap.Shard shard, Predicate<ReplicaSpec> hasData) {
+    return shard.countVotersThroughMove(peer -> !peer.equals(spec) && hasData.test(peer))
+        >= Placement.QUORUM_SIZE;
+  }
+
+  private List<String> listPeerNodeIds(Collection<ReplicaSpec> specs) {
+    ClusterConfig config = context.getCurrentConfig();
+    return specs.stream()
+        .flatMap(spec -> config.getReplicas(spec.shard()).stream())
+        .map(ReplicaSpec::nodeId)
+        .filter(id -> !id.equals(context.process().id()))
+        .distinct()
         .toList();
   }
 

@@ -1,35 +1,20 @@
 package io.cellgate.server.process;
 
-<<<<<<< HEAD
 import io.cellgate.core.error.DiskErrors;
-import io.cellgate.core.runtime.Counters;
-||||||| 8202c94b
-import io.cellgate.core.runtime.Counters;
-=======
->>>>>>> patch
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
 import io.cellgate.node.Replica;
 import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.NodeReplication;
-<<<<<<< HEAD
 import io.cellgate.replication.ReplicatedLog;
-import io.cellgate.server.config.DurableFiles;
-||||||| 8202c94b
-=======
 import io.cellgate.server.admin.PlacementView;
->>>>>>> patch
+import io.cellgate.server.config.DurableFiles;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.netty.NettyEventLoop;
 import java.io.IOException;
-<<<<<<< HEAD
 import java.io.UncheckedIOException;
-||||||| 8202c94b
-=======
-import java.util.Collection;
->>>>>>> patch
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,23 +45,18 @@ final class ReplicaStarter {
   private final Node node;
   private final NodeReplication replication;
   private final NodeEngines engines;
-<<<<<<< HEAD
-  private final List<ReplicaSpec> specs;
-  private final RebuildGuard rebuildGuard;
-||||||| 8202c94b
-  private final List<ReplicaSpec> specs;
-=======
   private final PlacementView view;
-  private final Collection<ReplicaSpec> specs;
->>>>>>> patch
+  
+  private final RebuildGuard rebuildGuard;
   private final LongAdder rebuilds;
   private final Map<ReplicaSpec, Integer> rebuildCounts = new HashMap<>();
   private final Map<String, String> stopReasons = new ConcurrentHashMap<>();
 
-  /** The replicas that have stopped, and wait for their rebuild. */
+  private final Set<ReplicaSpec> removedSpecs = new HashSet<>();
+
+/** The replicas that have stopped, and wait for their rebuild. */
   private final Queue<Corruption> corruptions = new ConcurrentLinkedQueue<>();
 
-<<<<<<< HEAD
   /** The replicas that have stopped after a media error, and keep their log. */
   private final Map<ReplicaSpec, RuntimeException> mediaErrors = new HashMap<>();
 
@@ -96,45 +77,25 @@ final class ReplicaStarter {
    */
   private final Set<ReplicaSpec> ineligibleSpecs;
 
-||||||| 8202c94b
-=======
-  /** {@code specs} is a live view of the node's replicas. */
->>>>>>> patch
   ReplicaStarter(
       ProcessContext context,
       NettyEventLoop loop,
       Node node,
       NodeReplication replication,
       NodeEngines engines,
-<<<<<<< HEAD
-      List<ReplicaSpec> specs,
       RebuildGuard rebuildGuard,
-      Set<ReplicaSpec> ineligibleSpecs,
-      Counters counters) {
-||||||| 8202c94b
-      List<ReplicaSpec> specs,
-      Counters counters) {
-=======
-      Collection<ReplicaSpec> specs) {
+      Set<ReplicaSpec> ineligibleSpecs) {
     this.view = context.placement().getView();
->>>>>>> patch
     this.loop = loop;
     this.node = node;
     this.replication = replication;
     this.engines = engines;
-    this.specs = specs;
-<<<<<<< HEAD
+    
     this.rebuildGuard = rebuildGuard;
     this.ineligibleSpecs = ineligibleSpecs;
-    this.rebuilds = counters.getCounter("node_rebuilds_total");
-||||||| 8202c94b
-    this.rebuilds = counters.getCounter("node_rebuilds_total");
-=======
     this.rebuilds = context.counters().getCounter("node_rebuilds_total");
->>>>>>> patch
   }
 
-<<<<<<< HEAD
   /**
    * Returns whether a rebuild for {@code cause} counts toward {@link #MAX_REBUILD_COUNT}. A media
    * error before the previous rebuild has ended can belong to the same outage.
@@ -143,24 +104,13 @@ final class ReplicaStarter {
     return !isAwaitingRebuild || !DiskErrors.isMediaError(cause);
   }
 
-  /** Starts all replicas. {@code openErrors} are those of {@link NodeEngines#openAll}. */
-  void startAll(Map<ReplicaSpec, RuntimeException> openErrors) throws IOException {
+  /** Starts {@code newSpecs}. {@code openErrors} are those of {@link NodeEngines#openAll}. */
+  void startAll(List<ReplicaSpec> newSpecs, Map<ReplicaSpec, RuntimeException> openErrors) throws IOException {
     loop.execute(() -> {
       node.setCorruptionHandler(this::stopCorrupted);
       replication.setConflictHandler(this::stopConflicting);
     });
-    for (ReplicaSpec spec : specs) {
-||||||| 8202c94b
-  /** Starts all replicas. {@code openErrors} are those of {@link NodeEngines#openAll}. */
-  void startAll(Map<ReplicaSpec, RuntimeException> openErrors) throws IOException {
-    loop.execute(() -> node.setCorruptionHandler(this::stopCorrupted));
-    for (ReplicaSpec spec : specs) {
-=======
-  void startAll(List<ReplicaSpec> newSpecs) throws IOException {
-    Map<ReplicaSpec, RuntimeException> openErrors = engines.openAll(newSpecs);
-    loop.execute(() -> node.setCorruptionHandler(this::stopCorrupted));
     for (ReplicaSpec spec : newSpecs) {
->>>>>>> patch
       RuntimeException error = openErrors.get(spec);
       if (!checkConflictMarker(spec)) {
         continue;
@@ -176,29 +126,29 @@ final class ReplicaStarter {
 
   /** Runs about once a second. */
   void runRebuilds() throws IOException {
-<<<<<<< HEAD
     for (ReplicaSpec spec : List.copyOf(specsWithUnknownMarker)) {
       if (checkConflictMarker(spec)) {
         reopenReplica(spec);
-||||||| 8202c94b
-    for (Corruption next = corruptions.poll(); next != null; next = corruptions.poll()) {
-      rebuildReplica(next.spec(), next.cause());
-=======
-    for (Corruption next = corruptions.poll(); next != null; next = corruptions.poll()) {
-      if (specs.contains(next.spec())) {
-        rebuildReplica(next.spec(), next.cause());
->>>>>>> patch
       }
     }
     for (ReplicaSpec spec : List.copyOf(specsAwaitingEngine)) {
       startWithEmptyEngine(spec);
     }
     for (Corruption next = corruptions.poll(); next != null; next = corruptions.poll()) {
-      handleCorruption(next.spec(), next.cause());
+      if (!removedSpecs.contains(next.spec())) { handleCorruption(next.spec(), next.cause()); }
     }
     resolveMediaErrors();
     specsWithDeletedEngine.removeIf(this::isVerified);
     engines.markRebuilt(this::isVerified);
+  }
+
+  /** Ends all attempts to start {@code spec}, whose part of the log another replica may take over. */
+  void removeReplica(ReplicaSpec spec) {
+    removedSpecs.add(spec);
+    clearMediaError(spec);
+    rebuildCounts.remove(spec);
+    Stream.of(specsWithUnknownMarker, specsAwaitingEngine, specsWithDeletedEngine, ineligibleSpecs)
+        .forEach(specs -> specs.remove(spec));
   }
 
   /** Makes each replica eligible as primary again that another media error would rebuild. */
@@ -230,7 +180,6 @@ final class ReplicaStarter {
   private boolean checkConflictMarker(ReplicaSpec spec) {
     boolean hasMarker;
     try {
-<<<<<<< HEAD
       hasMarker = engines.hasConflictMarker(spec);
     } catch (UncheckedIOException e) {
       if (!DiskErrors.isMediaError(e)) {
@@ -266,21 +215,6 @@ final class ReplicaStarter {
         }
         return replica;
       });
-||||||| 8202c94b
-      loop.callAndWait(() ->
-          node.startReplica(
-              spec,
-              engines.getEngine(spec),
-              endpoint -> replication.createLogFactory(spec, endpoint)));
-=======
-      loop.callAndWait(() ->
-          node.startReplica(
-              spec,
-              engines.getEngine(spec),
-              endpoint ->
-                  replication.createLogFactory(
-                      spec, view.getConfig().getShard(spec.shard()).voters(), endpoint)));
->>>>>>> patch
     } catch (EngineCorruptedException | LogCorruptedException e) {
       // The shared log is already read, so either error is about this replica's data.
       handleCorruption(spec, e);
@@ -296,7 +230,7 @@ final class ReplicaStarter {
         engines.requireOwner(spec);
       }
       ReplicatedLog log =
-          replication.createLogFactory(spec, endpoint).start(listener, snapshots, stored);
+          replication.createLogFactory(spec, view.getConfig().getShard(spec.shard()).voters(), endpoint).start(listener, snapshots, stored);
       if (engines.wasCreated(spec) && log.getLastAppended().index() > 0) {
         specsWithDeletedEngine.add(spec);
       }
@@ -435,7 +369,7 @@ final class ReplicaStarter {
   }
 
   private void throwIfOnlyReplica(RuntimeException cause) {
-    if (specs.size() == 1) {
+    if (engines.hasOneReplica()) {
       throw cause;
     }
   }

@@ -23,12 +23,6 @@ final class ResourceUsage {
     return ManagementFactory.getThreadMXBean().getThreadCount();
   }
 
-  static long getFreeFileDescriptorCount() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-        ? unix.getMaxFileDescriptorCount() - unix.getOpenFileDescriptorCount()
-        : Long.MAX_VALUE;
-  }
-
   static long getResidentBytes() {
     try {
       return Files.readAllLines(PROCESS_STATUS_FILE).stream()

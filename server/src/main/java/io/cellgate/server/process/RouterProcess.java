@@ -5,13 +5,9 @@ import io.cellgate.router.cache.ResultStore;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.PrimaryProbe;
 import io.cellgate.router.routing.ClusterMonitor;
-<<<<<<< HEAD
 import io.cellgate.router.session.RouterLinks;
-||||||| 8202c94b
-=======
 import io.cellgate.router.session.ClientGate;
 import io.cellgate.router.session.RouterPeers;
->>>>>>> patch
 import io.cellgate.router.session.SessionLimits;
 import io.cellgate.router.session.SqlLoop;
 import io.cellgate.router.session.SqlServer;
@@ -48,21 +44,16 @@ import org.slf4j.LoggerFactory;
  */
 public final class RouterProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(RouterProcess.class);
-  private static final int SPARE_FILE_DESCRIPTOR_COUNT = 512;
+  
 
   private RouterProcess() {}
 
   /** Runs the router {@code id} until the process is stopped or removed. */
   public static void run(ClusterConfig config, String id) throws IOException, InterruptedException {
     ProcessContext context = ProcessContext.open(config, id, "router");
-<<<<<<< HEAD
-    InitialCounters.registerRouterCounters(context.counters());
-||||||| 8202c94b
-=======
     if (isLeaving(context)) {
       throw new CommandException("'" + id + "' was removed from the cluster");
     }
->>>>>>> patch
     NettyEventLoop controlLoop =
         new EventLoops("control", 1, ProcessContext::haltProcess).getLoops().getFirst();
     NettyNetwork controlNetwork = new NettyNetwork(controlLoop, context.credentials());
@@ -106,43 +97,20 @@ public final class RouterProcess {
       clients.add(loop.callAndWait(() -> new ClusterClient(monitor, loop, endpoint, results)));
       sqlLoops.add(new SqlLoop(loop, clients.getLast()));
     }
-<<<<<<< HEAD
     PrimaryProbe probe =
         sqlLoops.getFirst().loop().callAndWait(() -> new PrimaryProbe(clients.getFirst()));
-||||||| 8202c94b
-=======
+    List<String> routerIds = config.getRouters().stream().map(ProcessConfig::id).toList();
+    RouterLinks links = new RouterLinks(controlLoop, controlNetwork, routerIds);
     ClusterAdmin admin = new ClusterAdmin(view, context.credentials());
-    SqlServer sqlServer = createSqlServer(context, sqlLoops, clock, createPeers(context, admin));
+    SqlServer sqlServer = createSqlServer(context, sqlLoops, links, createPeers(context, admin));
     sqlServer.getGate().watchCluster(monitor::getAvailabilityProblem);
->>>>>>> patch
     Supervisor supervisor =
         new Supervisor(
             context,
             new ProcessController(
-<<<<<<< HEAD
-                context, controlLoop, new RouterServer(monitor, probe), networks));
-    List<String> routerIds = config.getRouters().stream().map(ProcessConfig::id).toList();
-    RouterLinks links = new RouterLinks(controlLoop, controlNetwork, routerIds);
-    SqlServer sqlServer = startSqlServer(context, loops, sqlLoops, links);
-    StatusPage statusPage =
-        new StatusPage(
-            new ClusterAdmin(config, context.credentials())::getStatus, sqlServer::verifyReader);
-    supervisor.startListening(controlLoop, controlNetwork, statusPage.getPages());
-    while (true) {
-      Thread.sleep(Duration.ofSeconds(1));
-||||||| 8202c94b
-            new ProcessController(context, controlLoop, new RouterServer(monitor), networks));
-    SqlServer sqlServer = startSqlServer(context, loops, sqlLoops);
-    StatusPage statusPage =
-        new StatusPage(
-            new ClusterAdmin(config, context.credentials())::getStatus, sqlServer::verifyReader);
-    supervisor.startListening(controlLoop, controlNetwork, statusPage.getPages());
-    while (true) {
-      Thread.sleep(Duration.ofSeconds(1));
-=======
                 context,
                 controlLoop,
-                new RouterServer(monitor, sqlServer),
+                new RouterServer(monitor, probe, sqlServer),
                 new PlacementAgent(context, () -> false),
                 networks));
     startListening(context, loops, sqlServer);
@@ -151,20 +119,12 @@ public final class RouterProcess {
     pages.put("/accepting", _ -> checkAccepting(sqlServer.getGate()));
     supervisor.startListening(controlLoop, controlNetwork, pages);
     while (!isLeaving(context)) {
->>>>>>> patch
       supervisor.runChecks();
       Thread.sleep(Duration.ofSeconds(1));
     }
     LOGGER.info("Stopping, because this router is being removed from the cluster");
   }
 
-<<<<<<< HEAD
-  private static SqlServer startSqlServer(
-      ProcessContext context, EventLoops loops, List<SqlLoop> sqlLoops, RouterLinks links)
-||||||| 8202c94b
-  private static SqlServer startSqlServer(
-      ProcessContext context, EventLoops loops, List<SqlLoop> sqlLoops) throws IOException {
-=======
   private static boolean isLeaving(ProcessContext context) {
     return context.getCurrentConfig().getState(context.process().id()) != PlacementMap.State.ACTIVE;
   }
@@ -177,20 +137,6 @@ public final class RouterProcess {
     return gate.isLeaving()
         ? HttpPage.createText(404, "it is drained or stopping")
         : HttpPage.createText(200, "accepting");
-  }
-
-  /** Leaves file descriptors for peers, HTTP, temporary files, and the logins that get 1040. */
-  private static long computeMaxConnections(ClusterConfig config, int loopCount) {
-    long descriptorCount = ResourceUsage.getFreeFileDescriptorCount();
-    long peerCount = (long) (loopCount + 3) * config.getProcessIds().size();
-    long connectionCount =
-        descriptorCount - peerCount - Math.min(SPARE_FILE_DESCRIPTOR_COUNT, descriptorCount / 2);
-    if (connectionCount < SessionLimits.DEFAULT.maxConnections()) {
-      LOGGER.warn(
-          "The limit on open files allows only {} client connections; raise it with ulimit -n or LimitNOFILE",
-          Math.max(1, connectionCount));
-    }
-    return Math.max(1, connectionCount);
   }
 
   private static RouterPeers createPeers(ProcessContext context, ClusterAdmin admin) {
@@ -210,8 +156,7 @@ public final class RouterProcess {
   }
 
   private static SqlServer createSqlServer(
-      ProcessContext context, List<SqlLoop> sqlLoops, PositionClock clock, RouterPeers peers)
->>>>>>> patch
+      ProcessContext context, List<SqlLoop> sqlLoops, RouterLinks links, RouterPeers peers)
       throws IOException {
     ClusterConfig config = context.config();
     ProcessConfig process = context.process();
@@ -223,28 +168,18 @@ public final class RouterProcess {
             config.getSecrets().readRootPasswordHash(),
             tls,
             tls != null,
-            SessionLimits.DEFAULT.limitConnections(computeMaxConnections(config, sqlLoops.size())),
+            SessionLimits.DEFAULT,
             config.getSettings().readLog()
                 ? context.directory().getPath().resolve("reads.log")
-<<<<<<< HEAD
-                : null);
-    SqlServer server = new SqlServer(options, sqlLoops, links, context.counters());
-    InetSocketAddress address = config.getListenAddress(process, process.mysqlPort());
-||||||| 8202c94b
-                : null);
-    SqlServer server = new SqlServer(options, sqlLoops, context.counters());
-    InetSocketAddress address = config.getListenAddress(process, process.mysqlPort());
-=======
                 : null,
-            clock::getProofTime,
+            
             peers);
-    return new SqlServer(options, sqlLoops, context.counters());
+    return new SqlServer(options, sqlLoops, links, context.counters());
   }
 
   private static void startListening(ProcessContext context, EventLoops loops, SqlServer server) {
     ProcessConfig process = context.process();
     InetSocketAddress address = context.config().getListenAddress(process, process.mysqlPort());
->>>>>>> patch
     try {
       server.listen(
           loops.getGroup(),

@@ -1,12 +1,7 @@
 package io.cellgate.server.process;
 
-<<<<<<< HEAD
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.server.CommandException;
-||||||| 8202c94b
-import io.cellgate.core.topology.ReplicaSpec;
-=======
->>>>>>> patch
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.config.Hosts;
 import io.cellgate.server.config.ProcessConfig;
@@ -85,17 +80,7 @@ final class Supervisor {
   void runChecks() {
     oldGenerationLimit.collectIfExceeded();
     compilerPriority.lowerIfWarm();
-<<<<<<< HEAD
-    try {
-      controller.reloadFaults();
-    } catch (CommandException e) {
-      LOGGER.warn("Keeping the previous faults: {}", e.getMessage());
-    }
-||||||| 8202c94b
-    controller.reloadFaults();
-=======
     controller.runChecks();
->>>>>>> patch
     if (owner != null && !owner.isAlive()) {
       LOGGER.info("Stopping, because the process that owns this temporary cluster has exited");
       context.directory().deleteRollbackRecord();

@@ -51,15 +51,9 @@ function sumCounters(entry, namePattern) {
 }
 
 const countRefusals = (router) => sumCounters(router, REFUSAL_COUNTER_PATTERN);
-<<<<<<< HEAD
-const hasPrimary = (replicas) => replicas.some((replica) => replica.role === "primary" && !replica.problem);
-||||||| 8202c94b
-const hasPrimary = (replicas) => replicas.some((replica) => replica.role === "primary");
-=======
 const describeStop = (node) => (!node.process ? "–" : node.stop_problem ? `no: ${node.stop_problem}` : "yes");
 const getShardViews = (router) => router.process?.server.router.shards ?? [];
-const hasPrimary = (replicas) => replicas.some((replica) => replica.role === "primary");
->>>>>>> patch
+const hasPrimary = (replicas) => replicas.some((replica) => replica.role === "primary" && !replica.problem);
 
 function renderSummary(shards) {
   const servingCount = shards.filter(hasPrimary).length;

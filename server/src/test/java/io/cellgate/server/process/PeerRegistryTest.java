@@ -16,15 +16,10 @@ import io.cellgate.transport.netty.Peer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-<<<<<<< HEAD
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-||||||| 8202c94b
-import java.util.Set;
-=======
->>>>>>> patch
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,26 +45,15 @@ class PeerRegistryTest {
   }
 
   @Test
-<<<<<<< HEAD
-  void takesStoredAddressesOfEarlierReleasesAndShardsFromTheTopology() {
-||||||| 8202c94b
-  void takesStoredAddressesOfEarlierReleasesAndShardsFromTheTopology() {
-    ClusterConfig config = TestConfigs.createConfig(directory, 2, NodeLayout.NODE_PER_REPLICA);
-    DataDirectory dataDirectory = new DataDirectory(config, "router-a-0");
-=======
   void takesStoredAddressesOfEarlierReleases() {
-    ClusterConfig config = TestConfigs.createConfig(directory, 2, NodeLayout.NODE_PER_REPLICA);
-    DataDirectory dataDirectory = new DataDirectory(config, "router-a-0");
->>>>>>> patch
     DurableFiles.writeFile(
         dataDirectory.getAddressFile(),
         """
         {"version": 1, "peers": [
           {"id": "shard-1-b-0", "site": "b", "host": "b9.example", "port": 9, "shard": 1, "generation": 2}]}
         """);
-<<<<<<< HEAD
     assertThat(new PeerRegistry(config, LOCAL_ID).getPeers())
-        .containsEntry(PEER_ID, new Peer(PEER_ID, "b", "b9.example", 9, Set.of(1), 2));
+        .containsEntry(PEER_ID, new Peer(PEER_ID, "b", "b9.example", 9, true, 2));
   }
 
   @Test
@@ -146,12 +130,5 @@ class PeerRegistryTest {
   /** Starts the registry with {@code topology}, and returns its host of {@link #PEER_ID}. */
   private static String loadHost(ClusterConfig topology) {
     return new PeerRegistry(topology, LOCAL_ID).getPeers().get(PEER_ID).host();
-||||||| 8202c94b
-    assertThat(new PeerRegistry(config, dataDirectory).getPeers())
-        .containsEntry("shard-1-b-0", new Peer("shard-1-b-0", "b", "b9.example", 9, Set.of(1), 2));
-=======
-    assertThat(new PeerRegistry(config, dataDirectory).getPeers())
-        .containsEntry("shard-1-b-0", new Peer("shard-1-b-0", "b", "b9.example", 9, true, 2));
->>>>>>> patch
   }
 }
