@@ -1,6 +1,5 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.cli.local.NodeProfile;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.PlacementFile;
 import io.cellgate.server.process.NodeProcess;
@@ -33,15 +32,17 @@ abstract class ServerCommands implements Callable<Integer> {
   static final class Node extends ServerCommands {
     @Spec private CommandSpec spec;
 
-    /** For bin/cellgate, which sizes the JVM by the profile. */
-    @Option(names = "--print-profile", hidden = true)
-    private boolean printProfile;
+    /** For bin/cellgate, which sizes the JVM by the count. */
+    @Option(names = "--print-replica-count", hidden = true)
+    private boolean printReplicaCount;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
       ClusterConfig config = PlacementFile.readWithTopology(configFile);
-      if (printProfile) {
-        spec.commandLine().getOut().println(NodeProfile.selectProfile(config, id));
+      if (printReplicaCount) {
+        spec.commandLine()
+            .getOut()
+            .println(config.estimateReplicaCount(config.getNode(id).id()));
       } else {
         NodeProcess.run(config, id);
       }

@@ -192,7 +192,7 @@ public final class ProcessLauncher {
       // bin/cellgate sizes the JVM by it, and would otherwise start another JVM to find it.
       builder
           .environment()
-          .put("CELLGATE_NODE_PROFILE", NodeProfile.selectProfile(config, process.id()).name());
+          .put("CELLGATE_REPLICA_COUNT", Integer.toString(config.estimateReplicaCount(process.id())));
     }
     try {
       return builder.start();

@@ -2,7 +2,6 @@ package io.cellgate.server.process;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryUsage;
 import java.util.List;
 import java.util.Set;
 
@@ -37,10 +36,7 @@ final class OldGenerationLimit {
 
   void collectIfExceeded() {
     for (MemoryPoolMXBean pool : pools) {
-      MemoryUsage usage = pool.getUsage();
-      // A collection below the initial size would pause the process and return no memory.
-      if (shouldCollect(usage.getUsed(), pool.getCollectionUsage().getUsed())
-          && usage.getUsed() > usage.getInit() * 9 / 10) {
+      if (shouldCollect(pool.getUsage().getUsed(), pool.getCollectionUsage().getUsed())) {
         System.gc();
         lastUsedBytes = pool.getUsage().getUsed();
       }

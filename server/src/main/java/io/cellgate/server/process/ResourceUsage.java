@@ -1,6 +1,5 @@
 package io.cellgate.server.process;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -39,7 +38,7 @@ final class ResourceUsage {
     for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
       if (pool.getType() == MemoryType.HEAP) {
         // The old generation changes in every collection, but records only full ones.
-        boolean isOld = pool.getName().contains("Old") || pool.getName().contains("Tenured");
+        boolean isOld = pool.isUsageThresholdSupported() && !pool.getName().equals("Shenandoah");
         byteCount += (isOld ? pool.getUsage() : pool.getCollectionUsage()).getUsed();
       }
     }
