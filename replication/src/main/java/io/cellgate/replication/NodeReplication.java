@@ -51,7 +51,7 @@ public final class NodeReplication {
   final NodeRoutes routes = new NodeRoutes();
   final HealthMonitor health;
   private final Environment environment;
-  private final ClosedPositionExchange closedPositions = new ClosedPositionExchange();
+  private final ClosedPositionExchange closedPositions;
   private final Map<Integer, RaftLog> raftLogsByShard = new LinkedHashMap<>();
   private BiConsumer<ReplicaSpec, HistoryConflictException> conflictHandler =
       (_, conflict) -> {
@@ -112,6 +112,7 @@ public final class NodeReplication {
       throws IOException {
     this.environment = environment;
     this.options = options;
+    closedPositions = new ClosedPositionExchange(environment.topology().getShardCount());
     EventLoop loop = environment.loop();
     rollbackRecord = new RollbackRecord(environment.rollbackRecordDisk());
     log =
@@ -181,28 +182,6 @@ public final class NodeReplication {
    * empty disk. After a crash it may instead find its old log, and is then unverified.
    */
   public void discardReplica(ReplicaSpec spec) {
-<<<<<<< HEAD
-    stopReplica(spec);
-    log.getStore(spec.shard()).discard();
-  }
-
-  /** Stops the log of {@code spec} if it runs, and keeps its entries. It restarts unverified. */
-  public void stopReplica(ReplicaSpec spec) {
-    suspendReplica(spec);
-    clockMonitor.checkClocks();
-    rollbackRecord.setVerified(spec.shard(), false);
-    rollbackRecord.update(environment.loop().nanoTime(), clockMonitor);
-  }
-
-  /**
-   * Stops the log of {@code spec} if it runs, as a crash of the process would: it restarts with its
-   * entries, and verified if the rollback-detection record still says so.
-   */
-  public void suspendReplica(ReplicaSpec spec) {
-    RaftLog raftLog = raftLogsByShard.remove(spec.shard());
-||||||| 8202c94b
-    RaftLog raftLog = raftLogsByShard.remove(spec.shard());
-=======
     discardShard(spec.shard());
   }
 
@@ -213,12 +192,35 @@ public final class NodeReplication {
 
   /** Does {@link #discardReplica} for whichever replica of {@code shard} this node has or had. */
   public void discardShard(int shard) {
+    stopShard(shard);
+    log.getStore(shard).discard();
+  }
+
+  /** Stops the log of {@code spec} if it runs, and keeps its entries. It restarts unverified. */
+  public void stopReplica(ReplicaSpec spec) {
+    stopShard(spec.shard());
+  }
+
+  private void stopShard(int shard) {
+    suspendShard(shard);
+    clockMonitor.checkClocks();
+    rollbackRecord.setVerified(shard, false);
+    rollbackRecord.update(environment.loop().nanoTime(), clockMonitor);
+  }
+
+  /**
+   * Stops the log of {@code spec} if it runs, as a crash of the process would: it restarts with its
+   * entries, and verified if the rollback-detection record still says so.
+   */
+  public void suspendReplica(ReplicaSpec spec) {
+    suspendShard(spec.shard());
+  }
+
+  private void suspendShard(int shard) {
     RaftLog raftLog = raftLogsByShard.remove(shard);
->>>>>>> patch
     if (raftLog != null) {
       raftLog.stop();
     }
-<<<<<<< HEAD
   }
 
   /** Returns whether the stopped replica {@code spec} can start again with its entries. */
@@ -243,17 +245,6 @@ public final class NodeReplication {
     if (raftLog.equals(raftLogsByShard.get(spec.shard()))) {
       conflictHandler.accept(spec, conflict);
     }
-||||||| 8202c94b
-    clockMonitor.checkClocks();
-    rollbackRecord.setVerified(spec.shard(), false);
-    rollbackRecord.update(environment.loop().nanoTime(), clockMonitor);
-    log.getStore(spec.shard()).discard();
-=======
-    clockMonitor.checkClocks();
-    rollbackRecord.setVerified(shard, false);
-    rollbackRecord.update(environment.loop().nanoTime(), clockMonitor);
-    log.getStore(shard).discard();
->>>>>>> patch
   }
 
   private void onAlarm(ClockAlarm alarm) {

@@ -65,12 +65,8 @@ public final class RaftLog implements ReplicatedLog {
   private final PeerLinks links;
   private final LocalReplica replica;
   private final Consensus consensus;
-<<<<<<< HEAD
   private final Consumer<HistoryConflictException> onConflict;
-||||||| 8202c94b
-=======
   private @Nullable Membership linkedMembership;
->>>>>>> patch
   private boolean stopped;
   private boolean pollRequested;
   private long latestPollTime = Long.MAX_VALUE;
@@ -89,32 +85,17 @@ public final class RaftLog implements ReplicatedLog {
     this.snapshots = snapshots;
     this.rollbackRecord = node.rollbackRecord;
     this.clockMonitor = node.clockMonitor;
-<<<<<<< HEAD
-    this.onConflict = conflict -> node.reportConflict(environment.node(), this, conflict);
-    this.shard = environment.node().shard();
-||||||| 8202c94b
-    this.shard = environment.node().shard();
-=======
+    this.onConflict = conflict -> node.reportConflict(environment.spec(), this, conflict);
     this.health = node.health;
     this.sharedLog = node.log;
     this.shard = environment.spec().shard();
->>>>>>> patch
     store = node.log.getStore(shard);
     log = new EntryLog(store, options, stored);
     replica =
         new LocalReplica(
-<<<<<<< HEAD
-            environment.getReplicaIds(),
-            environment.getReplicaSites(),
-            environment.getReplicaIndex(),
-||||||| 8202c94b
-            environment.getReplicaIds(),
-            environment.getReplicaIndex(),
-=======
             environment.spec(),
             environment.knownVoters(),
             peers,
->>>>>>> patch
             log,
             environment.clock(),
             new Host(),

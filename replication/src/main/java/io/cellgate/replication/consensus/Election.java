@@ -309,8 +309,7 @@ final class Election {
   private boolean hasQuorum(Campaign campaign) {
     return campaign.grants().getValue() != Quorum.NONE
         && (replica.isVerified()
-            || campaign.unconfirmedVoters().cardinality()
-                < Quorum.getMajority(replica.getReplicaCount()));
+            || !replica.getMembership().isMajorityOfAnyHalf(campaign.unconfirmedVoters()::get));
   }
 
   private boolean hasWonPreVote(Campaign campaign) {
@@ -381,7 +380,7 @@ final class Election {
         HistoryNotes.formatContainedReplicas(
             containedVoters.stream()
                 .filter(replica.host::isConnected)
-                .mapToObj(replica.replicaIds::get)
+                .mapToObj(voter -> replica.peers.getSpec(voter).id())
                 .toList());
     return description + containedReplicas + historyRule + replica.describeRequiredLog();
   }

@@ -185,12 +185,6 @@ final class Follower {
             new Stamp(replica.incarnation, replica.toProofTime(now)),
             replica.getRecoveryState(),
             replica.isEligible(),
-<<<<<<< HEAD
-            replica.countReachedReplicas()));
-||||||| 8202c94b
-            replica.isEligible()));
-=======
             replica.countReachedVoters()));
->>>>>>> patch
   }
 }

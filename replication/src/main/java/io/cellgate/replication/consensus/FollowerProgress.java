@@ -16,12 +16,8 @@ import io.cellgate.replication.consensus.RaftMessage.Rejection;
 import io.cellgate.replication.health.BulkPacer;
 import io.cellgate.replication.log.ByteWindow;
 import io.cellgate.replication.log.EntryLog;
-<<<<<<< HEAD
-import io.cellgate.replication.log.TermStarts;
-||||||| 8202c94b
-=======
 import io.cellgate.replication.log.EntryReader;
->>>>>>> patch
+import io.cellgate.replication.log.TermStarts;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +36,6 @@ final class FollowerProgress {
   private static final long FULL_BATCH_BYTES = 256 << 10;
 
   private static final long RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
-<<<<<<< HEAD
 
   /**
    * Keeps the log for a silent follower while it reconnects, which can take longer than its outage.
@@ -48,10 +43,7 @@ final class FollowerProgress {
   private static final long RECONNECT_RETENTION_NANOS = SECONDS.toNanos(1);
 
   private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(10);
-||||||| 8202c94b
-=======
   private static final long BULK_LAG_NANOS = SECONDS.toNanos(1);
->>>>>>> patch
   private static final long SNAPSHOT_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
   final int index;

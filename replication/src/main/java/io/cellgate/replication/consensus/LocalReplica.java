@@ -16,14 +16,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-<<<<<<< HEAD
-import java.util.stream.IntStream;
-||||||| 8202c94b
-=======
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
->>>>>>> patch
 
 /** The state of this replica that outlasts roles: its log, commit point, proofs and standing. */
 public final class LocalReplica {
@@ -35,14 +30,7 @@ public final class LocalReplica {
   private static final int MAX_PENDING_PROOFS = 1024;
   private static final long MAX_ELIGIBLE_APPLY_LAG_NANOS = SECONDS.toNanos(2);
 
-<<<<<<< HEAD
-  final List<String> replicaIds;
-  private final List<String> replicaSites;
-||||||| 8202c94b
-  final List<String> replicaIds;
-=======
   final PeerTable peers;
->>>>>>> patch
   final int index;
 
   final EntryLog log;
@@ -93,35 +81,17 @@ public final class LocalReplica {
    * Creates the replica {@code spec}, which uses {@code knownVoters} until it has a configuration.
    */
   public LocalReplica(
-<<<<<<< HEAD
-      List<String> replicaIds,
-      List<String> replicaSites,
-      int index,
-||||||| 8202c94b
-      List<String> replicaIds,
-      int index,
-=======
       ReplicaSpec spec,
       List<ReplicaSpec> knownVoters,
       PeerTable peers,
->>>>>>> patch
       EntryLog log,
       PositionClock clock,
       ConsensusHost host,
       ReplicatedLog.Listener listener) {
-<<<<<<< HEAD
-    this.replicaIds = replicaIds;
-    this.replicaSites = replicaSites;
-    this.index = index;
-||||||| 8202c94b
-    this.replicaIds = replicaIds;
-    this.index = index;
-=======
     this.peers = peers;
     this.knownConfiguration = new ShardConfiguration(0, knownVoters, null);
     this.membership = new Membership(knownConfiguration, peers);
     this.index = peers.register(spec);
->>>>>>> patch
     this.incarnation = host.getRandom().nextLong();
     this.log = log;
     this.clock = clock;
@@ -192,26 +162,6 @@ public final class LocalReplica {
         .filter(voterFilter)
         .mapToObj(voter -> peers.getSpec(voter).site())
         .toList();
-  }
-
-  int countReachedReplicas() {
-    int count = 0;
-    for (int peer = 0; peer < getReplicaCount(); peer++) {
-      count += reaches(peer) ? 1 : 0;
-    }
-    return count;
-  }
-
-  boolean reachesAllSites() {
-    return IntStream.range(0, getReplicaCount())
-        .filter(this::reaches)
-        .mapToObj(replicaSites::get)
-        .toList()
-        .containsAll(replicaSites);
-  }
-
-  private boolean reaches(int peer) {
-    return peer == index || host.isConnected(peer);
   }
 
   /**

@@ -4,6 +4,7 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.ShardConfiguration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** A {@link ShardConfiguration} in the indexes of one replica's {@link PeerTable}. Immutable. */
 public final class Membership {
@@ -62,6 +63,13 @@ public final class Membership {
   /** Returns whether {@code replica} is a voter, and stays one after the move. */
   boolean isLastingVoter(int replica) {
     return isVoter(replica) && indexOf(targetVoters, replica) >= 0;
+  }
+
+  /** Returns whether {@code selection} holds for a majority of the old or of the new voters. */
+  boolean isMajorityOfAnyHalf(IntPredicate selection) {
+    return Arrays.stream(halves)
+        .anyMatch(half ->
+            Arrays.stream(half).filter(selection).count() >= Quorum.getMajority(half.length));
   }
 
   private static int indexOf(int[] replicas, int replica) {

@@ -205,7 +205,6 @@ final class Primary {
       restartAwaitsEntry |= !acknowledgement.recoveryState().countsTowardMajority();
     }
     follower.onAcknowledgement(acknowledgement, now);
-    successorPolicy.recordReachedCount(sender, acknowledgement.reachedCount());
     matchIndexes.set(sender, acknowledgement.recoveryState(), acknowledgement.matchIndex());
     leaseTimes.set(sender, acknowledgement.recoveryState(), acknowledgement.leaseTime());
   }

@@ -119,12 +119,7 @@ public sealed interface RaftMessage extends Message {
    * @param matchIndex the follower has synced the primary's log through this index
    * @param leaseTime the latest {@link Append#sendTime} received; it starts a lease
    * @param eligible whether the follower is willing to become primary
-<<<<<<< HEAD
-   * @param reachedCount the replicas to which the follower has a connection, and itself
-||||||| 8202c94b
-=======
    * @param reachedVoterCount how many voters the follower reaches, itself included
->>>>>>> patch
    */
   record Acknowledgement(
       long term,
@@ -133,25 +128,13 @@ public sealed interface RaftMessage extends Message {
       Stamp stamp,
       RecoveryState recoveryState,
       boolean eligible,
-<<<<<<< HEAD
-      int reachedCount)
-||||||| 8202c94b
-      boolean eligible)
-=======
       int reachedVoterCount)
->>>>>>> patch
       implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       writeHeader(writer, Type.ACKNOWLEDGEMENT, term).writeVarLong(matchIndex).writeLong(leaseTime);
       stamp.writeTo(writer);
-<<<<<<< HEAD
-      writer.writeEnum(recoveryState).writeBoolean(eligible).writeVarInt(reachedCount);
-||||||| 8202c94b
-      writer.writeEnum(recoveryState).writeBoolean(eligible);
-=======
       writer.writeEnum(recoveryState).writeBoolean(eligible).writeVarInt(reachedVoterCount);
->>>>>>> patch
     }
 
     static Acknowledgement readFrom(long term, ByteReader reader) {

@@ -19,14 +19,6 @@ final class SuccessorPolicy {
    */
   private static final long ONLY_REPLICA_FAILBACK_DELAY_NANOS = SECONDS.toNanos(2);
 
-<<<<<<< HEAD
-  /**
-   * When a site fails or returns, connections close and open at different times, so a follower can
-   * appear better connected for about 2 s.
-   */
-  private static final long CONNECTIVITY_DELAY_NANOS = SECONDS.toNanos(4);
-||||||| 8202c94b
-=======
   /** After a site loss, a follower can report that site as reachable for this much longer. */
   private static final long CONNECTIVITY_DELAY_NANOS = MILLISECONDS.toNanos(1250);
 
@@ -35,7 +27,6 @@ final class SuccessorPolicy {
 
   /** How long a slow or partitioned primary waits for its open transactions. */
   private static final long URGENT_TRANSFER_WAIT_NANOS = MILLISECONDS.toNanos(500);
->>>>>>> patch
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -45,14 +36,6 @@ final class SuccessorPolicy {
 
   /** Per follower, when it will have been a suitable primary for the failback delay. */
   private final Map<Integer, Long> failbackTimes = new HashMap<>();
-
-  /** Per follower, the number of replicas that it last reported to reach. */
-  private final int[] reachedCounts;
-
-  private int ownReachedCount;
-
-  /** When a follower will have reached a site that this replica misses for the delay. */
-  private long partitionedTime = NEVER;
 
   private long nextCheckTime = Long.MIN_VALUE;
 
@@ -85,27 +68,12 @@ final class SuccessorPolicy {
             ? ONLY_REPLICA_FAILBACK_DELAY_NANOS
             : options.failbackDelayNanos();
     this.failbackDelayNanos = delay + replica.host.getRandom().nextLong(delay / 2 + 1);
-<<<<<<< HEAD
-    this.failbackTimes = new long[replica.getReplicaCount()];
-    Arrays.fill(failbackTimes, NEVER);
-    this.reachedCounts = new int[replica.getReplicaCount()];
-||||||| 8202c94b
-    this.failbackTimes = new long[replica.getReplicaCount()];
-    Arrays.fill(failbackTimes, NEVER);
-=======
->>>>>>> patch
     this.requiredIndex = replica.log.getLast().index() + 1;
     this.nextRequiredIndex = requiredIndex;
   }
 
-<<<<<<< HEAD
-  void recordReachedCount(int followerIndex, int reachedCount) {
-    reachedCounts[followerIndex] = reachedCount;
-||||||| 8202c94b
-=======
   long getRequiredIndex() {
     return requiredIndex;
->>>>>>> patch
   }
 
   void requestTransfer(int replicaIndex, long now) {
@@ -123,21 +91,13 @@ final class SuccessorPolicy {
       checkFollowers(now);
     }
     boolean leaving = steppingDown || replica.isDraining() || ineligibleCheckCount > 1;
-<<<<<<< HEAD
-    boolean requested = now < requestDeadline && !steppingDown;
-    boolean partitioned = now >= partitionedTime;
-    // A failback to a follower that reaches fewer replicas would be undone.
-    int minReachedCount = requested || leaving ? 0 : ownReachedCount + (partitioned ? 1 : 0);
-||||||| 8202c94b
-    boolean requested = now < requestDeadline && !steppingDown;
-=======
     FollowerProgress successor;
     if (now < requestDeadline && !steppingDown) {
-      successor = findCaughtUpFollower(requestedReplica, now);
+      successor = findSuitableFollower(requestedReplica, now);
     } else if (leaving || now >= partitionedTime) {
       successor = findBestFollower(leaving ? 0 : reachedVoterCount + 1, now);
     } else {
-      successor = failbackReplica < 0 ? null : findCaughtUpFollower(failbackReplica, now);
+      successor = failbackReplica < 0 ? null : findSuitableFollower(failbackReplica, now);
     }
     return successor != null && successor.hasSentAllEntries() ? successor.index : -1;
   }
@@ -147,10 +107,9 @@ final class SuccessorPolicy {
     return now >= urgentTransferTime;
   }
 
-  private @Nullable FollowerProgress findCaughtUpFollower(int replicaIndex, long now) {
+  private @Nullable FollowerProgress findSuitableFollower(int replicaIndex, long now) {
     return followers.stream()
-        .filter(
-            follower -> follower.index == replicaIndex && follower.isCaughtUp(requiredIndex, now))
+        .filter(follower -> follower.index == replicaIndex && isSuitable(follower, 0, now))
         .findFirst()
         .orElse(null);
   }
@@ -160,26 +119,9 @@ final class SuccessorPolicy {
    */
   private @Nullable FollowerProgress findBestFollower(int minCount, long now) {
     FollowerProgress best = null;
->>>>>>> patch
     for (FollowerProgress follower : followers) {
-<<<<<<< HEAD
-      if (isSuitable(follower, minReachedCount, now)
-          && (!requested || follower.index == requestedReplica)) {
-        boolean failback = follower.index < replica.index && now >= failbackTimes[follower.index];
-        return (requested || leaving || partitioned || failback) && follower.hasSentAllEntries()
-            ? follower.index
-            : -1;
-||||||| 8202c94b
-      if (follower.isCaughtUp(requiredIndex, now)
-          && (requested ? follower.index == requestedReplica : follower.isEligible())) {
-        boolean failback = follower.index < replica.index && now >= failbackTimes[follower.index];
-        return (requested || leaving || failback) && follower.hasSentAllEntries()
-            ? follower.index
-            : -1;
-=======
       if (isSuitable(follower, best == null ? minCount : best.getReachedVoterCount() + 1, now)) {
         best = follower;
->>>>>>> patch
       }
     }
     return best;
@@ -194,43 +136,10 @@ final class SuccessorPolicy {
         && follower.getReachedVoterCount() >= minReachedCount;
   }
 
-  private boolean isSuitable(FollowerProgress follower, int minReachedCount, long now) {
-    return follower.isCaughtUp(requiredIndex, now)
-        && follower.isEligible()
-        && reachedCounts[follower.index] >= minReachedCount;
-  }
-
-  /** The routers of a site that this replica does not reach probably cannot reach it either. */
-  private void checkConnectivity(long now) {
-    ownReachedCount = replica.countReachedReplicas();
-    boolean hasBetterFollower =
-        followers.stream().anyMatch(follower -> isSuitable(follower, ownReachedCount + 1, now));
-    partitionedTime =
-        hasBetterFollower && !replica.reachesAllSites()
-            ? Math.min(partitionedTime, now + CONNECTIVITY_DELAY_NANOS)
-            : NEVER;
-  }
-
   private void checkFollowers(long now) {
     nextCheckTime = now + CHECK_INTERVAL_NANOS;
     requiredIndex = nextRequiredIndex;
     nextRequiredIndex = Math.max(requiredIndex, replica.getCommitted().index());
-<<<<<<< HEAD
-    ineligibleCheckCount = replica.isEligible() ? 0 : ineligibleCheckCount + 1;
-    checkConnectivity(now);
-    for (FollowerProgress follower : followers) {
-      failbackTimes[follower.index] =
-          isSuitable(follower, 0, now)
-              ? Math.min(failbackTimes[follower.index], now + failbackDelayNanos)
-              : NEVER;
-||||||| 8202c94b
-    ineligibleCheckCount = replica.isEligible() ? 0 : ineligibleCheckCount + 1;
-    for (FollowerProgress follower : followers) {
-      failbackTimes[follower.index] =
-          follower.isEligible() && follower.isCaughtUp(requiredIndex, now)
-              ? Math.min(failbackTimes[follower.index], now + failbackDelayNanos)
-              : NEVER;
-=======
     ineligibleCheckCount = replica.canLead() ? 0 : ineligibleCheckCount + 1;
     checkConnectivity(now);
     urgentTransferTime =
@@ -240,6 +149,7 @@ final class SuccessorPolicy {
     failbackReplica = chooseFailbackReplica(now);
   }
 
+  /** The routers of a site that this replica does not reach probably cannot reach it either. */
   private void checkConnectivity(long now) {
     reachedVoterCount = replica.countReachedVoters();
     siteLossTime = replica.reachesAllSites() ? NEVER : Math.min(siteLossTime, now);
@@ -248,7 +158,6 @@ final class SuccessorPolicy {
     } else if (partitionedTime == NEVER) {
       boolean isNewLoss = now - siteLossTime < CONNECTIVITY_DELAY_NANOS;
       partitionedTime = now + (isNewLoss ? CONNECTIVITY_DELAY_NANOS : RECONNECTION_DELAY_NANOS);
->>>>>>> patch
     }
   }
 

@@ -1,9 +1,9 @@
 package io.cellgate.replication.log;
 
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.LogEntry;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -55,7 +55,7 @@ final class BackgroundReads {
       if (extents.stream().anyMatch(extent -> files.isDeleted(extent.address()))) {
         return List.of();
       }
-      throw new UncheckedIOException("cannot read the log at " + extents.getFirst(), error);
+      throw LogCorruptedException.translate("cannot read the log at " + extents.getFirst(), error);
     }
   }
 }

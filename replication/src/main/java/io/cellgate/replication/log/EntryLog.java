@@ -62,12 +62,8 @@ public final class EntryLog {
     this.options = options;
     this.stored = stored;
     terms = recovered.terms();
-<<<<<<< HEAD
     termStarts = recovered.termStarts();
-||||||| 8202c94b
-=======
     configurations = recovered.configurations();
->>>>>>> patch
     base = recovered.base();
     durableBase = base;
     last = recovered.last();
@@ -317,15 +313,11 @@ public final class EntryLog {
     }
     tailIndex = Math.min(tailIndex, index + 1);
     terms.tailMap(index, false).clear();
-<<<<<<< HEAD
     termStarts = termStarts.truncateAbove(index);
     if (recordedCommit.index() > index) {
       recordedCommit = EntryId.NONE;
     }
-||||||| 8202c94b
-=======
     configurations.removeFrom(index + 1);
->>>>>>> patch
     unsynced.removeAbove(index);
     truncationCount++;
     if (durable.index() > index) {

@@ -42,14 +42,9 @@ public final class LogStore {
       EntryId base,
       EntryId last,
       NavigableMap<Long, Long> terms,
-<<<<<<< HEAD
       long commitIndex,
-      TermStarts termStarts) {}
-||||||| 8202c94b
-  record Recovered(HardState state, EntryId base, EntryId last, NavigableMap<Long, Long> terms) {}
-=======
+      TermStarts termStarts,
       ConfigurationHistory configurations) {}
->>>>>>> patch
 
   /** A started replica's log, and its batch in the frame that is being written. */
   private static final class Attachment {
@@ -108,28 +103,18 @@ public final class LogStore {
           EntryId.NONE,
           EntryId.NONE,
           new TreeMap<>(Map.of(0L, 0L)),
-<<<<<<< HEAD
           0,
-          TermStarts.NONE);
-||||||| 8202c94b
-          HardState.EMPTY, EntryId.NONE, EntryId.NONE, new TreeMap<>(Map.of(0L, 0L)));
-=======
+          TermStarts.NONE,
           new ConfigurationHistory());
->>>>>>> patch
     }
     return new Recovered(
         durable.getState(),
         durable.getBase(),
         durable.getLast(),
         durable.copyTerms(),
-<<<<<<< HEAD
         durable.getCommitIndex(),
-        durable.getTermStarts());
-||||||| 8202c94b
-        durable.getState(), durable.getBase(), durable.getLast(), durable.copyTerms());
-=======
+        durable.getTermStarts(),
         durable.configurations.copy());
->>>>>>> patch
   }
 
   /** Starts storing the changes of {@code log}, which was created from this store. */
@@ -277,7 +262,7 @@ public final class LogStore {
     try {
       return files.read(findExtents(firstIndex, maxIndex, MAX_READ_BYTES));
     } catch (IOException error) {
-      throw new UncheckedIOException("cannot read log entry " + firstIndex, error);
+      throw LogCorruptedException.translate("cannot read log entry " + firstIndex, error);
     }
   }
 
@@ -310,21 +295,7 @@ public final class LogStore {
       bytes += extent.length();
       nextIndex = extent.lastIndex() + 1;
     }
-<<<<<<< HEAD
-    try {
-      return files.read(extents);
-    } catch (IOException error) {
-      throw LogCorruptedException.translate("cannot read log entry " + firstIndex, error);
-    }
-||||||| 8202c94b
-    try {
-      return files.read(extents);
-    } catch (IOException error) {
-      throw new UncheckedIOException("cannot read log entry " + firstIndex, error);
-    }
-=======
     return extents;
->>>>>>> patch
   }
 
   /** Records that the state machine durably holds everything through {@code storedIndex}. */

@@ -3,16 +3,8 @@ package io.cellgate.replication.peer;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-<<<<<<< HEAD
 import io.cellgate.core.codec.ByteReader;
-import io.cellgate.core.topology.ReplicaSpec;
-import io.cellgate.core.topology.Topology;
-||||||| 8202c94b
-import io.cellgate.core.topology.ReplicaSpec;
-import io.cellgate.core.topology.Topology;
-=======
 import io.cellgate.core.runtime.Cancellable;
->>>>>>> patch
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.consensus.Consensus;
 import io.cellgate.replication.consensus.RaftMessage;
@@ -41,22 +33,17 @@ public final class ClosedPositionExchange {
   /** A replica, and whether it may act at present: a machine that may be reverted must not. */
   public record Member(Consensus consensus, BooleanSupplier isTrusted) {}
 
-  private @Nullable Member[] membersByShard = {};
+  private final @Nullable Member[] membersByShard;
   private final Map<String, Recipient> recipientsByNode = new HashMap<>();
   private long activeUntil = Long.MIN_VALUE;
 
-  /** Makes {@code member} this node's replica of {@code shard}. Null removes it. */
-  public void setReplica(int shard, @Nullable Member member) {
-    if (shard >= membersByShard.length) {
-      @Nullable Member[] grown = new Member[shard + 1];
-      System.arraycopy(membersByShard, 0, grown, 0, membersByShard.length);
-      membersByShard = grown;
-    }
-    membersByShard[shard] = member;
+  public ClosedPositionExchange(int shardCount) {
+    membersByShard = new Member[shardCount];
   }
 
-  private @Nullable Member findMember(int shard) {
-    return shard < membersByShard.length ? membersByShard[shard] : null;
+  /** Makes {@code member} this node's replica of {@code shard}. Null removes it. */
+  public void setReplica(int shard, @Nullable Member member) {
+    membersByShard[shard] = member;
   }
 
   Recipient getRecipient(String nodeId, long now) {
@@ -79,7 +66,7 @@ public final class ClosedPositionExchange {
 
   void receiveBatch(ClosedPositionBatch batch) {
     for (ClosedPositionBatch.Item item : batch.items()) {
-      Member member = findMember(item.shard());
+      Member member = membersByShard[item.shard()];
       if (member != null) {
         member.consensus().onClosedPosition(item.term(), item.closed());
       }
@@ -110,7 +97,7 @@ public final class ClosedPositionExchange {
       }
       List<ClosedPositionBatch.Item> items = new ArrayList<>();
       for (int shard : shards) {
-        Member member = findMember(shard);
+        Member member = membersByShard[shard];
         if (member != null) {
           ClosedPosition closed = member.consensus().createClosedPosition(clockPosition);
           if (closed != null && member.isTrusted().getAsBoolean()) {

@@ -18,13 +18,7 @@ import io.cellgate.transport.Message;
 import io.cellgate.transport.Service;
 import java.util.ArrayList;
 import java.util.List;
-<<<<<<< HEAD
-import java.util.Objects;
 import java.util.function.Function;
-||||||| 8202c94b
-import java.util.Objects;
-=======
->>>>>>> patch
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class PeerLinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLinks.class);
-  private static final int PROTOCOL_VERSION = 5;
+  private static final int PROTOCOL_VERSION = 6;
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(25);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(400);
   private static final long SECONDARY_DIAL_DELAY_NANOS = MILLISECONDS.toNanos(600);
@@ -249,60 +243,32 @@ public final class PeerLinks {
       int version = decodeMessage(message, ByteReader::readVarInt);
       if (!greeted) {
         greeted = true;
-<<<<<<< HEAD
-        establishConnection(requireNonNull(connection), version);
-      } else if (isCurrent() && message.getRemaining() > 0) {
-        long position = decodeMessage(message, ByteReader::readLong);
-        switch (decodeMessage(message, reader -> reader.readEnum(KINDS))) {
-          case CONSENSUS -> {
-            RaftMessage received = readBody(message, RaftMessage::readFrom, position);
-            environment.closedPositions().recordMessage(received, environment.loop().nanoTime());
-            receiver.onMessage(replica, received);
-          }
-          case CLOCK_PROBE ->
-              receiver.onProbe(replica, readBody(message, ClockProbe::readFrom, position));
-          case CLOSED_POSITIONS ->
-              environment
-                  .closedPositions()
-                  .receiveBatch(
-                      readBody(message, environment.closedPositions()::readBatch, position));
-||||||| 8202c94b
-        establishConnection(requireNonNull(connection), version);
-      } else if (isCurrent() && message.getRemaining() > 0) {
-        environment.clock().observe(message.readLong());
-        switch (message.readEnum(KINDS)) {
-          case CONSENSUS -> {
-            RaftMessage received = RaftMessage.readFrom(message);
-            environment.closedPositions().recordMessage(received, environment.loop().nanoTime());
-            receiver.onMessage(replica, received);
-          }
-          case CLOCK_PROBE -> receiver.onProbe(replica, ClockProbe.readFrom(message));
-          case CLOSED_POSITIONS ->
-              environment.closedPositions().receiveBatch(ClosedPositionBatch.readFrom(message));
-=======
         onGreeting(version, message);
-      } else if (peer != null && equals(peer.established) && !message.readBoolean()) {
-        environment.clock().observe(message.readLong());
+      } else if (peer != null
+          && equals(peer.established)
+          && !decodeMessage(message, ByteReader::readBoolean)) {
         deliverMessage(peer.index, message);
       }
     }
 
     private void deliverMessage(int sender, ByteReader message) {
-      switch (message.readEnum(KINDS)) {
+      ClosedPositionExchange closedPositions = environment.closedPositions();
+      long position = decodeMessage(message, ByteReader::readLong);
+      switch (decodeMessage(message, reader -> reader.readEnum(KINDS))) {
         case CONSENSUS -> {
-          RaftMessage received = RaftMessage.readFrom(message);
-          environment.closedPositions().recordMessage(received, environment.loop().nanoTime());
+          RaftMessage received = readBody(message, RaftMessage::readFrom, position);
+          closedPositions.recordMessage(received, environment.loop().nanoTime());
           receiver.onMessage(sender, received);
->>>>>>> patch
         }
-        case CLOCK_PROBE -> receiver.onProbe(sender, ClockProbe.readFrom(message));
-        case HEALTH_REPORT -> receiver.onHealthReport(sender, HealthReport.readFrom(message));
+        case CLOCK_PROBE ->
+            receiver.onProbe(sender, readBody(message, ClockProbe::readFrom, position));
+        case HEALTH_REPORT ->
+            receiver.onHealthReport(sender, readBody(message, HealthReport::readFrom, position));
         case CLOSED_POSITIONS ->
-            environment.closedPositions().receiveBatch(ClosedPositionBatch.readFrom(message));
+            closedPositions.receiveBatch(readBody(message, closedPositions::readBatch, position));
       }
     }
 
-<<<<<<< HEAD
     /** Observes the sender's {@code position} only if its message is well-formed. */
     private <T> T readBody(ByteReader message, Function<ByteReader, T> decoder, long position) {
       T body = decodeMessage(message, decoder);
@@ -310,29 +276,14 @@ public final class PeerLinks {
       return body;
     }
 
-    private void establishConnection(Connection greeting, int version) {
-      if (stopped) {
-        greeting.close();
-        return;
-      }
-      if (replica < 0 || version != PROTOCOL_VERSION) {
-||||||| 8202c94b
-    private void establishConnection(Connection greeting, int version) {
-      if (stopped) {
-        greeting.close();
-        return;
-      }
-      if (replica < 0 || version != PROTOCOL_VERSION) {
-=======
     private void onGreeting(int version, ByteReader message) {
       ReplicaSpec sender =
-          version == PROTOCOL_VERSION && message.readBoolean()
-              ? ReplicaSpec.readFrom(message)
+          version == PROTOCOL_VERSION && decodeMessage(message, ByteReader::readBoolean)
+              ? decodeMessage(message, ReplicaSpec::readFrom)
               : null;
       if (sender == null
           || sender.shard() != environment.spec().shard()
           || !sender.id().equals(getConnection().getPeerId())) {
->>>>>>> patch
         LOGGER.warn(
             "Refusing {} with replication protocol {}: expected a replica of shard {} with protocol {}",
             getConnection().getPeerId(),

@@ -67,22 +67,14 @@ public final class SnapshotReceiver {
             decodeMessage(message, ByteReader::readVarLong),
             decodeMessage(message, EntryId::readFrom));
       } else if (chunks.size() < SnapshotSender.MAX_UNACKNOWLEDGED_CHUNKS) {
-<<<<<<< HEAD
-        chunks.addLast(decodeMessage(message, ByteReader::readBytes));
-        startNextOperation();
-||||||| 8202c94b
-        chunks.addLast(message.readBytes());
-        startNextOperation();
-=======
         addPart(message);
->>>>>>> patch
       } else {
         closeTransfer();
       }
     }
 
     private void addPart(ByteReader part) {
-      int chunkBytes = part.readVarInt();
+      int chunkBytes = decodeMessage(part, ByteReader::readVarInt);
       partialChunk.writeBytes(part.readRaw(part.getRemaining()));
       if (partialChunk.size() >= chunkBytes) {
         chunks.addLast(partialChunk.toByteArray());

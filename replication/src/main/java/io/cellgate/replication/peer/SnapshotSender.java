@@ -18,7 +18,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Streams the state machine's image to one follower, at a limited rate. It sends an offer (term and
@@ -52,9 +51,6 @@ public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
   /** The size of each message that has no acknowledgement, beginning with the offer. */
   private final Deque<Integer> unacknowledgedSizes = new ArrayDeque<>(List.of(0));
 
-  /** All transfers to a node share one connection, which closes if too much is queued. */
-  private byte @Nullable [] unsentChunk;
-
   private boolean throttled = true;
   private boolean reading;
   private boolean sending;
@@ -85,13 +81,9 @@ public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
       return;
     }
     timer.cancel();
-    if (unsentChunk != null && connection.isWritable()) {
-      sendChunk(unsentChunk);
-      unsentChunk = null;
-    }
     if (sentEnd || isWindowFull()) {
       timer = loop.schedule(PROGRESS_TIMEOUT_NANOS, this::cancel);
-    } else if (unsentChunk == null && (!throttled || limiter.hasCapacity(loop.nanoTime()))) {
+    } else if (!throttled || limiter.hasCapacity(loop.nanoTime())) {
       reading = true;
       source.readChunk(this::onChunk);
     } else {
@@ -112,22 +104,15 @@ public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
       sending = true;
       sendParts(chunk, 0);
     }
-<<<<<<< HEAD
-    unsentChunk = chunk;
-||||||| 8202c94b
-    connection.send(writer -> writer.writeBytes(chunk));
-    limiter.consume(chunk.length);
-    sentBytes.add(chunk.length);
-    unacknowledgedCount++;
-    sentEnd = chunk.length == 0;
-=======
   }
 
   private void sendParts(byte[] chunk, int firstOffset) {
     int nextOffset = firstOffset;
     do {
       int offset = nextOffset;
-      long waitNanos = pacer.getWaitNanos(loop.nanoTime());
+      // All transfers to a node share one connection, which closes if too much is queued.
+      long waitNanos =
+          connection.isWritable() ? pacer.getWaitNanos(loop.nanoTime()) : THROTTLE_DELAY_NANOS;
       if (waitNanos > 0) {
         timer = loop.schedule(waitNanos, () -> sendParts(chunk, offset));
         return;
@@ -138,20 +123,11 @@ public final class SnapshotSender implements ConsensusHost.SnapshotTransfer {
       nextOffset += length;
     } while (nextOffset < chunk.length);
     sending = false;
-    limiter.consume(chunk.length);
-    sentBytes.add(chunk.length);
-    unacknowledgedCount++;
-    sentEnd = chunk.length == 0;
->>>>>>> patch
-    sendNextChunk();
-  }
-
-  private void sendChunk(byte[] chunk) {
-    connection.send(writer -> writer.writeBytes(chunk));
     limiter.consume(throttled ? chunk.length : 0);
     sentBytes.add(chunk.length);
     unacknowledgedSizes.addLast(chunk.length);
     sentEnd = chunk.length == 0;
+    sendNextChunk();
   }
 
   @Override

@@ -192,20 +192,12 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
 
       @Override
       public void readChunk(Consumer<byte[]> callback) {
-<<<<<<< HEAD
-        byte[] next = readCount++ < SNAPSHOT_CHUNK_COUNT ? chunk : new byte[0];
+        byte[] next = readCount++ < replica.shard.snapshotChunkCount ? chunk : new byte[0];
         if (chunkDelayNanos == 0) {
           process.executeBlocking(() -> next, callback);
         } else {
           process.schedule(chunkDelayNanos, () -> callback.accept(next));
         }
-||||||| 8202c94b
-        byte[] next = readCount++ < SNAPSHOT_CHUNK_COUNT ? chunk : new byte[0];
-        process.executeBlocking(() -> next, callback);
-=======
-        byte[] next = readCount++ < replica.shard.snapshotChunkCount ? chunk : new byte[0];
-        process.executeBlocking(() -> next, callback);
->>>>>>> patch
       }
 
       @Override

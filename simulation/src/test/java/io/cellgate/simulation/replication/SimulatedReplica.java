@@ -113,8 +113,9 @@ final class SimulatedReplica {
     replication = null;
     endpoint = null;
     try {
-<<<<<<< HEAD
-      NodeReplication replication = NodeReplication.open(environment, shard.options, createCluster);
+      replication =
+          NodeReplication.openWithShards(
+              environment, shard.options, createCluster, spec == null ? List.of() : List.of(0));
       replication.setConflictHandler((_, found) -> {
         conflict = found;
         if (found.isLossAccepted()) {
@@ -126,16 +127,7 @@ final class SimulatedReplica {
           kill();
         }
       });
-      log = stateMachine.start(replication.createLogFactory(spec, network));
-||||||| 8202c94b
-      NodeReplication replication = NodeReplication.open(environment, shard.options, createCluster);
-      log = stateMachine.start(replication.createLogFactory(spec, network));
-=======
-      replication =
-          NodeReplication.openWithShards(
-              environment, shard.options, createCluster, spec == null ? List.of() : List.of(0));
       followPlacement();
->>>>>>> patch
     } catch (LogCorruptedException exception) {
       handleException(process, exception);
     }

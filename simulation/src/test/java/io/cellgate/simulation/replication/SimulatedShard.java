@@ -48,17 +48,13 @@ final class SimulatedShard {
   /** Every entry that {@link #write} has appended. */
   final List<EntryId> writes = new ArrayList<>();
 
-<<<<<<< HEAD
   /** How far a test has raised the position clocks. */
   long positionJumpNanos;
 
-||||||| 8202c94b
-=======
   final List<List<ReplicaSpec>> committedVoters = new ArrayList<>();
 
   int snapshotChunkCount = 20;
   int snapshotChunkBytes = 1000;
->>>>>>> patch
   boolean corruptionExpected;
   boolean conflictExpected;
   private boolean writing;

@@ -183,10 +183,10 @@ class NettyNetworkTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void refusesReplicaThatHasAnotherHostForTheSameGeneration(int generation) throws Exception {
-    peers.put("copy", new Peer("copy", "a", "127.0.0.1", 0, Set.of(7), 0));
-    peers.put("replaced", new Peer("replaced", "a", "127.0.0.7", 0, Set.of(7), generation));
+    peers.put("copy", new Peer("copy", "a", "127.0.0.1", 0, true, 0));
+    peers.put("replaced", new Peer("replaced", "a", "127.0.0.7", 0, true, generation));
     Map<String, Peer> otherPeers = Map.copyOf(peers);
-    peers.put("replaced", new Peer("replaced", "a", "127.0.0.8", 0, Set.of(7), generation));
+    peers.put("replaced", new Peer("replaced", "a", "127.0.0.8", 0, true, generation));
     assertRefused(
         new NettyNetwork(loop, new Credentials(1, "copy", otherPeers, SECRET, null, links)),
         "disagree on a replaced node");

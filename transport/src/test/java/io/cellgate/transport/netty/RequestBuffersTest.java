@@ -47,8 +47,8 @@ class RequestBuffersTest {
   @BeforeEach
   void startNode() throws IOException {
     startNode("node", "a");
-    peers.put("local", new Peer("local", "a", "127.0.0.1", 0, Set.of(), 0));
-    peers.put("remote", new Peer("remote", "b", "127.0.0.1", 0, Set.of(), 0));
+    peers.put("local", new Peer("local", "a", "127.0.0.1", 0, false, 0));
+    peers.put("remote", new Peer("remote", "b", "127.0.0.1", 0, false, 0));
   }
 
   private void startNode(String id, String site) throws IOException {
@@ -61,7 +61,7 @@ class RequestBuffersTest {
           return createHandler(requestSizes);
         });
     int port = node.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    peers.put(id, new Peer(id, site, "127.0.0.1", port, Set.of(), 0));
+    peers.put(id, new Peer(id, site, "127.0.0.1", port, false, 0));
   }
 
   @AfterEach
