@@ -1,6 +1,5 @@
 package io.cellgate.export;
 
-import io.cellgate.export.cut.NamedCutIds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.DatabaseException;
@@ -8,6 +7,7 @@ import io.cellgate.core.position.PositionToken;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.export.cut.CutLostException;
 import io.cellgate.export.cut.DurableCut;
+import io.cellgate.export.cut.NamedCutIds;
 import io.cellgate.export.cut.NodeClient;
 import io.cellgate.export.cut.RecoveryCheck;
 import io.cellgate.export.cut.ShardReader;

@@ -1,5 +1,7 @@
 package io.cellgate.cli.export;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.CommandResult;
@@ -70,6 +72,30 @@ class ExportRecoveryIT {
     for (Path output : List.of(laterVersion1, directory.resolve("new"))) {
       runExport(output, "--resume").requireSuccess();
       assertThat(output.resolve("manifest.json")).exists();
+    }
+  }
+
+  @Test
+  void recoveryOfAFinishedShardFailsExportsOfNamedCuts() throws Exception {
+    startCluster(2);
+    cluster.runCommand("cuts", "create", "first").requireSuccess();
+    try (Connection connection = cluster.connect("a")) {
+      Queries.execute(connection, "UPDATE t SET note = REPEAT('y', 200)");
+    }
+    cluster.runCommand("cuts", "create", "second").requireSuccess();
+    Map<String, Path> outputsByOptions = new LinkedHashMap<>();
+    for (String options : List.of("--cut second", "--cut second --since first")) {
+      Path output =
+          createUnfinishedExport("export" + outputsByOptions.size(), " --worker-count 2 " + options);
+      runExport(output, "--worker-count 2 --worker-index 1 " + options).requireSuccess();
+      outputsByOptions.put(options, output);
+    }
+    recoverFromEmptyDisks(1, listReplicaIds(1));
+
+    for (Map.Entry<String, Path> export : outputsByOptions.entrySet()) {
+      assertThat(runExport(export.getValue(), "--resume " + export.getKey()).requireFailure())
+          .contains("shard 1 had a forced recovery");
+      assertThat(export.getValue().resolve("manifest.json")).doesNotExist();
     }
   }
 

@@ -19,6 +19,27 @@ class ExportStartTimeIT {
   @TempDir Path directory;
 
   @Test
+  void startTimeOfNamedCutPrecedesTheWritesThatItLacks() throws Exception {
+    TestCluster cluster = TestCluster.getShared();
+    String name = cluster.createDatabase();
+    try (Connection connection = cluster.connect("a", name)) {
+      Instant creationTime = Instant.now();
+      execute(connection, "CREATE TABLE events (id INT PRIMARY KEY)");
+      cluster.runCommand("cuts", "create", name).requireSuccess();
+      execute(connection, "INSERT INTO events VALUES (1)");
+      Instant acknowledgementTime = Instant.now();
+      cluster
+          .runCommand("export", "--database", name, "--cut", name, "--output", directory.toString())
+          .requireSuccess();
+      cluster.runCommand("cuts", "release", name).requireSuccess();
+      try (ExportFiles files = new ExportFiles(directory)) {
+        assertThat(Instant.parse(files.getManifest().startTime()))
+            .isBetween(creationTime, acknowledgementTime);
+      }
+    }
+  }
+
+  @Test
   void exportHasEveryRowThatWasAcknowledgedBeforeItsStartTime() throws Exception {
     try (TestCluster cluster = TestCluster.start(1);
         Connection connection = cluster.connect("a")) {

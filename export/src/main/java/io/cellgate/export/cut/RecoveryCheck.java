@@ -5,6 +5,8 @@ import io.cellgate.export.ExportException;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,24 +49,47 @@ public final class RecoveryCheck {
                 .formatted(unconfirmedShards, timeout.toSeconds()));
       }
       Thread.sleep(RETRY_DELAY);
+      // Replicas that moves have replaced can still answer.
+      client.refreshTopology();
     }
   }
 
   private boolean confirmShard(int shard, Map<ReplicaSpec, Reply.SnapshotList> listsByReplica) {
-    List<ReplicaSpec> replicas = client.getTopology().getReplicas(shard);
-    List<Reply.SnapshotList> lists =
-        replicas.stream().map(listsByReplica::get).filter(Objects::nonNull).toList();
+    Map<String, Reply.SnapshotList> listsById = new HashMap<>();
+    listsByReplica.forEach((replica, list) -> {
+      if (replica.shard() == shard) {
+        listsById.put(replica.id(), list);
+      }
+    });
+    List<Reply.SnapshotList> lists = List.copyOf(listsById.values());
     long cutEpoch = getCutEpoch(shard, lists);
-    // A recovery is in the logs of a majority, of which only the unverified can have lost it.
-    boolean hasQuorum =
-        lists.size() == replicas.size()
-            || lists.stream().filter(Reply.SnapshotList::verified).count() > replicas.size() / 2;
+    boolean hasQuorum = hasQuorum(listsById);
     if (hasQuorum && lists.stream().anyMatch(list -> list.recoveryEpoch() > cutEpoch)) {
       throw new CutLostException(
           "shard %s had a forced recovery, which may have discarded writes of this export's cut."
               .formatted(shard));
     }
     return hasQuorum;
+  }
+
+  /** Returns whether the answers include a quorum of the newest configuration among them. */
+  static boolean hasQuorum(Map<String, Reply.SnapshotList> listsById) {
+    return listsById.values().stream()
+        .max(
+            Comparator.comparingLong(Reply.SnapshotList::recoveryEpoch)
+                .thenComparingLong(list -> list.voters().configurationVersion()))
+        .filter(newest ->
+            newest.voters().halves().stream().allMatch(half -> hasQuorum(half, listsById)))
+        .isPresent();
+  }
+
+  /** A recovery is in the logs of a majority, of which only the unverified can have lost it. */
+  private static boolean hasQuorum(
+      List<ReplicaSpec> voters, Map<String, Reply.SnapshotList> listsById) {
+    List<Reply.SnapshotList> lists =
+        voters.stream().map(voter -> listsById.get(voter.id())).filter(Objects::nonNull).toList();
+    return lists.size() == voters.size()
+        || lists.stream().filter(Reply.SnapshotList::verified).count() > voters.size() / 2;
   }
 
   /** A job of version 1 has no epoch, so the holders supply it. 0 is the lower bound. */

@@ -1,6 +1,5 @@
 package io.cellgate.export.cut;
 
-import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -16,6 +15,7 @@ import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -101,6 +101,8 @@ public final class SnapshotRetainer {
   }
 
   private DurableCut attemptRetention(Supplier<Request.ReadOptions> chooseCut, boolean isExact) {
+    // The replies raise the position of the client to that of the cluster at this time, or later.
+    Instant requestTime = Instant.now();
     Map<ReplicaSpec, Reply.SnapshotList> roles = client.listRetainedSnapshots();
     boolean isNamed = kind == SnapshotKind.NAMED;
     if (isNamed && new CutDirectory(roles.values()).findCut(owner).isPresent()) {
@@ -115,7 +117,8 @@ public final class SnapshotRetainer {
     Request.ReadOptions options = chooseCut.get();
     long snapshotId =
         isNamed
-            ? NamedCutIds.createId(owner, computeCutTime(options, isExact), roles.values())
+            ? NamedCutIds.createId(
+                owner, computeCutTime(options, isExact, requestTime), roles.values())
             : new SecureRandom().nextLong();
     Map<ReplicaSpec, Reply> replies =
         client.callAll(
@@ -142,12 +145,11 @@ public final class SnapshotRetainer {
   }
 
   /** Returns a time before which the cut of {@code options} lacks no acknowledged write. */
-  private Instant computeCutTime(Request.ReadOptions options, boolean isExact) {
-    return Instant.now()
-        .minusNanos(
-            isExact
-                ? Math.max(0, client.getPosition() - options.position())
-                : options.maxStalenessNanos());
+  private Instant computeCutTime(
+      Request.ReadOptions options, boolean isExact, Instant requestTime) {
+    return isExact
+        ? requestTime.minusNanos(Math.max(0, client.getPosition() - options.position()))
+        : Instant.now().minusNanos(options.maxStalenessNanos());
   }
 
   private static long findNewestNamedCutId(Reply.@Nullable SnapshotList list) {

@@ -15,6 +15,7 @@ import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.node.service.RowLoader;
 import io.cellgate.node.state.Suspension;
 import io.cellgate.replication.RecoveryEpoch;
+import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
@@ -25,6 +26,7 @@ import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
+import io.cellgate.transport.protocol.VoterSets;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
@@ -125,7 +127,17 @@ public final class SnapshotReads {
         context.log().isVerified(),
         RecoveryEpoch.fromTerm(context.log().getLastAppended().term()),
         getStatuses(),
-        cuts.getEndedCuts());
+        cuts.getEndedCuts(),
+        getVoterSets());
+  }
+
+  private VoterSets getVoterSets() {
+    ShardConfiguration configuration = context.log().getConfiguration();
+    return new VoterSets(
+        configuration.version(),
+        configuration.isJoint()
+            ? List.of(configuration.voters(), configuration.getTargetVoters())
+            : List.of(configuration.voters()));
   }
 
   /**

@@ -38,7 +38,8 @@ public sealed interface Reply extends Message {
               reader.readBoolean(),
               reader.readVarLong(),
               reader.readList(RetainedSnapshotStatus::readFrom),
-              reader.readList(EndedCut::readFrom));
+              reader.readList(EndedCut::readFrom),
+              VoterSets.readFrom(reader));
       default -> throw new IllegalArgumentException("unknown reply tag " + tag);
     };
   }
@@ -223,7 +224,8 @@ public sealed interface Reply extends Message {
       boolean verified,
       long recoveryEpoch,
       List<RetainedSnapshotStatus> cuts,
-      List<EndedCut> endedCuts)
+      List<EndedCut> endedCuts,
+      VoterSets voters)
       implements Reply {
     static final int TAG = 21;
 
@@ -233,6 +235,7 @@ public sealed interface Reply extends Message {
       writer.writeBoolean(verified).writeVarLong(recoveryEpoch);
       writer.writeList(cuts, RetainedSnapshotStatus::writeTo);
       writer.writeList(endedCuts, EndedCut::writeTo);
+      voters.writeTo(writer);
     }
   }
 
