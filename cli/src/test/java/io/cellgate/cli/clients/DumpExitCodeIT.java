@@ -34,19 +34,6 @@ class DumpExitCodeIT {
     assertThat(result.errors()).contains("1142");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "N11: mysqldump exits with 0 when it finds that the server has no GTIDs",
-      withExceptions = MissingTableException.class)
-  void dumpWithGtidsFailsOrHasTables() throws Exception {
-    ExternalProgram.Result result =
-        runDump(ExternalProgram.MYSQL_DUMP_84, "root", "--set-gtid-purged=ON");
-    if (result.exitCode() == 0 && !new String(result.output(), UTF_8).contains("`orders`")) {
-      assertThat(result.errors()).contains("Server has GTIDs disabled");
-      throw new MissingTableException();
-    }
-  }
-
   private ExternalProgram.Result runDump(ExternalProgram program, String user, String option)
       throws Exception {
     return program.tryRun(
@@ -64,9 +51,5 @@ class DumpExitCodeIT {
     try (Connection connection = cluster.connect("a", database)) {
       Queries.execute(connection, statement);
     }
-  }
-
-  private static final class MissingTableException extends Exception {
-    private static final long serialVersionUID = 1L;
   }
 }

@@ -7,7 +7,6 @@ import static io.cellgate.router.session.Sql.queryRows;
 import static io.cellgate.router.session.Sql.readRows;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mysql.cj.jdbc.JdbcConnection;
 import io.cellgate.core.error.ClusterError;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * With useLocalTransactionState, an error after rows makes Connector/J skip COMMIT and ROLLBACK.
@@ -138,29 +136,6 @@ class StoredResultTest extends SessionFixture {
     assertThat(budget.getUsedBytes()).isGreaterThan(usedBytes);
     client.abort(Runnable::run);
     TestServer.waitUntil(() -> budget.getUsedBytes() <= usedBytes);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "F59: Connector/J discards the loss of the connection, and sends no COMMIT",
-      withExceptions = AssertionError.class)
-  void commitFailsAfterDisconnectInClosedStream() throws SQLException {
-    Connection client = connectAndWrite("");
-    String kill = "KILL " + queryRow(client, "SELECT CONNECTION_ID()");
-    Statement statement = openStream(client, OFFERS).getStatement();
-    execute(connection, kill);
-    statement.close();
-    assertThatThrownBy(client::commit).isInstanceOf(SQLException.class);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "F59: Connector/J sends no ROLLBACK after an error in a command's later statement",
-      withExceptions = AssertionError.class)
-  void retryWritesOnceAfterErrorInSecondStatement() throws SQLException {
-    Connection client = connectAndWrite("allowMultiQueries=true");
-    assertFails(client, INCREMENT + "; INSERT INTO stock VALUES (1, 0)", 1062);
-    assertRetryWritesOnce(client);
   }
 
   private Connection connectAndWrite(String options) throws SQLException {

@@ -1,0 +1,117 @@
+package io.cellgate.cli.clients;
+
+import org.junit.jupiter.params.Parameter;
+import io.cellgate.cli.sessions.ComparedServer;
+import static io.cellgate.cli.harness.Queries.execute;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.IntStream;
+import io.cellgate.cli.harness.Queries;
+import org.junit.jupiter.params.ParameterizedClass;
+import java.util.stream.Collectors;
+import com.mysql.cj.jdbc.JdbcConnection;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Connection;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.sql.ResultSet;
+/** These client options lose data in the same way against cellgate and against MySQL 8.4. */
+@ParameterizedClass
+@EnumSource(ComparedServer.class)
+class ClientDefectIT {
+  private static final String INCREMENT = "UPDATE stock SET quantity = quantity + 1 WHERE id = 1";
+
+  @Parameter ComparedServer server;
+  @AutoClose Connection administrator;
+  private String database;
+
+  @BeforeEach
+  void createTable() throws Exception {
+    database = server.createDatabase();
+    administrator = server.connect(database, "");
+    execute(
+        administrator,
+        "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)",
+        "INSERT INTO stock VALUES (1, 0)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ON", "COMMENTED", "AUTO"})
+  void dumpThatRequiresGtidsExitsWithZeroAndHasNoTable(String mode) throws Exception {
+    ExternalProgram.Result result =
+        ExternalProgram.MYSQL_DUMP_84.tryRun(
+            List.of(
+                "--no-defaults",
+                "-h127.0.0.1",
+                "-P" + server.getPort(),
+                "-uroot",
+                "--password=" + server.getPassword(),
+                "--set-gtid-purged=" + mode,
+                database),
+            new byte[0]);
+    boolean isDefault = mode.equals("AUTO");
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+    assertThat(new String(result.output(), UTF_8).contains("`stock`")).isEqualTo(isDefault);
+    assertThat(result.errors().contains("Server has GTIDs disabled")).isEqualTo(!isDefault);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void localTransactionStateHidesDisconnectInClosedStream(boolean usesLocalState) throws Exception {
+    execute(
+        administrator,
+        IntStream.rangeClosed(2, 2000)
+            .mapToObj(id -> "(" + id + ", 0)")
+            .collect(Collectors.joining(", ", "INSERT INTO stock VALUES ", "")));
+    Connection client = connectAndWrite(usesLocalState);
+    try {
+      long connectionId = client.unwrap(JdbcConnection.class).getId();
+      try (Statement statement = client.createStatement()) {
+        statement.setFetchSize(Integer.MIN_VALUE);
+        // The result exceeds the socket buffers.
+        assertThat(statement.executeQuery("SELECT REPEAT('x', 30000) FROM stock").next()).isTrue();
+        execute(administrator, "KILL " + connectionId);
+      }
+      assertThat(catchThrowable(client::commit) == null).isEqualTo(usesLocalState);
+    } finally {
+      client.abort(Runnable::run);
+    }
+    assertQuantity(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void localTransactionStateSkipsRollbackAfterErrorInSecondStatement(boolean usesLocalState)
+      throws Exception {
+    try (Connection client = connectAndWrite(usesLocalState)) {
+      assertThat(Queries.executeForCode(client, INCREMENT + "; INSERT INTO stock VALUES (1, 0)"))
+          .isEqualTo(1062);
+      client.rollback();
+      execute(client, INCREMENT);
+      client.commit();
+    }
+    assertQuantity(usesLocalState ? 3 : 1);
+  }
+
+  private Connection connectAndWrite(boolean usesLocalState) throws Exception {
+    Connection client =
+        server.connect(database, "allowMultiQueries=true&useLocalTransactionState=" + usesLocalState);
+    client.setAutoCommit(false);
+    execute(client, INCREMENT);
+    return client;
+  }
+
+  private void assertQuantity(int expected) throws SQLException {
+    try (Statement statement = administrator.createStatement();
+        ResultSet row = statement.executeQuery("SELECT quantity FROM stock WHERE id = 1 FOR UPDATE")) {
+      assertThat(row.next()).isTrue();
+      assertThat(row.getInt(1)).isEqualTo(expected);
+    }
+  }
+}
