@@ -53,13 +53,25 @@ public final class AccessControl {
   /** Returns false for DDL too, which reads the newest accounts itself. */
   static boolean usesCachedAccounts(Statement statement, SessionState state) {
     return !(statement instanceof DdlStatement)
-        && getRequiredLevel(statement, state.getUser()) != null;
+        && (getRequiredLevel(statement, state.getUser()) != null
+            || needsCurrentAccounts(statement, state));
+  }
+
+  /** Returns whether {@code statement} locks a table, or may start a long snapshot. */
+  private static boolean needsCurrentAccounts(Statement statement, SessionState state) {
+    return switch (statement) {
+      case SessionStatement.LockTables lock -> lock.write();
+      case SessionStatement.Begin begin ->
+          begin.consistentSnapshot() || state.getSettings().retainsSnapshot;
+      case Select select -> state.transaction.needsLongSnapshot() && select.hasTables();
+      default -> false;
+    };
   }
 
   /** The accounts must be as current as the rows, and no more, or a failover would delay reads. */
   static Staleness getAccountStaleness(Statement statement, SessionState state) {
     TransactionState transaction = state.transaction;
-    if (statement instanceof SessionStatement.Begin begin && begin.consistentSnapshot()) {
+    if (needsCurrentAccounts(statement, state)) {
       return Staleness.CURRENT;
     }
     if (transaction.hasFixedCut()) {

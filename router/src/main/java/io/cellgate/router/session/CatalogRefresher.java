@@ -7,15 +7,17 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
 import io.cellgate.sql.catalog.BuildMonitor;
-import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.sql.catalog.DdlExecutor;
-@Aimport java.util.concurrent.atomic.AtomicBoolean;
+import io.cellgate.sql.catalog.UniqueIndexRebuilder;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a router's catalog recent, resumes abandoned index builds, and repairs it after data loss. */
+/**
+ * Keeps a router's catalog recent, resumes abandoned index builds, and repairs it after data loss.
+ */
 final class CatalogRefresher {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogRefresher.class);
 

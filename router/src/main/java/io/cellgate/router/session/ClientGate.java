@@ -124,7 +124,7 @@ public final class ClientGate {
         isStopping && System.nanoTime() - stopStartNanoTime >= STATEMENT_GRACE_NANOS;
     // A pool replaces a connection whose ping fails, and the application sees nothing.
     boolean isMovable =
-        (isPing ? isNoticeOver() : isOverdue)
+        (isPing ? isNoticeOver() && !holdsLocks(state) : isOverdue)
             && !state.transaction.isOpen()
             && (isStopping || !state.hasAccess(AccessLevel.ADMIN));
     if (!isMovable && !(isUnavailable && isEvictable(state))) {
@@ -204,7 +204,13 @@ public final class ClientGate {
         .sum();
   }
 
+  private static boolean holdsLocks(SessionState state) {
+    return !state.namedLocks.isEmpty() || !state.tableLocks.isEmpty();
+  }
+
   private static boolean isActive(SessionState state) {
-    return state.transaction.isOpen() || !state.connection.isIdleFor(IDLE_TIME);
+    return state.transaction.isOpen()
+        || holdsLocks(state)
+        || !state.connection.isIdleFor(IDLE_TIME);
   }
 }

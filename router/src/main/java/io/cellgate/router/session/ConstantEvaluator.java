@@ -71,7 +71,8 @@ public final class ConstantEvaluator implements Scope {
       List<Setting> settings, @Nullable Object[] parameters, SessionState state) {
     ParameterSignature.Binding binding =
         deriveSignature(settings, parameters.length, state).bindValues(parameters);
-    return new ConstantEvaluator(state, null, binding.expressions()::get, binding.values(), state::bindVariable);
+    return new ConstantEvaluator(
+        state, null, binding.expressions()::get, binding.values(), state::bindVariable);
   }
 
   /** A parameter outside the values of {@code settings} is a string. */
@@ -80,7 +81,13 @@ public final class ConstantEvaluator implements Scope {
     ParameterInference inference = new ParameterInference(parameterCount);
     if (parameterCount > 0) {
       Binder binder =
-          new Binder(new ConstantEvaluator(state, inference, inference::getSlot, new Object[0], _ -> new Constant(null, SqlType.BIGINT)));
+          new Binder(
+              new ConstantEvaluator(
+                  state,
+                  inference,
+                  inference::getSlot,
+                  new Object[0],
+                  _ -> new Constant(null, SqlType.BIGINT)));
       settings.stream()
           .flatMap(ConstantEvaluator::getValues)
           .filter(value -> !(value instanceof Expression.Default))

@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.TableName;
@@ -46,7 +48,14 @@ final class HeldTableLocks {
           }
           callback.onSuccess(position);
         };
-    changeLocks(qualifiedNames, false, Callback.of(onLocked, callback::onFailure));
+    Consumer<DatabaseException> onFailure =
+        error -> {
+          if (error.hasCode(ClusterError.OUTCOME_UNKNOWN)) {
+            changeLocks(List.of(), false, Callback.of(_ -> {}, _ -> {}));
+          }
+          callback.onFailure(error);
+        };
+    changeLocks(qualifiedNames, false, Callback.of(onLocked, onFailure));
   }
 
   boolean isRenewalDue() {

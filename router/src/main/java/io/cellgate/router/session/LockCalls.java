@@ -6,21 +6,18 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.sql.SqlError;
-import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.LockFunction;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
-import io.cellgate.sql.catalog.NamedLockStore;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TextFormat;
-import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -81,7 +78,8 @@ final class LockCalls {
   private boolean hasZeroLimit(Statement statement) {
     Expression limit = statement instanceof Select select ? select.limit() : null;
     return limit != null
-        && evaluate(limit, new ArrayList<>()) instanceof Number rowCount
+        && state.evaluateInAdvance(() -> evaluate(limit, new ArrayList<>()))
+            instanceof Number rowCount
         && rowCount.doubleValue() == 0;
   }
 
@@ -126,9 +124,7 @@ final class LockCalls {
   void runCalls(Runnable next) {
     List<Expression> sites = new ArrayList<>();
     try {
-      ValueBudget.runLimited(() ->
-          new Warnings()
-              .runCollecting(() -> expressions.forEach(expression -> evaluate(expression, sites))));
+      expressions.forEach(expression -> state.evaluateInAdvance(() -> evaluate(expression, sites)));
     } catch (PendingCallException pending) {
       runCall(
           pending.call,
@@ -201,7 +197,7 @@ final class LockCalls {
           locks.findHolder(
               evaluateName(call),
               Callback.of(
-                  holder -> callback.onSuccess(holder.map(NamedLockStore.Holder::connectionId)),
+                  holder -> callback.onSuccess(holder.map(held -> held.owner().connectionId())),
                   callback::onFailure));
     }
   }
@@ -236,8 +232,7 @@ final class LockCalls {
         index == 0
             ? argument
             : new Expression.Binary(Expression.BinaryOperator.ADD, argument, Literal.ofLong(0));
-    return new Warnings()
-        .<@Nullable Object>callCollecting(() -> evaluate(converted, new ArrayList<>()));
+    return state.evaluateInAdvance(() -> evaluate(converted, new ArrayList<>()));
   }
 
   private static boolean hasCall(Expression node) {

@@ -1,22 +1,28 @@
 package io.cellgate.router.session;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.cellgate.core.error.ClusterError;
-import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.shard.ShardSession;
+import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.catalog.ClusterTime;
 import io.cellgate.sql.catalog.NamedLockStore;
 import io.cellgate.sql.catalog.NamedLockStore.Change;
 import io.cellgate.sql.catalog.NamedLockStore.Holder;
+import io.cellgate.sql.catalog.NamedLockStore.Owner;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The locks that one connection holds through GET_LOCK. If it cannot renew one, it closes the
@@ -24,33 +30,35 @@ import java.util.function.LongConsumer;
  */
 final class NamedLocks {
   private static final int MAX_LOCK_COUNT = 1024;
-  private static final long RENEWAL_INTERVAL_NANOS = NamedLockStore.LEASE.toNanos() / 10;
+  static final long RENEWAL_INTERVAL_NANOS = NamedLockStore.LEASE.toNanos() / 10;
 
   /** The rest of the lease is for differences between clocks, and for a commit in flight. */
   private static final long VALIDITY_NANOS = NamedLockStore.LEASE.toNanos() * 2 / 3;
 
-  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-  private static final Callback<Optional<Holder>> IGNORE = Callback.of(_ -> {}, _ -> {});
-
   private final SessionState state;
+  private final long sessionId;
   private final Map<String, HeldLock> locks = new HashMap<>(0);
   private Cancellable renewalTimer = Cancellable.NONE;
   private Cancellable runningAcquisition = Cancellable.NONE;
 
+  /** The last transaction that {@link #fenceTransaction} has run in for all of {@link #locks}. */
+  private @Nullable ShardSession fencedTransaction;
+
   private static final class HeldLock {
-    private final long ownerId;
+    private final Owner owner;
     private long depth = 1;
-    private long validUntilNanoTime;
+    private long validUntilTime;
     private boolean isRenewing;
 
-    HeldLock(long ownerId, long validUntilNanoTime) {
-      this.ownerId = ownerId;
-      this.validUntilNanoTime = validUntilNanoTime;
+    HeldLock(Owner owner, long validUntilTime) {
+      this.owner = owner;
+      this.validUntilTime = validUntilTime;
     }
   }
 
   NamedLocks(SessionState state) {
     this.state = state;
+    this.sessionId = state.loop.loop.getRandom().nextLong();
   }
 
   /** Returns whether it got the lock before {@code timeoutNanos} had passed. */
@@ -63,11 +71,10 @@ final class NamedLocks {
       throw SqlError.LIMIT_REACHED.toException(
           "A connection can hold at most " + MAX_LOCK_COUNT + " named locks");
     } else {
-      tryAcquire(
-          name,
-          state.loop.loop.getRandom().nextLong(),
-          state.loop.loop.nanoTime() + timeoutNanos,
-          callback);
+      LockAcquisition acquisition =
+          new LockAcquisition(state, sessionId, name, timeoutNanos, callback);
+      runningAcquisition = acquisition;
+      acquisition.start();
     }
   }
 
@@ -78,11 +85,12 @@ final class NamedLocks {
       callback.onSuccess(held != null);
     } else {
       locks.remove(name);
-      changeLock(
-          name,
-          Change.RELEASE,
-          held.ownerId,
-          Callback.of(_ -> callback.onSuccess(true), callback::onFailure));
+      getStore()
+          .changeLock(
+              name,
+              Change.RELEASE,
+              held.owner,
+              Callback.of(_ -> callback.onSuccess(true), callback::onFailure));
     }
   }
 
@@ -106,13 +114,14 @@ final class NamedLocks {
               onReleased.accept(depthSum);
             }
           };
-      changeLock(
-          name, Change.RELEASE, held.ownerId, Callback.of(_ -> onEnd.run(), _ -> onEnd.run()));
+      getStore()
+          .changeLock(
+              name, Change.RELEASE, held.owner, Callback.of(_ -> onEnd.run(), _ -> onEnd.run()));
     });
   }
 
   void findHolder(String name, Callback<Optional<Holder>> callback) {
-    changeLock(name, Change.NONE, 0, callback);
+    getStore().findHolder(name, callback);
   }
 
   void interruptAcquisition() {
@@ -125,66 +134,54 @@ final class NamedLocks {
       return true;
     }
     for (Map.Entry<String, HeldLock> lock : locks.entrySet()) {
-      if (state.loop.loop.nanoTime() - lock.getValue().validUntilNanoTime >= 0) {
-        closeConnection(lock.getKey());
+      if (getProofTime() - lock.getValue().validUntilTime >= 0) {
+        closeAfterExpiry(lock.getKey());
         return false;
       }
     }
     return true;
   }
 
-  private void tryAcquire(
-      String name, long ownerId, long deadlineNanoTime, Callback<Boolean> callback) {
-    long startNanoTime = state.loop.loop.nanoTime();
-    Consumer<DatabaseException> fail =
-        error -> {
-          runningAcquisition = Cancellable.NONE;
-          changeLock(name, Change.RELEASE, ownerId, IGNORE);
-          callback.onFailure(error);
-        };
-    runningAcquisition =
-        changeLock(
-            name,
-            Change.ACQUIRE,
-            ownerId,
-            Callback.of(
-                holder -> {
-                  runningAcquisition = Cancellable.NONE;
-                  long nowNanoTime = state.loop.loop.nanoTime();
-                  if (state.connection.isClosed()) {
-                    fail.accept(createInterruptedError());
-                  } else if (!isOwnedBy(holder, ownerId)) {
-                    waitAndRetry(
-                        deadlineNanoTime - nowNanoTime,
-                        () -> tryAcquire(name, ownerId, deadlineNanoTime, callback),
-                        callback);
-                  } else if (nowNanoTime - startNanoTime > RENEWAL_INTERVAL_NANOS) {
-                    // After a failover, too little of the lease is known to be left.
-                    tryAcquire(name, ownerId, deadlineNanoTime, callback);
-                  } else {
-                    locks.put(name, new HeldLock(ownerId, startNanoTime + VALIDITY_NANOS));
-                    if (locks.size() == 1) {
-                      scheduleRenewal();
-                    }
-                    callback.onSuccess(true);
-                  }
-                },
-                fail));
+  boolean isEmpty() {
+    return locks.isEmpty();
   }
 
-  private void waitAndRetry(long remainingNanos, Runnable retry, Callback<Boolean> callback) {
-    if (remainingNanos <= 0) {
-      callback.onSuccess(false);
-      return;
+  /** {@code leaseStartTime} is the {@link #getProofTime} before the acquisition was sent. */
+  void addLock(String name, Owner owner, long leaseStartTime) {
+    locks.put(name, new HeldLock(owner, leaseStartTime + VALIDITY_NANOS));
+    fencedTransaction = null;
+    if (locks.size() == 1) {
+      scheduleRenewal();
     }
-    Cancellable timer =
-        state.loop.loop.schedule(Math.min(remainingNanos, POLL_INTERVAL_NANOS), retry);
-    runningAcquisition =
-        () -> {
-          runningAcquisition = Cancellable.NONE;
-          timer.cancel();
-          callback.onFailure(createInterruptedError());
+  }
+
+  boolean needsFence(ShardSession transaction) {
+    return !locks.isEmpty() && !transaction.equals(fencedTransaction);
+  }
+
+  /**
+   * Makes {@code transaction} commit before any other connection takes one of the locks, or never.
+   * {@link #checkLeases} cannot, since the router can pause after it, and a request can be delayed.
+   */
+  void fenceTransaction(ShardSession transaction, Callback<Boolean> callback) {
+    List<ShardRequest> requests = new ArrayList<>();
+    locks.forEach((name, held) -> requests.add(getStore().createFenceRequest(name, held.owner)));
+    Consumer<List<Page>> onPages =
+        pages -> {
+          if (pages.stream().allMatch(page -> page.output().length == 0)) {
+            fencedTransaction = transaction;
+            callback.onSuccess(true);
+          } else {
+            closeConnection("another connection has taken one of its named locks");
+            callback.onFailure(ClusterClient.createInterruptedError());
+          }
         };
+    transaction.execute(requests, Callback.of(onPages, callback::onFailure));
+  }
+
+  /** Returns the monotonic time, including what it missed while the machine was suspended. */
+  long getProofTime() {
+    return ClusterTime.getCurrent(state.loop.cluster, state.loop.loop).proofTime();
   }
 
   private void scheduleRenewal() {
@@ -205,43 +202,38 @@ final class NamedLocks {
       return;
     }
     held.isRenewing = true;
-    long startNanoTime = state.loop.loop.nanoTime();
-    changeLock(
-        name,
-        Change.RENEW,
-        held.ownerId,
-        Callback.of(
-            holder -> {
-              held.isRenewing = false;
-              if (isOwnedBy(holder, held.ownerId)) {
-                held.validUntilNanoTime = startNanoTime + VALIDITY_NANOS;
-              } else if (held.equals(locks.get(name))) {
-                closeConnection(name);
-              }
-            },
-            _ -> held.isRenewing = false));
-  }
-
-  private void closeConnection(String name) {
-    state.connection.closeWithError(
-        ClusterError.INTERRUPTED.toException(
-            "The connection is closed, because its router could not renew the lock '"
-                + name
-                + "'"));
-  }
-
-  private Cancellable changeLock(
-      String name, Change change, long ownerId, Callback<Optional<Holder>> callback) {
-    return new NamedLockStore(state.loop.cluster, state.loop.loop)
+    long startTime = getProofTime();
+    getStore()
         .changeLock(
-            name, change, ownerId, Integer.toUnsignedLong(state.connection.getId()), callback);
+            name,
+            Change.RENEW,
+            held.owner,
+            Callback.of(
+                holder -> {
+                  held.isRenewing = false;
+                  if (isOwnedBy(holder, held.owner)) {
+                    held.validUntilTime = startTime + VALIDITY_NANOS;
+                  } else if (held.equals(locks.get(name))) {
+                    closeAfterExpiry(name);
+                  }
+                },
+                _ -> held.isRenewing = false));
   }
 
-  private static boolean isOwnedBy(Optional<Holder> holder, long ownerId) {
-    return holder.isPresent() && holder.get().ownerId() == ownerId;
+  private void closeAfterExpiry(String name) {
+    closeConnection("its router could not renew the lock '" + name + "'");
   }
 
-  private static DatabaseException createInterruptedError() {
-    return ClusterError.INTERRUPTED.toException("Query execution was interrupted");
+  void closeConnection(String reason) {
+    state.connection.closeWithError(
+        ClusterError.INTERRUPTED.toException("The connection is closed, because " + reason));
+  }
+
+  NamedLockStore getStore() {
+    return new NamedLockStore(state.loop.cluster, state.loop.loop);
+  }
+
+  static boolean isOwnedBy(Optional<Holder> holder, Owner owner) {
+    return holder.isPresent() && holder.get().owner().equals(owner);
   }
 }

@@ -67,6 +67,11 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   private ResultColumns columns = ResultColumns.NONE;
   private @Nullable Execution execution;
   private boolean usesShards;
+
+  /** Whether the batch of {@link #findPreparation} is running. */
+  private boolean isPreparing;
+
+  private DictionaryAccess dictionaryAccess = DictionaryAccess.NONE;
   private boolean hasSentRows;
   private boolean isPaused;
   private @Nullable DatabaseException interruption;
@@ -110,7 +115,8 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
           template =
               StatementTemplate.of(
                   MetadataQueries.rewrite(
-                      statement.getStatement(), catalog, statement.getDatabase(), state.getUser()), statement.getDatabase());
+                      statement.getStatement(), catalog, statement.getDatabase(), state.getUser()),
+                  statement.getDatabase());
           startAttempt();
         };
     AutoIncrementStatements counters = new AutoIncrementStatements(state, responder);
@@ -122,6 +128,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   private void beginStatement(StatementTemplate statement, @Nullable Object[] values) {
     template = statement;
     parameters = values;
+    dictionaryAccess = DictionaryAccess.classifyStatement(statement, values, state);
     attemptCount = 0;
     isCatalogChecked = false;
     hasSentRows = false;
@@ -169,7 +176,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
       execution.cancel(error);
     }
     // A paused execution has ended by now, and the next statement may have started.
-    if (execution != null && interruption != null && usesShards) {
+    if (interruption != null && isSessionRunning()) {
       transaction.cancelStatement();
     }
   }
@@ -319,13 +326,57 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   }
 
   private void startExecution() {
+    Execution created;
+    Consumer<Callback<Boolean>> preparation;
     try {
-      execution = createExecution();
+      created = createExecution();
+      preparation = findPreparation();
     } catch (DatabaseException e) {
       onFailure(e);
       return;
     }
-    execution.resume();
+    if (preparation == null) {
+      resumeExecution(created);
+    } else {
+      prepareSession(preparation, created);
+    }
+  }
+
+  private void resumeExecution(Execution created) {
+    execution = created;
+    created.resume();
+  }
+
+  /** Returns a batch that the transaction's session must run before the statement, or null. */
+  private @Nullable Consumer<Callback<Boolean>> findPreparation() {
+    if (usesShards) {
+      return requireNonNull(plan).getAccess() == Plan.Access.WRITE ? transaction.findFence() : null;
+    }
+    return transaction.beginDictionaryRead(dictionaryAccess);
+  }
+
+  private void prepareSession(Consumer<Callback<Boolean>> preparation, Execution created) {
+    isPreparing = true;
+    Consumer<DatabaseException> fail =
+        error -> {
+          isPreparing = false;
+          usesShards = true;
+          responder.runGuarded(() -> created.cancel(error));
+        };
+    Consumer<Boolean> resume =
+        _ -> {
+          if (interruption != null) {
+            fail.accept(interruption);
+            return;
+          }
+          isPreparing = false;
+          if (!usesShards) {
+            transaction.finishStatement();
+          }
+          responder.runGuarded(
+              () -> state.getWarnings().runCollecting(() -> resumeExecution(created)));
+        };
+    preparation.accept(Callback.of(resume, fail));
   }
 
   private Execution createExecution() {
@@ -439,8 +490,12 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     timer = Cancellable.NONE;
   }
 
+  private boolean isSessionRunning() {
+    return isPreparing || (execution != null && usesShards);
+  }
+
   private void closeSession() {
-    if (execution != null && usesShards) {
+    if (isSessionRunning()) {
       isSessionClosed = true;
       transaction.interruptStatement();
     }

@@ -129,6 +129,7 @@ public final class Responder {
   private void finishResultSet() {
     Runnable next = nextStatement;
     clearStatement();
+    state.transaction.rollbacks.reportSuccess();
     long warningCount = finishDiagnostics(-1);
     finishResponse(() -> responses.endResultSet(warningCount), next);
   }

@@ -29,6 +29,7 @@ final class RollbackErrors {
           ClusterError.SCHEMA_CHANGED,
           ClusterError.INTERRUPTED,
           ClusterError.SNAPSHOT_UNAVAILABLE,
+          SqlError.TABLE_LOCKED,
           SqlError.INDEX_DAMAGED,
           SqlError.STATEMENT_TIMEOUT);
 
@@ -68,6 +69,10 @@ final class RollbackErrors {
             .formatted(cause.getCode(), cause.getMessage()));
   }
 
+  static boolean isTransient(DatabaseException error) {
+    return TRANSIENT_ERRORS.stream().anyMatch(error::hasCode);
+  }
+
   void beginStatement() {
     lastRollback = null;
     hasAttemptedCommit = false;
@@ -83,7 +88,7 @@ final class RollbackErrors {
     hasUnreportedCommit = hasWrites;
   }
 
-  /** Notes that the client receives an OK packet. */
+  /** Notes that the client receives an OK packet, or the end of a result set. */
   void reportSuccess() {
     hasUnreportedCommit = false;
   }
@@ -112,7 +117,7 @@ final class RollbackErrors {
     }
     if (!error.isRollback() || keepsTransaction) {
       transaction.endAfterFailure(false);
-      if (isCommitted && TRANSIENT_ERRORS.stream().anyMatch(error::hasCode)) {
+      if (isCommitted && isTransient(error)) {
         return createFailedAfterCommitError(error);
       }
       return wasOpen && error.isRollback() ? error.withSqlState("HY000") : error;

@@ -25,13 +25,13 @@ import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
-import io.cellgate.sql.execution.QueryMemory;
 import io.cellgate.sql.expression.ParameterHistory;
 import io.cellgate.sql.parser.ConvertedText;
 import io.cellgate.sql.parser.NormalizedStatement;
 import io.cellgate.sql.parser.ParseCost;
 import io.cellgate.sql.parser.ParsedStatement;
 import io.cellgate.sql.parser.Parser;
+import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Literals;
 import io.cellgate.sql.type.TextFormat;
@@ -486,7 +486,8 @@ final class Session implements CommandHandler {
     }
     transaction.rollbacks.checkPrepare(statement);
     if (transaction.readCut.needsBinding(statement)) {
-      transaction.readCut.bind(responder.continueUnlessAbandoned(_ -> describeColumns(template, respond)));
+      transaction.readCut.bind(
+          responder.continueUnlessAbandoned(_ -> describeColumns(template, respond)));
       return;
     }
     transaction.catalogChecks.readCatalogToPrepare(

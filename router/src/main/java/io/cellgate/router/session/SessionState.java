@@ -1,8 +1,8 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.type.SqlType;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.position.PositionToken;
+import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.runtime.SharedBudget;
@@ -30,6 +30,8 @@ import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.plan.VariableReader;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Numbers;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -40,7 +42,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +59,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   public final UserVariables userVariables;
   public final TransactionState transaction;
   final HeldTableLocks tableLocks = new HeldTableLocks(this);
-  final NamedLocks namedLocks = new NamedLocks(this);
+  final NamedLocks namedLocks;
 
   /** The calls on named locks of the running statement, if it has any. */
   @Nullable LockCalls lockCalls;
@@ -99,6 +103,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     this.userVariables = new UserVariables(connection.getMemoryBudget());
     this.settings = server.defaultSettings;
     this.transaction = new TransactionState(this);
+    this.namedLocks = new NamedLocks(this);
     this.accountChecks = new AccountChecks(this);
   }
 
@@ -166,6 +171,19 @@ public final class SessionState implements StatementEnvironment, VariableReader 
         && account.id() == principal.accountId()
         && accountChecks.isLoginValid(account)
         && account.level().compareTo(required) >= 0;
+  }
+
+  BudgetReservation createValueMemory() {
+    return getResources().createValueMemory(this::getBudgetOwner);
+  }
+
+  /** Runs {@code evaluation} ahead of its statement, with limited memory and without warnings. */
+  @Nullable Object evaluateInAdvance(Supplier<@Nullable Object> evaluation) {
+    AtomicReference<@Nullable Object> result = new AtomicReference<>();
+    ValueBudget.runLimited(
+        this::createValueMemory,
+        () -> new Warnings().runCollecting(() -> result.set(evaluation.get())));
+    return result.get();
   }
 
   Catalog getCatalog() {

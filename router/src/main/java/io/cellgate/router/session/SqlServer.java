@@ -48,10 +48,7 @@ public final class SqlServer implements AutoCloseable {
       SqlServerOptions options, List<SqlLoop> loops, RouterLinks links, Counters counters) {
     server = new ServerState(options, loops, links, counters);
     catalogRefresher =
-        new CatalogRefresher(
-            loops.getFirst().loop(),
-            loops.getFirst().cluster(),
-            server.catalogs);
+        new CatalogRefresher(loops.getFirst().loop(), loops.getFirst().cluster(), server.catalogs);
     SessionLimits limits = options.limits();
     settings =
         new ServerSettings(

@@ -1,7 +1,6 @@
 package io.cellgate.router.session;
 
 import io.cellgate.core.error.ClusterError;
-import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.router.cluster.ClusterClient;
@@ -19,8 +18,8 @@ import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.sql.catalog.DdlExecutor;
-import io.cellgate.sql.catalog.Names;
 import io.cellgate.sql.catalog.DdlResult;
+import io.cellgate.sql.catalog.Names;
 import io.cellgate.sql.expression.MalformedText;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.Parser;
@@ -124,9 +123,7 @@ final class StatementDispatcher {
       return;
     }
     if (transaction.needsLongSnapshot()
-        && statement instanceof Select select
-        && select.hasTables()
-        && select.getLockClauses().isEmpty()
+        && takesSnapshot(template, parameters)
         && !state.connection.isClosed()) {
       beginLongSnapshot(null, () -> authorizeAndExecute(template, parameters));
       return;
@@ -140,23 +137,26 @@ final class StatementDispatcher {
     }
   }
 
-  private void runStatement(StatementTemplate template, @Nullable Object[] parameters) {
-    ValueBudget.runLimited(this::createValueMemory, () -> dispatchStatement(template, parameters));
+  private boolean takesSnapshot(StatementTemplate template, @Nullable Object[] parameters) {
+    return template.getStatement() instanceof Select select
+        ? select.hasTables() && select.getLockClauses().isEmpty()
+        : DictionaryAccess.classifyStatement(template, parameters, state)
+            == DictionaryAccess.SNAPSHOT;
   }
 
-  private BudgetReservation createValueMemory() {
-    return state.getResources().createValueMemory(state::getBudgetOwner);
+  private void runStatement(StatementTemplate template, @Nullable Object[] parameters) {
+    ValueBudget.runLimited(state::createValueMemory, () -> dispatchStatement(template, parameters));
   }
 
   private void dispatchStatement(StatementTemplate template, @Nullable Object[] parameters) {
     switch (template.getStatement()) {
       case SessionStatement session ->
           state.getWarnings().runCollecting(() -> executeSessionStatement(session, parameters));
-        case DdlStatement.SetUserDefault set -> {
-          DdlStatement ddl =
-              AccountDefaults.normalizeStatement(set, state.getSettings().getVariables());
-          commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
-        }
+      case DdlStatement.SetUserDefault set -> {
+        DdlStatement ddl =
+            AccountDefaults.normalizeStatement(set, state.getSettings().getVariables());
+        commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
+      }
       case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
       case Statement query when MetadataQueries.showsNextIds(query, template.getDatabase()) ->
           queries.runWithNextIds(template, parameters);
@@ -326,7 +326,8 @@ final class StatementDispatcher {
       transaction.begin(true);
       next.run();
     } else {
-      transaction.beginLongSnapshot(isReadOnly, responder.continueWith(_ -> recordLongSnapshotCut(next)));
+      transaction.beginLongSnapshot(
+          isReadOnly, responder.continueWith(_ -> recordLongSnapshotCut(next)));
     }
   }
 
@@ -386,7 +387,12 @@ final class StatementDispatcher {
     boolean checksTableSizes = !state.getSettings().hasKeyChecksOff();
     runningDdl =
         new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
-            .execute(resolved, database, state.getUser(), checksTableSizes, responder.continueWith(respond));
+            .execute(
+                resolved,
+                database,
+                state.getUser(),
+                checksTableSizes,
+                responder.continueWith(respond));
   }
 
   private void acknowledgeDdl(DdlStatement statement, DdlResult result) {

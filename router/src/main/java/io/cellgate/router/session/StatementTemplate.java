@@ -240,7 +240,8 @@ final class StatementTemplate {
       }
     }
     PlanContext context =
-        createContext(catalog, ParameterSlot.ofValues(new Object[parameterCount]), collation, state);
+        createContext(
+            catalog, ParameterSlot.ofValues(new Object[parameterCount]), collation, state);
     ParameterInference inference = new ParameterInference(parameterCount);
     Plan plan = Planner.inferParameters(rewriteStatement(catalog, state), context, inference);
     List<TableGuard> guards = plan.tables().stream().map(table -> table.guard()).toList();

@@ -33,7 +33,7 @@ final class TableAnalysis {
 
   Cancellable start(List<TableName> names, @Nullable String database) {
     state.transaction.catalogChecks.readNewestCatalog(
-        responder.continueWith(catalog ->
+        responder.continueUnlessAbandoned(catalog ->
             scanNextTable(
                 catalog, names.stream().map(name -> catalog.getTable(name, database)).toList())));
     return () -> runningStep.cancel();

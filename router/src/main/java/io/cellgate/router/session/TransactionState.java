@@ -8,7 +8,10 @@ import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.CutOwner;
+import io.cellgate.core.shard.Footprint;
+import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.RetryState;
+import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
@@ -22,6 +25,7 @@ import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.plan.Footprints;
 import io.cellgate.sql.plan.Plan;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +75,9 @@ public final class TransactionState {
 
   /** Whether the client has seen a result of {@link #session}, which then cannot be replaced. */
   private boolean isPinned;
+
+  /** Whether a statement has read {@link #session} without locks. */
+  private boolean hasSnapshot;
 
   private int statementSavepoint;
   private boolean hasWritten;
@@ -205,7 +212,8 @@ public final class TransactionState {
         || settings.readsPrimaries
         || readCut.isSet()
         || session != null
-        || isLost()) {
+        || isLost()
+        || !state.hasAccess(AccessLevel.READ_ONLY)) {
       return false;
     }
     return isOpen()
@@ -283,12 +291,59 @@ public final class TransactionState {
     }
     state.countStatement(transaction != null);
     hasWritten |= access == Plan.Access.WRITE;
-    current.beginStatement(Footprints.findFootprint(plan));
+    startStatement(current, Footprints.findFootprint(plan));
+    return subset == null ? current : subset;
+  }
+
+  /** Returns the batch that must precede a write under a named lock, or null. */
+  @Nullable Consumer<Callback<Boolean>> findFence() {
+    Transaction current = transaction;
+    return current != null && state.namedLocks.needsFence(current)
+        ? callback -> state.namedLocks.fenceTransaction(current, callback)
+        : null;
+  }
+
+  /**
+   * Joins the transaction, and returns the batch that takes its snapshot, or null if none is due.
+   */
+  @Nullable Consumer<Callback<Boolean>> beginDictionaryRead(DictionaryAccess access) {
+    if (access == DictionaryAccess.NONE || isLost() || rollbacks.isUnacknowledged()) {
+      return null;
+    }
+    joinTransaction();
+    if (!isOpen()) {
+      clearTransaction();
+      return null;
+    }
+    boolean hasSnapshotPerStatement =
+        readsPrimaries()
+            && characteristics.getIsolation(state.getSettings()) != IsolationLevel.REPEATABLE_READ;
+    if (access != DictionaryAccess.SNAPSHOT
+        || hasSnapshotPerStatement
+        || hasFixedCut()
+        || hasSnapshot
+        || readCut.isSet()) {
+      return null;
+    }
+    Catalog catalog = getCatalog();
+    ShardSession current = session == null ? openSession(false, catalog) : session;
+    startStatement(current, Footprint.READ);
+    isQuery = false;
+    ShardRequest request =
+        CatalogReader.createSnapshotRequest(
+            state.loop.cluster, state.loop.loop, transaction != null);
+    return callback ->
+        current.execute(
+            List.of(request), Callback.of(_ -> callback.onSuccess(true), callback::onFailure));
+  }
+
+  private void startStatement(ShardSession current, Footprint footprint) {
+    current.beginStatement(footprint);
+    hasSnapshot |= !footprint.locks();
     if (transaction != null) {
       transaction.setLockWaitTimeout(state.getSettings().lockWaitTimeoutNanos);
       statementSavepoint = transaction.createSavepoint();
     }
-    return subset == null ? current : subset;
   }
 
   /** Returns whether the statement that has begun must commit its own session. */
@@ -586,6 +641,7 @@ public final class TransactionState {
     transaction = null;
     snapshotCatalog = null;
     isPinned = false;
+    hasSnapshot = false;
     if (closing != null) {
       closing.close();
     }

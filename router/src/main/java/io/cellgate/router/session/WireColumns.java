@@ -1,16 +1,16 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.expression.SessionValue;
-import java.util.ArrayList;
 import io.cellgate.mysql.ColumnDefinition;
 import io.cellgate.mysql.FieldType;
 import io.cellgate.mysql.ResultColumns;
 import io.cellgate.sql.expression.ParameterSignature;
+import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.plan.ResultColumn;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Describes the columns of a plan in the protocol's terms. */

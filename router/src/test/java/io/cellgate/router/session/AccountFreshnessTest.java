@@ -32,6 +32,8 @@ class AccountFreshnessTest extends SessionFixture {
 
   @BeforeEach
   void createAccountAndDelayRefresh() throws SQLException {
+    // No RevocationBarrier informs the first router.
+    server.peers = (_, _) -> true;
     execute(
         connection,
         "CREATE USER ann IDENTIFIED BY 'secret'",
@@ -279,6 +281,31 @@ class AccountFreshnessTest extends SessionFixture {
             .join();
     failure.join();
     CompletableFuture.runAsync(killTimer::cancel, loop.loop::execute).join();
+  }
+
+  @Test
+  void droppedAccountLocksNoTableAfterPause() throws SQLException {
+    execute(client, TableLockTest.DUMP_HEADER);
+    executeDuringPause("DROP USER ann");
+    assertFails(client, "LOCK TABLES stock WRITE", 1142);
+  }
+
+  @Test
+  void droppedAccountRetainsNoSnapshotAfterPause() throws SQLException {
+    execute(client, "SET retain_snapshot = ON");
+    executeDuringPause("DROP USER ann");
+    execute(client, "START TRANSACTION READ ONLY");
+    assertThat(cluster.longSnapshotCount).hasValue(0);
+  }
+
+  @Test
+  void revocationOutwaitsTheBoundsOfARouterThatDoesNotConfirm() throws SQLException {
+    server.peers = (_, _) -> false;
+    long startNanoTime = System.nanoTime();
+    execute(otherRouter, "REVOKE ALL ON *.* FROM ann");
+    // A read of the accounts is valid for 2 s, and replicas can be 5 s stale.
+    assertThat(System.nanoTime() - startNanoTime).isGreaterThan(SECONDS.toNanos(7));
+    assertFails(client, TOTAL, 1142);
   }
 
   private void executeDuringPause(String statement) throws SQLException {

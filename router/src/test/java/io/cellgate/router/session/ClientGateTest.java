@@ -84,6 +84,17 @@ class ClientGateTest {
     stop.join();
   }
 
+  @Test
+  void drainedRouterKeepsTheHolderOfANamedLock() throws SQLException {
+    execute(application, "DO GET_LOCK('job', 0)");
+    server.getGate().setDraining(true);
+    waitUntil(() -> !canLogIn());
+
+    assertThat(application.isValid(0)).isTrue();
+    execute(application, "DO RELEASE_LOCK('job')");
+    assertThat(application.isValid(0)).isFalse();
+  }
+
   private Connection connectApplication() throws SQLException {
     return server.connectAs("app", "secret");
   }

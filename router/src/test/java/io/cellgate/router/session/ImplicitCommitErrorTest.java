@@ -28,6 +28,20 @@ class ImplicitCommitErrorTest extends SessionFixture {
   }
 
   @Test
+  void failedAnalysisReportsTheCommit() throws SQLException {
+    execute(connection, "BEGIN", INCREMENT);
+    cluster.catalogFailure = ClusterError.NO_PRIMARY;
+    assertFails(connection, "ANALYZE TABLE stock", 9007);
+  }
+
+  @Test
+  void rollbackAfterAnalysisIsNotReportedAsCommit() throws SQLException {
+    execute(connection, "SET autocommit = 0", INCREMENT, "ANALYZE TABLE stock");
+    cluster.failures.add(ClusterError.NO_PRIMARY);
+    assertFails(connection, INCREMENT, 1213);
+  }
+
+  @Test
   void permanentErrorAndUnknownOutcomeKeepTheirCodes() throws SQLException {
     execute(connection, "BEGIN", INCREMENT);
     assertFails(connection, "CREATE TABLE stock (id INT PRIMARY KEY)", 1050);

@@ -1,12 +1,20 @@
 package io.cellgate.router.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.sql.catalog.NamedLockStore;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** GET_LOCK between connections. */
 class NamedLockTest extends SessionFixture {
@@ -60,6 +68,86 @@ class NamedLockTest extends SessionFixture {
   @Test
   void refusesCallWhoseRowTheLimitOmits() {
     Sql.assertFails(connection, "SELECT GET_LOCK('job', 0) LIMIT 0", 1235);
+  }
+
+  /** The router's own clock has not advanced, so only the shard can know of the expiry. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SET autocommit = 1", "BEGIN"})
+  void writeOfPreviousHolderDoesNotCommit(String begin) throws SQLException {
+    Connection holder = server.connect();
+    Sql.execute(holder, "DO GET_LOCK('job', 0)", INCREMENT, begin);
+    cluster.advancePosition(NamedLockStore.LEASE.toNanos() + 1);
+    assertThat(Sql.queryRow(connection, "SELECT GET_LOCK('job', 0)")).isEqualTo("1");
+
+    assertThatThrownBy(() -> Sql.execute(holder, INCREMENT, "COMMIT"))
+        .isInstanceOf(SQLException.class);
+    assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo("61");
+    Sql.execute(connection, INCREMENT);
+  }
+
+  @Test
+  void closesHolderAfterSuspensionOfItsRouter() throws SQLException {
+    Sql.execute(connection, "DO GET_LOCK('job', 0)");
+    cluster.missedNanos.addAndGet(NamedLockStore.LEASE.toNanos());
+    assertThatThrownBy(() -> Sql.execute(connection, TOTAL)).isInstanceOf(SQLException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void exactlyOneWaitOfACycleFails(int connectionCount) throws SQLException {
+    List<Connection> holders = new ArrayList<>();
+    for (int index = 0; index < connectionCount; index++) {
+      holders.add(server.connect(server.startRouter(SessionLimits.DEFAULT, null)));
+      Sql.execute(holders.getLast(), "DO GET_LOCK('lock%d', 0)".formatted(index));
+    }
+    List<CompletableFuture<String>> results =
+        IntStream.range(0, connectionCount)
+            .mapToObj(
+                index -> startWait(holders.get(index), "lock" + (index + 1) % connectionCount))
+            .toList();
+    assertThat(results.stream().map(CompletableFuture::join))
+        .containsOnly("1", "3058")
+        .containsOnlyOnce("3058");
+  }
+
+  @Test
+  void waitThatHasEndedCausesNoDeadlock() throws SQLException {
+    Connection other = server.connect();
+    Sql.execute(connection, "DO GET_LOCK('first', 0)");
+    assertThat(Sql.queryRow(other, "SELECT GET_LOCK('second', 0), GET_LOCK('first', 1)"))
+        .isEqualTo("1|0");
+    assertThat(Sql.queryRow(connection, "SELECT GET_LOCK('second', 1)")).isEqualTo("0");
+  }
+
+  @Test
+  void killQueryEndsWaitAndKeepsTransaction() throws SQLException {
+    Connection waiter = server.connect();
+    String kill = "KILL QUERY " + Sql.queryRow(waiter, "SELECT CONNECTION_ID()");
+    Sql.execute(connection, "DO GET_LOCK('job', 0)");
+    Sql.execute(waiter, "DO GET_LOCK('other', 0)", "BEGIN", INCREMENT);
+    CompletableFuture<Void> failure =
+        CompletableFuture.runAsync(
+            () -> Sql.assertFails(waiter, "SELECT GET_LOCK('job', -1)", 1317),
+            Thread.ofPlatform()::start);
+    while (!failure.isDone()) {
+      Sql.execute(connection, kill);
+    }
+    failure.join();
+    Sql.execute(waiter, "COMMIT");
+    assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  /** Returns the result or error code of GET_LOCK, after which {@code waiter} is closed. */
+  private static CompletableFuture<String> startWait(Connection waiter, String name) {
+    Supplier<String> acquire =
+        () -> {
+          try (waiter) {
+            return Sql.queryRow(waiter, "SELECT GET_LOCK('%s', 60)".formatted(name));
+          } catch (SQLException e) {
+            return Integer.toString(e.getErrorCode());
+          }
+        };
+    return CompletableFuture.supplyAsync(acquire, Thread.ofPlatform()::start);
   }
 
   private static boolean isValid(Connection checked) {

@@ -5,6 +5,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
+import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
@@ -38,6 +39,7 @@ final class ObservedCluster implements Cluster {
   final List<IsolationLevel> isolationLevels = new CopyOnWriteArrayList<>();
   final AtomicInteger openSessionCount = new AtomicInteger();
   final AtomicInteger batchCount = new AtomicInteger();
+  final AtomicInteger longSnapshotCount = new AtomicInteger();
 
   /** Each fails one batch, and rolls its transaction back. */
   final Queue<ClusterError> failures = new ConcurrentLinkedQueue<>();
@@ -46,6 +48,9 @@ final class ObservedCluster implements Cluster {
   volatile ClusterError catalogFailure;
 
   volatile ClusterError longSnapshotFailure;
+
+  /** While not null, it fails each batch of a client's session, which stays open. */
+  volatile ClusterError declaredStatementFailure;
 
   volatile boolean isCutOff;
 
@@ -132,6 +137,7 @@ final class ObservedCluster implements Cluster {
 
   @Override
   public void openLongSnapshot(CutOptions options, Callback<ShardSession> callback) {
+    longSnapshotCount.incrementAndGet();
     ClusterError failure = longSnapshotFailure;
     if (failure != null) {
       callback.onFailure(failure.toException("injected"));
@@ -186,6 +192,7 @@ final class ObservedCluster implements Cluster {
     private final ShardSession session;
     private final Opening opening;
     private boolean isRecorded;
+    private boolean hasDeclaredStatement;
     private Callback<List<Page>> blockedBatch;
     private ReadListener readListener = (_, _, _) -> {};
 
@@ -196,6 +203,11 @@ final class ObservedCluster implements Cluster {
 
     private Transaction getTransaction() {
       return (Transaction) session;
+    }
+
+    @Override
+    public void beginStatement(Footprint footprint) {
+      hasDeclaredStatement = true;
     }
 
     @Override
@@ -284,6 +296,11 @@ final class ObservedCluster implements Cluster {
     }
 
     private boolean admitBatch(List<ShardRequest> requests, Callback<List<Page>> callback) {
+      ClusterError statementFailure = declaredStatementFailure;
+      if (hasDeclaredStatement && statementFailure != null) {
+        callback.onFailure(statementFailure.toException("injected"));
+        return false;
+      }
       if (isCatalogProgram(requests)) {
         ClusterError failure = opening.kind() == Kind.LONG_SNAPSHOT ? null : catalogFailure;
         if (failure != null) {

@@ -36,6 +36,8 @@ class StaleAccountTest extends SessionFixture {
 
   /** Leaves one periodic refresh of the first router pending. All later catalog reads succeed. */
   private Connection connectAndDropAccount() throws SQLException {
+    // No RevocationBarrier informs the first router.
+    server.peers = (_, _) -> true;
     execute(
         connection,
         "CREATE USER ann IDENTIFIED BY 'secret'",

@@ -5,15 +5,18 @@ import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.Sql.queryRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.sql.catalog.TableLock;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The LOCK TABLES of a dump file, as seen from another router. */
 class TableLockTest extends SessionFixture {
-  private static final String DUMP_HEADER =
+  static final String DUMP_HEADER =
       "SET @OLD_UNIQUE_CHECKS = 1, @OLD_FOREIGN_KEY_CHECKS = 1, unique_checks = 0, foreign_key_checks = 0";
 
   private Connection other;
@@ -63,6 +66,30 @@ class TableLockTest extends SessionFixture {
     cluster.advancePosition(TableLock.LEASE.toNanos() + 1000);
     TestServer.waitUntil(this::isTableReadable);
     assertFails(connection, "INSERT INTO stock VALUES (5, 50)", 1100);
+  }
+
+  @Test
+  void dumpCannotContinueWithoutTheLockedTable() throws SQLException {
+    Connection dump =
+        server.connectWithOptions("mysql", "connectionAttributes=program_name:mysqldump");
+    assertFails(dump, TOTAL, 1027);
+    assertFails(dump, "SELECT * FROM notes", 9006);
+  }
+
+  @Test
+  void refusedLockReportsItsImplicitCommit() throws SQLException {
+    execute(other, DUMP_HEADER, "BEGIN", "INSERT INTO notes VALUES (1)");
+    assertFails(other, "LOCK TABLES stock WRITE", 9007);
+    execute(other, "ROLLBACK");
+    assertThat(queryRow(other, "SELECT * FROM notes")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UNLOCK TABLES", "BEGIN"})
+  void failedReleaseReportsItsImplicitCommit(String release) throws SQLException {
+    execute(connection, "SET autocommit = 0", INCREMENT);
+    cluster.catalogFailure = ClusterError.NO_PRIMARY;
+    assertFails(connection, release, 9007);
   }
 
   private boolean isTableReadable() {

@@ -34,6 +34,10 @@ final class TestServer implements AutoCloseable {
 
   final Counters counters = new Counters();
   final ObservedCluster cluster;
+
+  /** By default it makes every router read a change of accounts before that is acknowledged. */
+  volatile RouterPeers peers = this::confirmCatalog;
+
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final EventLoops loops = new EventLoops("sql-test", 1, fatalErrors::add);
   private final List<SqlServer> routers = new CopyOnWriteArrayList<>();
@@ -61,7 +65,8 @@ final class TestServer implements AutoCloseable {
     return startRouter(limits, readLog, cluster, tls);
   }
 
-  private int startRouter(SessionLimits limits, Path readLog, ObservedCluster view, SslContext tls) {
+  private int startRouter(
+      SessionLimits limits, Path readLog, ObservedCluster view, SslContext tls) {
     NettyEventLoop loop = loops.getLoops().getFirst();
     SqlServerOptions options =
         new SqlServerOptions(
@@ -72,7 +77,7 @@ final class TestServer implements AutoCloseable {
             tls != null,
             limits,
             readLog,
-            this::confirmCatalog);
+            (generation, position) -> peers.confirmCatalog(generation, position));
     Credentials credentials =
         new Credentials(
             CLUSTER_ID, "router", Map.of(), new byte[32], null, InjectedLinks.createDisabled());

@@ -320,8 +320,7 @@ public final class CatalogCache {
   }
 
   /** Returns up to {@code limit} shards that have a usable copy, from a random one on. */
-  private static List<Integer> chooseShards(
-      Cluster cluster, EventLoop loop, boolean primary, int limit) {
+  static List<Integer> chooseShards(Cluster cluster, EventLoop loop, boolean primary, int limit) {
     int shardCount = cluster.getShardCount();
     int first = loop.getRandom().nextInt(shardCount);
     return IntStream.range(first, first + shardCount)

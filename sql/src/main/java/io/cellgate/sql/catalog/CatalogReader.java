@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.CutOptions;
@@ -54,6 +55,13 @@ public final class CatalogReader {
         cluster.getShardCount(),
         Sessions.closeBefore(
             cut, Callback.of(_ -> callback.onSuccess(cut.getPosition()), callback::onFailure)));
+  }
+
+  /** Returns a point read that takes a session's snapshot, on a usable shard if there is one. */
+  public static ShardRequest createSnapshotRequest(
+      Cluster cluster, EventLoop loop, boolean primary) {
+    List<Integer> shards = CatalogCache.chooseShards(cluster, loop, primary, 1);
+    return createRequest(shards.isEmpty() ? 0 : shards.getFirst(), false, Long.MAX_VALUE, 0);
   }
 
   /** Reads only the generation of each of {@code shardCount} shards. */
