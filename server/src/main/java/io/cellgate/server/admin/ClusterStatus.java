@@ -118,6 +118,11 @@ public record ClusterStatus(
     return replicas.subList(start, end);
   }
 
+  /** Returns the replicas of {@code shard} without an incoming one. */
+  public List<Replica> getVoters(int shard) {
+    return getReplicas(shard).subList(0, Placement.REPLICA_COUNT);
+  }
+
   public Node getNode(String id) {
     return nodes.stream().filter(node -> node.id().equals(id)).findFirst().orElseThrow();
   }

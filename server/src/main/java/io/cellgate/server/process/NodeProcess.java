@@ -41,6 +41,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,9 @@ public final class NodeProcess {
   private final SlowDiskFault slowDisk = new SlowDiskFault();
 
   private @Nullable NodeReplication openReplication;
+
+/** The replicas that had an engine when the log was last opened. */
+private List<ReplicaSpec> storedSpecs = List.of();
 
   private NodeProcess(ProcessContext context) {
     this.context = context;
@@ -148,7 +152,8 @@ public final class NodeProcess {
       closeResources(loops, engines);
       return false;
     }
-    List<ReplicaSpec> specs = engines.listSpecs();
+    // The same outage can have hidden the stored placement, so that no engine was opened.
+List<ReplicaSpec> specs = Stream.of(engines.listSpecs(), storedSpecs).flatMap(List::stream).distinct().toList();
     if (cause instanceof StaleInstanceException) {
       LOGGER.warn("Restarting as a new instance, unverified: {}", cause.getMessage());
       closeResources(loops, engines);
@@ -162,9 +167,7 @@ public final class NodeProcess {
       waitBeforeReopen();
       return false;
     }
-    // Without its placement, which the same outage can hide, the node cannot ask its shards.
-    if (DiskErrors.isMediaError(cause) && !(context.placement().isComplete() && rebuildGuard.selectReplaceable(specs).equals(specs))) {
-      LOGGER.error(
+    if (DiskErrors.isMediaError(cause) && !rebuildGuard.selectReplaceable(specs).equals(specs)) {LOGGER.error(
           "Keeping the data in {} and opening it again, because fewer than three other replicas of one of its shards are running with data: {}",
           stateDirectory,
           cause.toString());
@@ -254,7 +257,7 @@ public final class NodeProcess {
     List<ReplicaSpec> specs = topology.getHostedReplicas(nodeId);
     engines.requireEnginesBesideLog(specs);
     boolean createCluster = CheckedFiles.isPresent(creationMarker);
-    List<ReplicaSpec> storedSpecs =
+    storedSpecs =
         engines.listKnown(context.config(), nodeId).stream().filter(engines::isStored).toList();
     // An earlier release stored no placement, and its replicas are the initial ones.
     if (createCluster || (!specs.isEmpty() && Set.copyOf(storedSpecs).equals(Set.copyOf(specs)))) {
