@@ -236,14 +236,6 @@ public final class Replica {
     return log.changeConfiguration(next);
   }
 
-  /**
-   * Must precede {@link #acceptDataLoss}, with the highest clock in the cluster, so that the new
-   * epoch starts above every transaction that the shard may have lost.
-   */
-  public void raiseClock(long clusterPosition) {
-    context.clock().observe(clusterPosition);
-  }
-
   /** See {@link ReplicatedLog#acceptDataLoss}. */
   public void acceptDataLoss(EntryId newestLast) {
     log.acceptDataLoss(newestLast);

@@ -24,6 +24,7 @@ import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -209,6 +209,11 @@ final class CurrentReader implements LockingReader {
    * #lockRow} decides. Any other conflict suspends or fails the program.
    */
   List<LockOwner> checkConflict(byte[] key, LockMode mode, Locking locking, boolean isScannedRow) {
+    if (locking.waitPolicy() == WaitPolicy.NOWAIT
+        || locking.waitPolicy() == WaitPolicy.SKIP_LOCKED) {
+      // A reservation may only delay others. No transaction has locked its row.
+      locks.cancelOtherReservation(key, transaction.owner);
+    }
     LockRequest request = new LockRequest(key, mode);
     // A check that leads to no lock overtakes nobody.
     List<LockOwner> blockers =

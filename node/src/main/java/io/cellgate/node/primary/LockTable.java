@@ -207,6 +207,14 @@ final class LockTable {
     scheduleStep.accept(() -> releaseAll(owner));
   }
 
+  /** Ends the {@link RowReservation} that holds {@code key}, unless it is that of {@code owner}. */
+  void cancelOtherReservation(byte[] key, LockOwner owner) {
+    LockOwner holder = exclusiveHolders.get(key);
+    if (holder != null && holder.isReservation && isOtherActiveOwner(holder, owner)) {
+      releaseAll(holder);
+    }
+  }
+
   /** Releases the key locks of {@code owner} on {@code keys}, which are among its most recent. */
   void releaseKeys(LockOwner owner, Set<ByteKey> keys) {
     int startIndex = owner.keys.size();

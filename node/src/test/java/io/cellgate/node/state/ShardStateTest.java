@@ -17,14 +17,16 @@ import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.TransactionId;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShardStateTest {
   private static final byte[] KEY = {1};
@@ -245,9 +247,6 @@ class ShardStateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C19: a large command is decoded in one task of the event loop",
-      withExceptions = AssertionError.class)
   void eachStepOfALargeCommitDoesABoundedPartOfTheWork() {
     List<Write> writes =
         IntStream.range(0, 100_000)
@@ -255,11 +254,31 @@ class ShardStateTest {
             .toList();
     var commit = new Command.Commit(ID, new Command.WriteSet(writes, List.of()), new byte[0]);
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    Queue<Runnable> backgroundTasks = new ArrayDeque<>();
+    state = createStateWithExecutor(128 << 10, backgroundTasks::add);
     for (byte[] payload : Fragments.split(commit, 256 << 10)) {
-      long startBytes = threads.getCurrentThreadAllocatedBytes();
-      applyPayload(state.getClosedPosition() + 1, payload);
-      assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(4 << 20);
+      long index = state.getApplied().index() + 1;
+      LogEntry entry = new LogEntry(1, index, 10 + index, payload);
+      while (state.getApplied().index() < index) {
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        state.apply(entry);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(4 << 20);
+        if (state.isDecoding()) {
+          backgroundTasks.remove().run();
+        }
+      }
     }
+    assertThat(state.getVersions().get(writes.getLast().key(), Long.MAX_VALUE)).hasSize(100);
+  }
+
+  @Test
+  void commandThatIsBeingDecodedCountsAsUnfinishedMemory() {
+    Runnable finishDecoding = startBackgroundDecoding();
+    assertThat(state.getUnfinishedBytes()).isEqualTo(PREPARE.encode().length);
+
+    finishDecoding.run();
+    state.apply(state.findUnfinishedEntry());
+    assertThat(state.getUnfinishedBytes()).isZero();
   }
 
   @Test
@@ -293,12 +312,18 @@ class ShardStateTest {
   /** Passes a PREPARE to the state, and returns the background task. */
   private Runnable startBackgroundDecoding() {
     List<Runnable> tasks = new ArrayList<>();
-    EntryDecoder decoder =
-        new EntryDecoder(0, (work, callback) -> tasks.add(() -> callback.accept(work.get())));
-    state =
-        new ShardState(engine, new RowCache(0), new MemoryBudget(1 << 30).openAccount(), decoder);
+    state = createStateWithExecutor(0, tasks::add);
     applyCommand(10, PREPARE);
     return tasks.getFirst();
+  }
+
+  private ShardState createStateWithExecutor(long maxInlineBytes, Executor executor) {
+    EntryDecoder decoder =
+        new EntryDecoder(
+            maxInlineBytes,
+            (work, callback) -> executor.execute(() -> callback.accept(work.get())));
+    return new ShardState(
+        engine, new RowCache(0), new MemoryBudget(1 << 30).openAccount(), decoder);
   }
 
   private void applyCommand(long position, Command command) {
