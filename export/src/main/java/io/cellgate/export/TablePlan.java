@@ -23,7 +23,6 @@ import io.cellgate.sql.program.KeySpan;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
-import io.cellgate.sql.type.SqlType;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -154,7 +153,7 @@ record TablePlan(ExportProgram program, Map<Integer, List<KeySpan>> spansByShard
   private static IntStream findColumns(@Nullable BoundExpression expression) {
     return switch (expression) {
       case null -> IntStream.empty();
-      case ColumnSlot(int column, SqlType _) -> IntStream.of(column);
+      case ColumnSlot column -> IntStream.of(column.slot());
       default -> expression.getOperands().stream().flatMapToInt(TablePlan::findColumns);
     };
   }

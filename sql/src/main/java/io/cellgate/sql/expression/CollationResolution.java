@@ -7,18 +7,11 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Chooses the collation of an operation on strings by MySQL's coercibility rules. */
 final class CollationResolution {
-  /** Where a collation comes from, strongest first. */
-  private enum Derivation {
-    EXPLICIT,
-    COLUMN,
-
-    LITERAL,
-    NOT_A_STRING
-  }
 
   private CollationResolution() {}
 
@@ -50,7 +43,7 @@ final class CollationResolution {
   static BoundExpression applyConnectionCollation(BoundExpression expression, Collation collation) {
     if (collation == Collation.DEFAULT
         || expression.type().collation() != Collation.DEFAULT
-        || getDerivation(expression).compareTo(Derivation.COLUMN) <= 0) {
+        || getDerivation(expression, _ -> Derivation.COLUMN).compareTo(Derivation.COLUMN) <= 0) {
       return expression;
     }
     SqlType type = SqlType.ofString(collation);
@@ -88,12 +81,24 @@ final class CollationResolution {
     return left.isCaseSensitive() ? left : right;
   }
 
+  /** Returns the derivation of a string that is one of {@code values}. */
+  static Derivation getStrongestDerivation(List<BoundExpression> values) {
+    return values.stream()
+        .map(CollationResolution::getDerivation)
+        .reduce(Derivation.LITERAL, BinaryOperator.minBy(Comparator.naturalOrder()));
+  }
+
   private static Derivation getDerivation(BoundExpression expression) {
+    return getDerivation(expression, ColumnSlot::derivation);
+  }
+
+  private static Derivation getDerivation(
+      BoundExpression expression, Function<ColumnSlot, Derivation> getSlotDerivation) {
     if (!expression.type().getFamily().isStringOrBytes()) {
       return Derivation.NOT_A_STRING;
     }
     return switch (expression) {
-      case ColumnSlot _ -> Derivation.COLUMN;
+      case ColumnSlot slot -> getSlotDerivation.apply(slot);
       case Constant _, ParameterSlot _ -> Derivation.LITERAL;
       case Call call ->
           switch (call.operator()) {
@@ -103,7 +108,7 @@ final class CollationResolution {
             default ->
                 IntStream.range(0, call.operands().size())
                     .filter(index -> decidesCollation(call.operator(), index))
-                    .mapToObj(index -> getDerivation(call.operands().get(index)))
+                    .mapToObj(index -> getDerivation(call.operands().get(index), getSlotDerivation))
                     .reduce(Derivation.LITERAL, BinaryOperator.minBy(Comparator.naturalOrder()));
           };
     };

@@ -128,7 +128,9 @@ final class JsonConstructionBinder {
           Expression.Or _,
           Expression.In _,
           Expression.Between _,
-          Expression.Like _ ->
+          Expression.Like _,
+          Expression.Exists _,
+          Expression.Quantified _ ->
           true;
       case Expression.Call call -> PREDICATES.contains(call.name());
       default -> false;

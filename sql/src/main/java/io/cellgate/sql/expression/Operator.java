@@ -85,6 +85,8 @@ public enum Operator {
 
   /** Pairs of a value and whether it is descending, as bytes in that order. */
   SORT_KEY(Concatenation::evaluateSortKey),
+  /** The text of a number in a temporary table's string column. */
+  STORED_TEXT(propagateNull(UnionTypes::formatStoredNumber)),
   ROUND_TO_SCALE(propagateNull(Conversions::roundToScale)),
 
   ADD(createArithmetic(Arithmetic::add)),

@@ -74,7 +74,10 @@ final class AggregateBinder {
       aggregateSlots.add(context.slots().allocateSlot());
       SelectList.checkItemCount(aggregates.size());
     }
-    return new ColumnSlot(aggregateSlots.get(aggregates.indexOf(aggregate)), aggregate.getType());
+    return ColumnSlot.ofValues(
+        aggregateSlots.get(aggregates.indexOf(aggregate)),
+        aggregate.getType(),
+        List.of(aggregate.argument()));
   }
 
   /** {@code node} is an aggregate. */

@@ -39,8 +39,8 @@ record BoundColumn(BoundTable table, int column) {
   }
 
   BoundExpression toExpression() {
-    return table.mergedColumns().isEmpty()
+    return table.derivedColumns().isEmpty()
         ? new ColumnSlot(getSlot(), getDefinition().type())
-        : table.mergedColumns().get(column);
+        : table.derivedColumns().get(column);
   }
 }

@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
  * @param alias the table's name if it has no alias
  * @param outer whether it is the right side of a LEFT JOIN
  * @param indexes those that a scan can seek in
- * @param mergedColumns for a derived table that is merged into its query, the columns' values
+ * @param derivedColumns for a derived table, its slots, or the columns' values if it is merged into
+ *     its query
  */
 record BoundTable(
     String alias,
@@ -26,7 +27,7 @@ record BoundTable(
     int firstSlot,
     boolean outer,
     List<IndexDefinition> indexes,
-    List<BoundExpression> mergedColumns) {
+    List<BoundExpression> derivedColumns) {
   static BoundTable bindStored(TableSource.Table source, StatementBinder binder) {
     GuardedTable stored = binder.getTable(source.name());
     return new BoundTable(
@@ -43,11 +44,11 @@ record BoundTable(
   }
 
   BoundTable toOuter() {
-    return new BoundTable(alias, table, firstSlot, true, indexes, mergedColumns);
+    return new BoundTable(alias, table, firstSlot, true, indexes, derivedColumns);
   }
 
   BoundTable moveTo(int newFirstSlot) {
-    return new BoundTable(alias, table, newFirstSlot, outer, indexes, mergedColumns);
+    return new BoundTable(alias, table, newFirstSlot, outer, indexes, derivedColumns);
   }
 
   boolean isStored() {

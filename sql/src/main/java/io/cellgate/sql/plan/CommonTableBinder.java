@@ -60,7 +60,7 @@ final class CommonTableBinder {
     context.slots().recordOuterReference(new ColumnSlot(workTable.storeSlot(), SqlType.NULL));
     return new BoundQuery.WorkTable(
         workTable.storeSlot(),
-        QueryBinder.allocateOutputs(workTable.columns(), context.slots()),
+        QueryBinder.allocateOutputs(workTable.columns(), List.of(workTable), context.slots()),
         workTable.columns());
   }
 
@@ -82,13 +82,14 @@ final class CommonTableBinder {
     BoundQuery anchor =
         anchors.size() == 1
             ? QueryBinder.bindQuery(anchors.getFirst(), anchorContext)
-            : QueryBinder.bindSetOperation(
+            : SetOperationBinder.bindSetOperation(
                 new TableSource.SetOperation(union.operator(), true, anchors), anchorContext);
     List<ResultColumn> columns =
         anchor.columns().stream()
             .map(column -> new ResultColumn(column.name(), column.type(), true, null))
             .toList();
-    var workTable = new BoundQuery.WorkTable(context.slots().allocateSlot(), List.of(), columns);
+    var workTable =
+        new BoundQuery.WorkTable(context.slots().allocateSlot(), anchor.outputs(), columns);
     QueryContext stepContext = QueryBinder.addCommonTables(select, enterDefinition(workTable));
     List<BoundQuery> boundSteps =
         steps.stream().map(step -> bindStep(step, anchor, stepContext)).toList();
@@ -103,7 +104,7 @@ final class CommonTableBinder {
         context.binder().bindSessionValue(SessionValue.CTE_MAX_RECURSION_DEPTH),
         context.binder().bindRowCount(select.limit()),
         context.binder().bindRowCount(select.offset()),
-        QueryBinder.allocateOutputs(columns, context.slots()),
+        QueryBinder.allocateOutputs(columns, List.of(anchor), context.slots()),
         columns,
         outerSlots);
   }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds FROM and WHERE to a {@link JoinGroup}. Simple derived tables are merged into it. */
@@ -81,7 +82,12 @@ final class FromBinder {
       }
       case TableSource.SetOperation operation ->
           addQuery(
-              "", "", List.of(), QueryBinder.bindSetOperation(operation, context), target, false);
+              "",
+              "",
+              List.of(),
+              SetOperationBinder.bindSetOperation(operation, context),
+              target,
+              false);
     };
   }
 
@@ -210,9 +216,19 @@ final class FromBinder {
     if (isSimple
         && query.outputs().stream().allMatch(output -> isMergeable(output, query, isOuterJoined))) {
       target.addAll(((QueryBlock) query).group);
+      slots.addMergedColumns(query.outputs());
       return NameScope.ofTable(addTable(alias, table, List.of(), query.outputs()));
     }
-    BoundTable bound = addTable(alias, table, List.of(), List.of());
+    int firstSlot = slots.getSlotCount();
+    List<BoundExpression> columnSlots =
+        IntStream.range(0, columns.size())
+            .<BoundExpression>mapToObj(index ->
+                ColumnSlot.ofValues(
+                    firstSlot + index,
+                    columns.get(index).type(),
+                    List.of(query.outputs().get(index))))
+            .toList();
+    BoundTable bound = addTable(alias, table, List.of(), columnSlots);
     // What MySQL does not merge passes through a temporary table, which rounds quotients.
     List<BoundExpression> values =
         isSimple ? query.outputs() : QueryBinder.convertOutputs(query, query.columns());
@@ -233,7 +249,7 @@ final class FromBinder {
       String alias,
       GuardedTable table,
       List<IndexDefinition> indexes,
-      List<BoundExpression> mergedColumns) {
+      List<BoundExpression> derivedColumns) {
     if (namedTables.size() == MAX_TABLE_COUNT) {
       throw SqlError.TOO_MANY_TABLES.toException(
           "Too many tables; a join can have " + MAX_TABLE_COUNT);
@@ -242,7 +258,7 @@ final class FromBinder {
     if (namedTables.stream().anyMatch(other -> other.hasName(qualifiedName))) {
       throw SqlError.DUPLICATE_ALIAS.toException("Not unique table/alias: '" + alias + "'");
     }
-    namedTables.add(slots.addTable(alias, table, indexes, mergedColumns));
+    namedTables.add(slots.addTable(alias, table, indexes, derivedColumns));
     return namedTables.getLast();
   }
 

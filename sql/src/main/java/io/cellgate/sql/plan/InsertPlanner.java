@@ -13,6 +13,7 @@ import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.expression.UnionTypes;
 import io.cellgate.sql.program.ColumnAssignment;
 import io.cellgate.sql.program.EntryProgram;
 import io.cellgate.sql.program.GuardedTable;
@@ -109,8 +110,10 @@ final class InsertPlanner {
   }
 
   private List<ColumnAssignment> bindSelectedRow(List<Integer> columns, Select query) {
-    List<BoundExpression> outputs =
-        QueryBinder.bindStatement(query, QueryContext.ofStatement(binder, null)).outputs();
+    QueryContext context = QueryContext.ofStatement(binder, null);
+    QueryBlock block = QueryBinder.bindStatement(query, context);
+    boolean isBuffered = isBuffered(block, context.slots());
+    List<BoundExpression> outputs = block.outputs();
     if (outputs.size() != columns.size()) {
       throw SqlError.VALUE_COUNT_MISMATCH.toException(
           "Column count doesn't match value count at row 1");
@@ -122,9 +125,25 @@ final class InsertPlanner {
                 placeholders.add(
                     outputs.get(index).isConstant()
                         ? outputs.get(index)
-                        : new ColumnSlot(index, outputs.get(index).type())))
+                        : bindSelectedValue(index, outputs.get(index), isBuffered)))
             .toList();
     return bindRow(columns, values, placeholders);
+  }
+
+  private static BoundExpression bindSelectedValue(
+      int index, BoundExpression output, boolean isBuffered) {
+    ColumnSlot value = new ColumnSlot(index, output.type());
+    return isBuffered ? UnionTypes.roundQuotient(value) : value;
+  }
+
+  /** Returns whether the outputs of {@code block} pass through one of MySQL's temporary tables. */
+  private boolean isBuffered(QueryBlock block, SlotTable slots) {
+    long targetId = table.definition().id();
+    boolean readsTarget =
+        block.group.getTables().stream().anyMatch(source -> source.getDefinition().id() == targetId)
+            || slots.getSubqueryTables().stream().anyMatch(source -> source.tableId() == targetId);
+    return (!block.windows.isEmpty() || (!block.isGrouped() && (block.distinct || readsTarget)))
+        && !SingleRowJoin.hasOnlyConstantTables(block.group);
   }
 
   /**

@@ -95,7 +95,16 @@ final class JoinInputs {
   private void addDerived(JoinGroup.Derived derived, BitSet readSlots) {
     BoundTable table = derived.table();
     conjuncts.forEach(conjunct -> ConditionPushdown.pushCondition(conjunct, derived));
-    int[] targetSlots = SlotSets.toArray(SlotSets.intersect(table.getSlots(), readSlots));
+    // A subquery takes its locks even if nothing reads its column.
+    int[] targetSlots =
+        table.getSlots().stream()
+            .filter(slot ->
+                readSlots.get(slot)
+                    || (slots.hasLocking()
+                        && !slots
+                            .findSubqueries(derived.values().get(slot - table.firstSlot()))
+                            .isEmpty()))
+            .toArray();
     List<BoundExpression> values =
         Arrays.stream(targetSlots)
             .mapToObj(slot -> derived.values().get(slot - table.firstSlot()))

@@ -6,9 +6,6 @@ import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.UnionTypes;
-import io.cellgate.sql.type.SqlType;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -21,7 +18,7 @@ final class QueryBinder {
     if (select.from() instanceof TableSource.SetOperation operation
         && select.orderBy().isEmpty()
         && select.limit() == null) {
-      return bindSetOperation(operation, context);
+      return SetOperationBinder.bindSetOperation(operation, context);
     }
     return bindBlock(select, context);
   }
@@ -45,29 +42,6 @@ final class QueryBinder {
     return block;
   }
 
-  static BoundQuery bindSetOperation(TableSource.SetOperation operation, QueryContext context) {
-    List<BoundQuery> operands =
-        operation.operands().stream().map(operand -> bindQuery(operand, context)).toList();
-    BoundQuery first = operands.getFirst();
-    operands.forEach(operand -> checkColumnCount(operand, first));
-    List<ResultColumn> columns = new ArrayList<>();
-    for (int index = 0; index < first.outputs().size(); index++) {
-      columns.add(describeColumn(operation, operands, index));
-    }
-    if (!operation.all() || operation.operator() != TableSource.SetOperator.UNION) {
-      columns.forEach(column -> QueryBlock.requireComparable(column.type()));
-      context.binder().recordResolution(() -> "compared columns: " + columns.size());
-    }
-    return new BoundQuery.SetOperation(
-        operation.operator(),
-        operation.all(),
-        operands,
-        operands.stream().map(operand -> convertOutputs(operand, columns)).toList(),
-        allocateOutputs(columns, context.slots()),
-        columns,
-        SlotSets.unite(operands.stream().map(BoundQuery::outerSlots).toArray(BitSet[]::new)));
-  }
-
   static void checkColumnCount(BoundQuery operand, BoundQuery first) {
     if (operand.outputs().size() != first.outputs().size()) {
       throw SqlError.SET_OPERAND_COLUMN_COUNT.toException(
@@ -75,9 +49,15 @@ final class QueryBinder {
     }
   }
 
-  static List<BoundExpression> allocateOutputs(List<ResultColumn> columns, SlotTable slots) {
-    return columns.stream()
-        .<BoundExpression>map(column -> new ColumnSlot(slots.allocateSlot(), column.type()))
+  /** Returns new slots for {@code columns}, which hold the outputs of {@code sources}. */
+  static List<BoundExpression> allocateOutputs(
+      List<ResultColumn> columns, List<BoundQuery> sources, SlotTable slots) {
+    return IntStream.range(0, columns.size())
+        .<BoundExpression>mapToObj(index ->
+            ColumnSlot.ofValues(
+                slots.allocateSlot(),
+                columns.get(index).type(),
+                sources.stream().map(source -> source.outputs().get(index)).toList()))
         .toList();
   }
 
@@ -87,22 +67,5 @@ final class QueryBinder {
         .mapToObj(
             index -> UnionTypes.convert(query.outputs().get(index), columns.get(index).type()))
         .toList();
-  }
-
-  private static ResultColumn describeColumn(
-      TableSource.SetOperation operation, List<BoundQuery> operands, int index) {
-    List<ResultColumn> columns =
-        operands.stream().map(operand -> operand.columns().get(index)).toList();
-    SqlType type =
-        UnionTypes.resolve(
-            operands.stream().map(operand -> operand.outputs().get(index)).toList(),
-            columns.stream().map(ResultColumn::type).toList());
-    boolean nullable =
-        switch (operation.operator()) {
-          case UNION -> columns.stream().anyMatch(ResultColumn::nullable);
-          case INTERSECT -> columns.stream().allMatch(ResultColumn::nullable);
-          case EXCEPT -> columns.getFirst().nullable();
-        };
-    return new ResultColumn(columns.getFirst().name(), type, nullable, null);
   }
 }

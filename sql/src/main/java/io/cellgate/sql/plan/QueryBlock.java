@@ -69,9 +69,18 @@ final class QueryBlock implements BoundQuery {
     windows = selectList.getWindows();
     RollupBinder rollupBinder = new RollupBinder(hasRollup ? groupKeys : List.of(), slots);
     rollup = rollupBinder.createRollup(aggregateBinder.getGroupingCalls(), !windows.isEmpty());
-    outputs = selectList.getOutputs().stream().map(rollupBinder::replaceKeys).toList();
+    WindowRounding rounding = createWindowRounding();
+    outputs =
+        selectList.getOutputs().stream()
+            .map(rollupBinder::replaceKeys)
+            .map(rounding::roundOperands)
+            .toList();
     having = boundHaving == null ? null : rollupBinder.replaceKeys(boundHaving);
-    sortKeys = boundKeys.stream().map(key -> key.mapExpression(rollupBinder::replaceKeys)).toList();
+    sortKeys =
+        boundKeys.stream()
+            .map(key ->
+                key.mapExpression(rollupBinder::replaceKeys).mapExpression(rounding::roundOperands))
+            .toList();
     columns = selectList.describeColumns(isGrouped() && (groupKeys.isEmpty() || hasRollup));
     // Tables of information_schema declare no keys, from which other columns could follow.
     boolean checksGrouping =
@@ -100,6 +109,12 @@ final class QueryBlock implements BoundQuery {
   @Override
   public BitSet outerSlots() {
     return outerSlots;
+  }
+
+  private WindowRounding createWindowRounding() {
+    BitSet resultSlots = windows.isEmpty() ? new BitSet() : SlotSets.of(aggregateSlots);
+    windows.forEach(window -> resultSlots.set(window.slot()));
+    return new WindowRounding(resultSlots);
   }
 
   /** MySQL does not evaluate a constant grouping key, which therefore cannot fail. */

@@ -55,7 +55,7 @@ final class RollupBinder {
   BoundExpression replaceKeys(BoundExpression expression) {
     int index = keys.indexOf(expression);
     if (index >= 0) {
-      return new ColumnSlot(keySlots[index], expression.type());
+      return ColumnSlot.ofValues(keySlots[index], expression.type(), List.of(expression));
     }
     return !keys.isEmpty() && expression instanceof Call call
         ? new Call(

@@ -117,8 +117,7 @@ final class SelectList {
         output == null
             ? binder.bind(node, context.createResolver(columns, columns, clause, _ -> null))
             : output;
-    if (context.slots().findSlots(key).intersects(SlotSets.of(aggregates.getSlots()))
-        || windows.readsWindow(key)) {
+    if (readsAggregateOrWindow(key)) {
       throw SqlError.INVALID_GROUP_KEY.toException("Can't group on an aggregate");
     }
     return key;
@@ -247,8 +246,23 @@ final class SelectList {
                     window, createResolver(scope.createColumnResolver(clause), clause, false))
                 : aggregates.bindNode(node, keys);
     // A subquery of the select list can use the aliases before it.
-    return context.createResolver(
-        columns, allowsWindows ? findColumnOrOutput(clause) : columns, clause, functions);
+    QueryContext.ColumnResolver visible = allowsWindows ? findColumnOrOutput(clause) : columns;
+    QueryContext.ColumnResolver subqueryColumns =
+        name -> {
+          BoundExpression column = visible.findColumn(name);
+          if (column != null && readsAggregateOrWindow(column)) {
+            throw SqlError.unsupported(
+                "the alias '%s' of an aggregate or window function in a subquery; use a derived table"
+                    .formatted(name.name()));
+          }
+          return column;
+        };
+    return context.createResolver(columns, subqueryColumns, clause, functions);
+  }
+
+  private boolean readsAggregateOrWindow(BoundExpression expression) {
+    return context.slots().findSlots(expression).intersects(SlotSets.of(aggregates.getSlots()))
+        || windows.readsWindow(expression);
   }
 
   private @Nullable BoundExpression findOutput(Column name, String clause) {

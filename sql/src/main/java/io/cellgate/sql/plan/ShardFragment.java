@@ -2,7 +2,6 @@ package io.cellgate.sql.plan;
 
 import io.cellgate.core.shard.Locking;
 import io.cellgate.sql.expression.BoundExpression;
-import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.program.TableScan;
 import java.util.ArrayList;
@@ -76,7 +75,7 @@ final class ShardFragment {
     return expression.mapColumns(column -> {
       Integer slot = localSlots.get(column.slot());
       if (slot != null) {
-        return new ColumnSlot(slot, column.type());
+        return column.withSlot(slot);
       }
       if (!arguments.contains(column)) {
         arguments.add(column);

@@ -61,12 +61,14 @@ final class SlotTable {
       String alias,
       GuardedTable table,
       List<IndexDefinition> indexes,
-      List<BoundExpression> mergedColumns) {
+      List<BoundExpression> derivedColumns) {
     if (++tableCount > MAX_TABLE_COUNT) {
-      throw SqlError.unsupported("more than " + MAX_TABLE_COUNT + " tables in one statement");
+      throw SqlError.unsupported(
+          "more than "
+              + MAX_TABLE_COUNT
+              + " tables or SELECTs without one in a statement; split it, or use INSERT with VALUES");
     }
-    BoundTable bound = new BoundTable(alias, table, slotCount, false, indexes, mergedColumns);
-    this.mergedColumns.addAll(mergedColumns);
+    BoundTable bound = new BoundTable(alias, table, slotCount, false, indexes, derivedColumns);
     bound.getColumns().forEach(column -> columns.put(allocateSlot(), column));
     return bound;
   }
@@ -82,6 +84,10 @@ final class SlotTable {
   /** Returns null unless {@code expression} is a column of a table. */
   @Nullable BoundColumn findColumn(BoundExpression expression) {
     return expression instanceof ColumnSlot column ? columns.get(column.slot()) : null;
+  }
+
+  void addMergedColumns(List<BoundExpression> values) {
+    mergedColumns.addAll(values);
   }
 
   boolean isMergedColumn(BoundExpression expression) {
@@ -104,6 +110,10 @@ final class SlotTable {
 
   void addLocking(BoundTable table, Locking locking) {
     lockingByFirstSlot.put(table.firstSlot(), locking);
+  }
+
+  boolean hasLocking() {
+    return !lockingByFirstSlot.isEmpty();
   }
 
   @Nullable Locking findLocking(BoundTable table) {

@@ -7,7 +7,6 @@ import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.schema.TableDefinition;
-import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -54,9 +53,9 @@ final class SourceValues {
 
   /** Adds {@code node} to the selected values, the first of which is in {@code firstSlot}. */
   ColumnSlot addValue(Expression node, int firstSlot) {
-    SqlType type = bindInSource(node, "field list", (_, _) -> {}).type();
+    BoundExpression value = bindInSource(node, "field list", (_, _) -> {});
     items.add(new Select.Output(node, "", false));
-    return new ColumnSlot(firstSlot + items.size() - 1, type);
+    return ColumnSlot.ofValues(firstSlot + items.size() - 1, value.type(), List.of(value));
   }
 
   /**

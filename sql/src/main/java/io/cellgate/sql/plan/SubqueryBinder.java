@@ -5,8 +5,10 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.operator.Subquery;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeKind;
@@ -79,7 +81,7 @@ final class SubqueryBinder {
     return addSubquery(
         Subquery.Kind.SCALAR,
         query,
-        new ColumnSlot(outputSlots[0], type),
+        ColumnSlot.ofValues(outputSlots[0], type, query.outputs()),
         outputSlots,
         type.kind() == TypeKind.ENUM ? SqlType.ofString(type.collation()) : type);
   }
@@ -92,16 +94,30 @@ final class SubqueryBinder {
     List<Expression> row = new ArrayList<>();
     for (int index = 0; index < outputSlots.length; index++) {
       row.add(
-          placeholders.add(new ColumnSlot(outputSlots[index], query.columns().get(index).type())));
+          placeholders.add(
+              ColumnSlot.ofValues(
+                  outputSlots[index],
+                  query.columns().get(index).type(),
+                  List.of(query.outputs().get(index)))));
     }
     Expression comparison =
         compareWithRow.apply(row.size() == 1 ? row.getFirst() : new Expression.Row(row));
-    return addSubquery(
-        kind,
-        query,
-        context.binder().bind(comparison, placeholders),
-        outputSlots,
-        SqlType.TRUTH_VALUE);
+    BoundExpression condition = context.binder().bind(comparison, placeholders);
+    if (Expressions.flattenOperands(condition, Operator.AND).stream()
+        .flatMap(conjunct -> conjunct.getOperands().stream())
+        .anyMatch(SubqueryBinder::isEnumAsNumber)) {
+      // MySQL reads the member's index in some plans, and its text in others.
+      throw SqlError.unsupported(
+          "comparing an ENUM with a number through IN, ANY or ALL of a subquery; add + 0 to the ENUM");
+    }
+    return addSubquery(kind, query, condition, outputSlots, SqlType.TRUTH_VALUE);
+  }
+
+  private static boolean isEnumAsNumber(BoundExpression operand) {
+    return operand instanceof Call call
+        && call.operator() == Operator.CONVERT
+        && call.type().getFamily().isNumber()
+        && call.operands().getFirst().type().kind() == TypeKind.ENUM;
   }
 
   private BoundQuery bindQuery(Select select) {
@@ -120,7 +136,7 @@ final class SubqueryBinder {
             SlotSets.unite(query.outerSlots(), slots.findSlots(value)), SlotSets.of(outputSlots));
     int slot = slots.allocateSlot();
     slots.addSubquery(new BoundSubquery(slot, kind, query, value, outputSlots, outerSlots));
-    return new ColumnSlot(slot, type);
+    return ColumnSlot.ofValues(slot, type, List.of(value));
   }
 
   private static DatabaseException createColumnCountError(int expectedCount) {

@@ -17,7 +17,6 @@ import io.cellgate.sql.operator.WindowFunction;
 import io.cellgate.sql.program.SortKey;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
-import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -98,7 +97,11 @@ final class WindowBinder {
       windows.add(window);
       SelectList.checkItemCount(windows.size());
     }
-    return new ColumnSlot(window.slot, function.type());
+    Aggregate aggregate = function.aggregate();
+    return ColumnSlot.ofValues(
+        window.slot,
+        function.type(),
+        aggregate == null ? function.arguments() : List.of(aggregate.argument()));
   }
 
   private WindowSpec resolveName(String name, int depth) {
@@ -211,7 +214,7 @@ final class WindowBinder {
           .toException(
               "A RANGE frame has an INTERVAL exactly if its ORDER BY expression is a date or time.");
     }
-    SortKey key = orderKeys.getFirst().mapExpression(WindowBinder::roundQuotient);
+    SortKey key = orderKeys.getFirst().mapExpression(UnionTypes::roundQuotient);
     boolean subtracts = isPreceding != key.descending();
     Placeholders placeholders = new Placeholders(resolver);
     if (distance instanceof Expression.Interval interval) {
@@ -222,15 +225,12 @@ final class WindowBinder {
       return new WindowFunction.ValueOffset(
           key, binder.bind(limit, placeholders), binder.bind(interval.amount(), resolver));
     }
-    // As a DECIMAL, the limit of an integer key cannot overflow.
-    BoundExpression number =
-        family == TypeFamily.INTEGER
-            ? UnionTypes.convert(key.expression(), SqlType.ofDecimal(0))
-            : key.expression();
+    // As in MySQL, a limit beyond the range of the key is error 1690.
     var operator = subtracts ? Expression.BinaryOperator.SUBTRACT : Expression.BinaryOperator.ADD;
     BoundExpression limit =
         binder.bind(
-            new Expression.Binary(operator, placeholders.add(number), distance), placeholders);
+            new Expression.Binary(operator, placeholders.add(key.expression()), distance),
+            placeholders);
     return new WindowFunction.ValueOffset(key, limit, binder.bind(distance, resolver));
   }
 
@@ -294,19 +294,13 @@ final class WindowBinder {
     SqlType type =
         UnionTypes.resolve(values, values.stream().map(ResultTypes::describeType).toList());
     return List.of(
-        UnionTypes.convert(values.getFirst(), type),
+        UnionTypes.convert(UnionTypes.roundQuotient(values.getFirst()), type),
         count > 1 ? bindCount(arguments.get(1)) : Constant.of(1L),
-        UnionTypes.convert(values.getLast(), type),
+        UnionTypes.convert(UnionTypes.roundQuotient(values.getLast()), type),
         new Constant(null, type));
   }
 
   private BoundExpression bindCount(Expression node) {
     return requireNonNull(binder.bindRowCount(node));
-  }
-
-  private static BoundExpression roundQuotient(BoundExpression value) {
-    return value.type().kind() == TypeKind.DECIMAL
-        ? UnionTypes.convert(value, value.type())
-        : value;
   }
 }
