@@ -322,6 +322,11 @@ public final class Binder {
                 type,
                 keepsDateBranches ? Coercions.convertDateChoice(value, type) : value);
     Coercions.checkConvertible(operand.type(), type);
+    if (type.getFamily().isNumber()) {
+      Coercions.checkNoDateParameterChoice(operand);
+    } else if (type.getFamily().isTemporal()) {
+      coercions.checkTemporalSource(operand);
+    }
     if (type.getFamily() == TypeFamily.FLOATING_POINT) {
       Coercions.checkNoTimeParameter(operand);
     }
@@ -342,7 +347,7 @@ public final class Binder {
       return Coercions.mapBranches(call, type, conversion::apply);
     } else if (type.getFamily().isNumber()
         && type.kind() != TypeKind.BIGINT
-        && (Coercions.hasTemporalOrEnumBranch(operand)
+        && (Coercions.hasBranchWithOwnNumber(operand)
             || Coercions.isDateArithmeticOnText(operand))) {
       // Only a cast to an integer reads the text of such a value.
       operand = coercions.convert(operand, type.kind() == TypeKind.DECIMAL ? type : SqlType.DOUBLE);

@@ -5,6 +5,9 @@ import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -16,6 +19,30 @@ final class Coercions {
 
   private static final Set<Operator> DATE_CHOICES =
       Set.of(Operator.CASE, Operator.COALESCE, Operator.ANY_VALUE);
+
+  /** By identity, since NULLIF is bound as the CASE that defines it. */
+  private final Set<BoundExpression> lossyNullIfCalls =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** Notes that {@code call} is a NULLIF of {@code value}. */
+  void recordNullIf(Call call, BoundExpression value) {
+    if (value.type().getFamily().isStringOrBytes()
+        || (value.type().getFamily().isTemporal() && value.type().scale() > 0)) {
+      lossyNullIfCalls.add(call);
+    }
+  }
+
+  /**
+   * MySQL reads a NULLIF as a date or time through an integer, which loses text and fractional
+   * seconds.
+   */
+  void checkTemporalSource(BoundExpression operand) {
+    if (lossyNullIfCalls.contains(
+        isCaseInAnotherCollation(operand) ? operand.getOperands().getFirst() : operand)) {
+      throw SqlError.unsupported(
+          "NULLIF(a, b) of text or fractional seconds as a date or time; write IF(a = b, NULL, a)");
+    }
+  }
 
   /**
    * Returns {@code operand} as a value of the family, and for strings the collation, of {@code
@@ -59,6 +86,9 @@ final class Coercions {
     checkConvertible(source, type);
     if (type.getFamily().isNumber()) {
       checkNoTimeParameter(operand);
+      checkNoDateParameterChoice(operand);
+    } else if (type.getFamily().isTemporal()) {
+      checkTemporalSource(operand);
     }
     if (type.getFamily().isNumber() && hasDateBranch(operand, DATE_CHOICES)) {
       // MySQL's number has the digits of a time in some contexts only.
@@ -137,10 +167,13 @@ final class Coercions {
         && inner.type().getFamily() == TypeFamily.STRING;
   }
 
-  /** Returns whether {@code operand} is a string CASE with a date, time or ENUM branch. */
-  static boolean hasTemporalOrEnumBranch(BoundExpression operand) {
+  /**
+   * Returns whether {@code operand} is a string CASE with a branch whose number is not that of its
+   * text.
+   */
+  static boolean hasBranchWithOwnNumber(BoundExpression operand) {
     if (isCaseInAnotherCollation(operand)) {
-      return hasTemporalOrEnumBranch(operand.getOperands().getFirst());
+      return hasBranchWithOwnNumber(operand.getOperands().getFirst());
     }
     return operand instanceof Call call
         && call.operator() == Operator.CASE
@@ -149,9 +182,10 @@ final class Coercions {
             .map(Coercions::unwrapBranch)
             .anyMatch(branch ->
                 branch.type().getFamily().isTemporal()
-                    || branch.type().kind() == TypeKind.ENUM
+                    || EnumSet.of(TypeKind.ENUM, TypeKind.DECIMAL, TypeKind.FLOAT)
+                        .contains(branch.type().kind())
                     || isDateArithmeticOnText(branch)
-                    || hasTemporalOrEnumBranch(branch));
+                    || hasBranchWithOwnNumber(branch));
   }
 
   /** Returns whether {@code operand} adds an interval to a string, in any collation. */
@@ -223,6 +257,21 @@ final class Coercions {
   static void checkNoTimeParameter(BoundExpression operand) {
     if (isTimeParameter(operand)) {
       throw SqlError.unsupported("a TIME parameter as a number");
+    }
+  }
+
+  /** MySQL gives a date that is sent for such a parameter no digits of a time. */
+  static void checkNoDateParameterChoice(BoundExpression operand) {
+    if (operand instanceof Call call && DATE_CHOICES.contains(call.operator())) {
+      for (BoundExpression branch :
+          call.operator() == Operator.CASE ? Logic.getBranches(call) : call.operands()) {
+        BoundExpression value = unwrapBranch(branch);
+        if (value instanceof ParameterSlot && value.type().kind() == TypeKind.DATETIME) {
+          throw SqlError.unsupported(
+              "a choice between a parameter and a DATETIME as a number; CAST the parameter");
+        }
+        checkNoDateParameterChoice(value);
+      }
     }
   }
 

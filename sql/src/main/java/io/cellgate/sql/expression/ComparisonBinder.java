@@ -86,7 +86,7 @@ final class ComparisonBinder {
         : operand;
   }
 
-  private boolean containsVariable(BoundExpression expression) {
+  boolean containsVariable(BoundExpression expression) {
     return variableOperands.contains(expression)
         || (expression instanceof Call call && call.operator() == Operator.USER_VARIABLE)
         || expression.getOperands().stream().anyMatch(this::containsVariable);
@@ -270,6 +270,13 @@ final class ComparisonBinder {
   Call bindBetween(List<BoundExpression> operands) {
     List<BoundExpression> unified = unifyCollations(operands);
     BoundExpression value = countRepetition(unified.getFirst());
+    if (operands.stream().anyMatch(IntegerKeys::isMalformedInteger)
+        && operands.stream()
+            .anyMatch(operand -> operand.type().getFamily() != TypeFamily.INTEGER)) {
+      // MySQL then reads the fraction of the text too.
+      throw SqlError.unsupported(
+          "a malformed integer parameter in BETWEEN with other types; send a number");
+    }
     if (isString(value) && hasMixedTypes(unified.stream().skip(1))) {
       throw SqlError.unsupported("a string BETWEEN bounds of different types");
     }

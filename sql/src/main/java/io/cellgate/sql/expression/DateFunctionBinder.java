@@ -9,15 +9,19 @@ import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.TypeNames;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Binds the date and time functions. */
 final class DateFunctionBinder {
   private final Scope scope;
   private final Coercions coercions;
+  private final Predicate<BoundExpression> containsVariable;
 
-  DateFunctionBinder(Scope scope, Coercions coercions) {
+  DateFunctionBinder(
+      Scope scope, Coercions coercions, Predicate<BoundExpression> containsVariable) {
     this.scope = scope;
     this.coercions = coercions;
+    this.containsVariable = containsVariable;
   }
 
   static boolean acceptsInterval(String functionName) {
@@ -115,7 +119,8 @@ final class DateFunctionBinder {
   }
 
   /** Is a call even if it changes nothing, so that the result is not described as a column. */
-  private static Call bindConversion(BoundExpression value, SqlType type) {
+  private Call bindConversion(BoundExpression value, SqlType type) {
+    coercions.checkTemporalSource(value);
     Coercions.checkConvertible(value.type(), type);
     return Call.of(Operator.CAST, type, value);
   }
@@ -164,8 +169,11 @@ final class DateFunctionBinder {
         sign > 0
             ? number
             : Call.of(Operator.NEGATE, SqlType.ofDecimal(number.type().scale()), number);
+    coercions.checkTemporalSource(date);
     BoundExpression start =
-        date.type().getFamily() == TypeFamily.STRING ? date : coercions.toDate(date);
+        date.type().getFamily() == TypeFamily.STRING || date.type().kind() == TypeKind.NULL
+            ? coercions.toText(date)
+            : coercions.toDate(date);
     int amountScale =
         unit == IntervalUnit.MICROSECOND ? SqlType.MAX_SECONDS_SCALE : getSecondsScale(number);
     SqlType type;
@@ -221,6 +229,7 @@ final class DateFunctionBinder {
   }
 
   private Call bindUnixTime(BoundExpression value) {
+    coercions.checkTemporalSource(value);
     if (value.type().getFamily() == TypeFamily.BYTES) {
       throw SqlError.unsupported("UNIX_TIMESTAMP of a binary string");
     }
@@ -236,8 +245,8 @@ final class DateFunctionBinder {
   }
 
   /** A literal has the fractional digits that it is written with, and other text can have six. */
-  private static int getTextScale(BoundExpression text) {
-    if (!ArithmeticBinder.isLiteral(text)) {
+  private int getTextScale(BoundExpression text) {
+    if (!ArithmeticBinder.isLiteral(text) || containsVariable.test(text)) {
       return SqlType.MAX_SECONDS_SCALE;
     }
     Object value = ArithmeticBinder.evaluateConstant(text);

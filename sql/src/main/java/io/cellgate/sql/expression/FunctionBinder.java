@@ -96,7 +96,9 @@ final class FunctionBinder {
           bindSessionValue(SessionValue.USER, arguments);
       case "LAST_INSERT_ID", "ROW_COUNT", "FOUND_ROWS", "VERSION", "CONNECTION_ID" ->
           bindSessionValue(SessionValue.valueOf(name), arguments);
-      default -> new DateFunctionBinder(scope, coercions).bindCall(arguments);
+      default ->
+          new DateFunctionBinder(scope, coercions, comparisons::containsVariable)
+              .bindCall(arguments);
     };
   }
 
@@ -130,11 +132,20 @@ final class FunctionBinder {
       throw SqlError.unsupported(
           "NULLIF of a string, floating-point or unsigned constant and a BIGINT or TIME column; add a CAST");
     }
+    if (value instanceof ParameterSlot
+        && value.type().kind() == TypeKind.DATETIME
+        && arguments.get(1).type().getFamily() == TypeFamily.DATETIME) {
+      // MySQL returns a date that is sent for this parameter without a time.
+      throw SqlError.unsupported("NULLIF of a parameter and a DATETIME; CAST the parameter");
+    }
     // MySQL makes a date or time a string here.
     boolean isText = value.type().getFamily().isTemporal() || value.type().equals(SqlType.YEAR);
-    return bindCase(
-        List.of(comparisons.bindComparison(Operator.EQUAL, value, arguments.get(1))),
-        List.of(new Constant(null, isText ? SqlType.STRING : SqlType.NULL), value));
+    Call call =
+        bindCase(
+            List.of(comparisons.bindComparison(Operator.EQUAL, value, arguments.get(1))),
+            List.of(new Constant(null, isText ? SqlType.STRING : SqlType.NULL), value));
+    coercions.recordNullIf(call, value);
+    return call;
   }
 
   /** MySQL's rules for GREATEST of mixed types differ between versions, so they are refused. */

@@ -49,7 +49,7 @@ final class AggregateRules {
     if (!sortsRows) {
       return Rounding.ALL;
     }
-    return readsOuterTable(block.groupKeys, block.group) ? Rounding.NON_CONSTANT : Rounding.NONE;
+    return needsJoinedRows(block.groupKeys, block.group) ? Rounding.NON_CONSTANT : Rounding.NONE;
   }
 
   static List<Aggregate> roundArguments(List<Aggregate> aggregates, Rounding rounding) {
@@ -64,10 +64,13 @@ final class AggregateRules {
         .toList();
   }
 
-  /** A table whose only row MySQL reads in advance, by a unique key, does not count. */
-  private static boolean readsOuterTable(List<BoundExpression> groupKeys, JoinGroup group) {
+  /**
+   * Returns whether the keys read several tables, or the right side of a LEFT JOIN. A table whose
+   * only row MySQL reads in advance, by a unique key, does not count.
+   */
+  private static boolean needsJoinedRows(List<BoundExpression> groupKeys, JoinGroup group) {
     BitSet constantSlots = new BitSet();
-    BitSet outerSlots = new BitSet();
+    int keyTableCount = 0;
     for (JoinGroup.JoinedTable joined : group.getJoinedTables()) {
       var keys =
           new FixedKeys(
@@ -76,11 +79,13 @@ final class AggregateRules {
               value -> Expressions.findColumnSlots(Stream.of(value)).allMatch(constantSlots::get));
       if (keys.hasUniqueKey()) {
         constantSlots.or(joined.table().getSlots());
-      } else if (joined.isOuter()) {
-        outerSlots.or(joined.table().getSlots());
+      } else if (Expressions.findColumnSlots(groupKeys.stream())
+              .anyMatch(joined.table()::containsSlot)
+          && (joined.isOuter() || ++keyTableCount > 1)) {
+        return true;
       }
     }
-    return Expressions.findColumnSlots(groupKeys.stream()).anyMatch(outerSlots::get);
+    return false;
   }
 
   /**
