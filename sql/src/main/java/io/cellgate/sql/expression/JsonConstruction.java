@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.JsonText;
 import io.cellgate.sql.type.Numbers;
@@ -14,12 +14,17 @@ import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TextFormat;
 import io.cellgate.sql.type.TypeKind;
+import io.cellgate.sql.type.ValueBudget;
 import java.util.List;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that create and change JSON documents. Their value operands are JSON already. */
 final class JsonConstruction {
   private static final int MAX_DEPTH = 100;
+
+  /** The characters that assignments can add to a tree between two checks of its size. */
+  private static final int MAX_UNCHECKED_LENGTH = 1 << 18;
 
   private JsonConstruction() {}
 
@@ -44,22 +49,25 @@ final class JsonConstruction {
   }
 
   static Object createArray(Call call, Row row, @Nullable Object[] parameters) {
-    ArrayNode array = JsonNodeFactory.instance.arrayNode();
-    call.operands().forEach(operand -> array.add(parseValue(operand.evaluate(row, parameters))));
-    return formatDocument(array);
+    StringJoiner array = new StringJoiner(",", "[", "]");
+    call.operands().forEach(operand -> array.add(chargeValue(operand.evaluate(row, parameters))));
+    return normalizeContainer(array.toString());
   }
 
   static Object createObject(Call call, Row row, @Nullable Object[] parameters) {
-    ObjectNode object = JsonNodeFactory.instance.objectNode();
+    StringJoiner object = new StringJoiner(",", "{", "}");
     for (int index = 0; index < call.operands().size(); index += 2) {
       Object name = call.evaluateOperand(index, row, parameters);
       if (name == null) {
         throw SqlError.JSON_NULL_KEY.toException(
             "JSON documents may not contain NULL member names.");
       }
-      object.set((String) name, parseValue(call.evaluateOperand(index + 1, row, parameters)));
+      object.add(
+          JsonText.format(TextNode.valueOf(chargeValue(name)))
+              + ":"
+              + chargeValue(call.evaluateOperand(index + 1, row, parameters)));
     }
-    return formatDocument(object);
+    return normalizeContainer(object.toString());
   }
 
   /**
@@ -73,14 +81,22 @@ final class JsonConstruction {
         return null;
       }
       JsonNode document = JsonFunctions.parseArgument((String) text);
+      long addedLength = 0;
       for (int index = 1; index < call.operands().size(); index += 2) {
         Object path = call.evaluateOperand(index, row, parameters);
         if (path == null) {
           return null;
         }
         List<JsonPath.Step> steps = parsePath(path);
-        JsonNode value = parseValue(call.evaluateOperand(index + 1, row, parameters));
-        document = assignValue(document, steps, value, inserts, replaces);
+        String value = chargeValue(call.evaluateOperand(index + 1, row, parameters));
+        addedLength += value.length();
+        if (addedLength > MAX_UNCHECKED_LENGTH) {
+          // The document and the value together must fit the token limit of one tree.
+          String pair = "[" + formatDocument(document) + "," + value + "]";
+          var _ = JsonText.parse(pair);
+          addedLength = 0;
+        }
+        document = assignValue(document, steps, JsonText.parse(value), inserts, replaces);
       }
       return formatDocument(document);
     };
@@ -147,8 +163,23 @@ final class JsonConstruction {
     return steps;
   }
 
-  private static JsonNode parseValue(@Nullable Object json) {
-    return json == null ? NullNode.getInstance() : JsonText.parse((String) json);
+  /** Returns the text of {@code json}, which is about to be copied. */
+  private static String chargeValue(@Nullable Object json) {
+    ValueBudget.chargeValue(json);
+    return json == null ? "null" : (String) json;
+  }
+
+  /** Builds no tree. The elements of {@code text} are valid, so only its depth can be invalid. */
+  private static String normalizeContainer(String text) {
+    try {
+      return JsonText.normalize(text);
+    } catch (DatabaseException e) {
+      throw e.hasCode(SqlError.INVALID_JSON) ? createDepthError() : e;
+    }
+  }
+
+  private static DatabaseException createDepthError() {
+    return SqlError.JSON_TOO_DEEP.toException("The JSON document exceeds the maximum depth.");
   }
 
   private static String formatDocument(JsonNode document) {
@@ -165,7 +196,7 @@ final class JsonConstruction {
 
   private static void checkDepth(int depth) {
     if (depth > MAX_DEPTH) {
-      throw SqlError.JSON_TOO_DEEP.toException("The JSON document exceeds the maximum depth.");
+      throw createDepthError();
     }
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A path of member names and array indexes, such as {@code $.items[0]."id"}. */
 record JsonPath(List<Step> steps) {
+  private static final int MAX_STEP_COUNT = 1024;
   private static final Pattern STEP =
       Pattern.compile(
           "\\G\\s*(?:\\.\\s*([\\p{L}_$][\\p{L}\\d_$]*+)|\\.\"([^\"\\\\]*+)\"|\\[\\s*(?:(\\d{1,9})|last(?:\\s*-\\s*(\\d{1,9}))?)\\s*])\\s*");
@@ -48,6 +49,9 @@ record JsonPath(List<Step> steps) {
     Matcher step = STEP.matcher(path).region(1, path.length());
     int end = 1;
     while (step.find()) {
+      if (steps.size() == MAX_STEP_COUNT) {
+        throw SqlError.unsupported("a JSON path of more than " + MAX_STEP_COUNT + " steps");
+      }
       end = step.end();
       String offset = step.group(3) != null ? step.group(3) : step.group(4);
       steps.add(

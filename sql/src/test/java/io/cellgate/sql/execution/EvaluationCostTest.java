@@ -129,6 +129,17 @@ class EvaluationCostTest {
   }
 
   @Test
+  void jsonConstructionHoldsNoTreeAboveTheTokenLimit() {
+    database.run("UPDATE t SET document = CONCAT('[', REPEAT('[],', 600000), '1]') WHERE id = 0");
+    assertThat(
+            database.run(
+                "SELECT LENGTH(JSON_OBJECT('a', JSON_ARRAY(document, document))) FROM t WHERE id = 0"))
+        .containsExactly("4800017");
+    assertExceedsLimit(
+        "SELECT JSON_SET('{}', '$.a', document, '$.b', document) FROM t WHERE id = 0");
+  }
+
+  @Test
   void objectWithTooManyMembersIsRefused() {
     String object = "{" + joinTerms(1_000_001, key -> "\"" + key + "\":0") + "}";
     assertExceedsLimit("INSERT INTO t (id, document) VALUES (-1, '" + object + "')");
