@@ -35,7 +35,7 @@ class DistinctMergeTest {
     SqlType type = SqlType.ofString(Collation.DEFAULT);
     Accumulator accumulator =
         new Accumulator(
-            new Aggregate(AggregateFunction.COUNT, true, new Constant("", type), false));
+            new Aggregate(AggregateFunction.COUNT, true, new Constant("", type)));
     return ValueBudget.callLimited(() -> {
       for (List<String> values : valuesByState) {
         ByteWriter state = new ByteWriter();
