@@ -14,3 +14,7 @@ On real processes, the command refused, and kept all 20 rows once the two return
 **Rejected by argument.** Keeping the exception for an epoch that the newest log has passed through: the status has only the last term of each log, so that changes a message.
 
 **Cost.** If replicas with extra commits had one forced recovery and missed the next, the operator must stop or empty them, even if the epochs are in order.
+
+**The exception for epoch 0 had the same fault**, by reading. After a shard is restored to a time before its first forced recovery, epoch 0 is the more recent history.
+It is deleted, so the case of F124 now also needs the operator to empty the replicas that missed the recovery (`RecoveryPlanTest.historyWithoutAForcedRecoveryConflictsWithAnySource`).
+The command no longer matches the text of a note either: `ReplicationStatus` has a `HistoryComparison` for each peer.

@@ -30,6 +30,7 @@ import io.cellgate.transport.Connection;
 import io.cellgate.transport.Service;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -354,7 +355,8 @@ public final class RaftLog implements ReplicatedLog {
         log.getLast().term(),
         log.getLast().index(),
         diskProblem.isEmpty() ? consensus.describeProblem() : diskProblem,
-        health.describeSlowness());
+        health.describeSlowness(),
+        diskProblem.isEmpty() ? consensus.getHistoryComparisons() : Map.of());
   }
 
   private final class Receiver implements PeerLinks.Receiver {

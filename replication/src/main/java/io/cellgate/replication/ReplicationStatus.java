@@ -1,5 +1,7 @@
 package io.cellgate.replication;
 
+import java.util.Map;
+
 /**
  * A replica's view of its shard, for operators.
  *
@@ -8,6 +10,8 @@ package io.cellgate.replication;
  * @param lastTerm the term of the entry {@code lastIndex}
  * @param problem why this replica or its shard cannot make progress; empty if nothing is wrong
  * @param slowness why this replica's node leads no shard; empty unless it is slow
+ * @param historyComparisons by replica id, how this log relates to the commits of its connected
+ *     peers; empty while the shard has a primary
  */
 public record ReplicationStatus(
     long term,
@@ -19,4 +23,5 @@ public record ReplicationStatus(
     long lastTerm,
     long lastIndex,
     String problem,
-    String slowness) {}
+    String slowness,
+    Map<String, HistoryComparison> historyComparisons) {}

@@ -87,7 +87,7 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
             ClusterStatus current = admin.getStatus();
             return plans.stream()
                 .filter(plan -> current.findPrimary(plan.shard()) == null)
-                .map(ForceRecoveryCommand::describeMissingPrimary)
+                .map(plan -> "shard " + plan.shard() + " has no primary; see 'cluster status'")
                 .toList();
           });
       plans.forEach(plan -> output.println("Shard " + plan.shard() + " has a primary again."));
@@ -95,7 +95,7 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
   }
 
   /** Returns a status in which each shard that can recover has compared all its running logs. */
-  private ClusterStatus waitUntilLogsAreCompared( ClusterAdmin admin) {
+  private ClusterStatus waitUntilLogsAreCompared(ClusterAdmin admin) {
     AtomicReference<ClusterStatus> latest = new AtomicReference<>();
     Polling.waitUntilResolved(
         "nothing was changed, because the logs could not be compared",
@@ -179,15 +179,6 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
         "nothing was changed, because the logs belong to different histories");
   }
 
-  private static String describeMissingPrimary(RecoveryPlan plan) {
-    String problem = "shard " + plan.shard() + " has no primary; see 'cluster status'";
-    List<ClusterStatus.Replica> superseded = plan.findSupersededReplicas();
-    return superseded.isEmpty()
-        ? problem
-        : "%s, and repeat the command if it shows empty disks for %s, which missed an earlier forced recovery"
-            .formatted(problem, formatReplicas(superseded));
-  }
-
   private static String formatReplicas(List<ClusterStatus.Replica> replicas) {
     return replicas.stream()
         .map(ForceRecoveryCommand::formatReplica)
@@ -235,11 +226,6 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
       output.printf(
           "Shard %d would continue from the newest running log, that of %s.%n",
           plan.shard(), formatReplica(plan.findSource()));
-      for (ClusterStatus.Replica replica : plan.findSupersededReplicas()) {
-        output.printf(
-            "  %s missed an earlier forced recovery, and is emptied if it has applied writes that this log lacks.%n",
-            formatReplica(replica));
-      }
     }
     output.print(
         """

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.HistoryComparison;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationOptions;
@@ -19,6 +20,7 @@ import io.cellgate.replication.consensus.RaftMessage.VoteKind;
 import io.cellgate.replication.consensus.RaftMessage.VoteRequest;
 import io.cellgate.replication.consensus.RaftMessage.VoteResponse;
 import io.cellgate.replication.log.EntryLog;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -325,5 +327,10 @@ public final class Consensus {
     return replica.isVerified()
         ? ""
         : "catching up: this replica " + replica.getRecoveryState().description;
+  }
+
+  /** Returns how this log relates to its peers' commits, or nothing while there is a primary. */
+  public Map<String, HistoryComparison> getHistoryComparisons() {
+    return getPrimaryIndex() < 0 ? election.getComparisons() : Map.of();
   }
 }

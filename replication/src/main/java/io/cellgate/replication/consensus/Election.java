@@ -4,7 +4,7 @@ import static io.cellgate.replication.EntryId.LOG_ORDER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.replication.EntryId;
-import io.cellgate.replication.HistoryNotes;
+import io.cellgate.replication.HistoryComparison;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ShardConfiguration;
@@ -14,9 +14,11 @@ import io.cellgate.replication.consensus.RaftMessage.VoteResponse;
 import io.cellgate.replication.log.EntryLog;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,11 +46,8 @@ final class Election {
 
   private final Map<Integer, Long> reportedIncarnations = new HashMap<>();
 
-  /** The voters whose last grant named a commit that this log lacks, for the status. */
-  private final BitSet contradictingVoters = new BitSet();
-
-  /** The voters whose last response named a commit that this log has, for the status. */
-  private final BitSet containedVoters = new BitSet();
+  /** By voter, how this log relates to the commit in its last response, for the status. */
+  private final Map<Integer, HistoryComparison> comparisons = new TreeMap<>();
 
   /** Whether a candidate's log was in a later recovery epoch than this one, for the status. */
   private boolean missedRecovery;
@@ -112,8 +111,7 @@ final class Election {
   /** Promises the primary of the current term not to help elect another for a lease length. */
   void promiseLease(int primary, long now) {
     promisedLeaseExpiry = now + ReplicatedLog.LEASE_NANOS;
-    contradictingVoters.clear();
-    containedVoters.clear();
+    comparisons.clear();
     missedRecovery = false;
     awaitTimeout(primary, now);
   }
@@ -246,13 +244,20 @@ final class Election {
     boolean hasCommit =
         !lacksCommit && log.getTermStarts().coversIndex(response.committed().index());
     boolean contradicts = response.recoveryState() != RecoveryState.LOSS_ACCEPTED && lacksCommit;
-    contradictingVoters.set(voter, contradicts);
     // A log lists no terms between a snapshot and the next append.
     boolean isInLastTerm = !lacksCommit && response.committed().term() == log.getLast().term();
     // The entries can reach further back than the listed terms, as in a converted log.
     boolean isContained =
         hasCommit || isInLastTerm || (!lacksCommit && log.hasEntry(response.committed()));
-    containedVoters.set(voter, response.granted() && isContained);
+    if (contradicts) {
+      comparisons.put(voter, HistoryComparison.DIVERGES);
+    } else {
+      comparisons.put(
+          voter,
+          response.granted() && isContained
+              ? HistoryComparison.CONTAINS
+              : HistoryComparison.UNKNOWN);
+    }
     boolean isPreVote = response.request().kind() == VoteKind.PRE_VOTE;
     Campaign campaign = isPreVote ? preVote : vote;
     if (!response.granted() || campaign == null || !campaign.request().equals(response.request())) {
@@ -365,23 +370,33 @@ final class Election {
     for (int index : replica.getMembership().voters) {
       RecoveryState recoveryState = reportedRecoveryStates.get(index);
       String state = recoveryState == null ? "has not answered" : recoveryState.description;
-      if (contradictingVoters.get(index)) {
-        state = HistoryNotes.OTHER_HISTORY;
+      if (comparisons.get(index) == HistoryComparison.DIVERGES) {
+        state = "has committed another history";
       }
       boolean reachable = index == replica.index || replica.host.isConnected(index);
       description.add(
           replica.peers.getSpec(index).id() + " " + (reachable ? state : "is unreachable"));
     }
     String historyRule =
-        missedRecovery || !contradictingVoters.isEmpty()
+        missedRecovery || comparisons.containsValue(HistoryComparison.DIVERGES)
             ? "; a replica with commits that the newest log lacks counts as an empty disk"
             : "";
-    String containedReplicas =
-        HistoryNotes.formatContainedReplicas(
-            containedVoters.stream()
-                .filter(replica.host::isConnected)
-                .mapToObj(voter -> replica.peers.getSpec(voter).id())
-                .toList());
-    return description + containedReplicas + historyRule + replica.describeRequiredLog();
+    StringJoiner containedReplicas =
+        new StringJoiner(", ", "; this log has the commits of ", "").setEmptyValue("");
+    getComparisons().entrySet().stream()
+        .filter(entry -> entry.getValue() == HistoryComparison.CONTAINS)
+        .forEach(entry -> containedReplicas.add(entry.getKey()));
+    return description.toString() + containedReplicas + historyRule + replica.describeRequiredLog();
+  }
+
+  /** Returns, by replica id, how this log relates to the commits of the connected voters. */
+  Map<String, HistoryComparison> getComparisons() {
+    Map<String, HistoryComparison> comparisonsById = new LinkedHashMap<>();
+    comparisons.forEach((voter, comparison) -> {
+      if (replica.host.isConnected(voter)) {
+        comparisonsById.put(replica.peers.getSpec(voter).id(), comparison);
+      }
+    });
+    return comparisonsById;
   }
 }

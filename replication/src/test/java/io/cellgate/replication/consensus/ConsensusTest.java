@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.HistoryComparison;
 import io.cellgate.replication.HistoryConflictException;
-import io.cellgate.replication.HistoryNotes;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
@@ -166,7 +166,7 @@ final class ConsensusTest {
             0,
             committed,
             TermStarts.NONE));
-    return HistoryNotes.reportsContainedCommits(node.consensus.describeProblem(), "1");
+    return node.consensus.getHistoryComparisons().get("1") == HistoryComparison.CONTAINS;
   }
 
   /** The term starts omit all but the last 32 terms, and all terms before a log's conversion. */
