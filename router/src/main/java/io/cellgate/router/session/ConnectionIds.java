@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,15 +15,30 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionIds {
   private static final int MIN_SLOT_COUNT = 1024;
 
-  private final @Nullable String[] routerIdsBySlot;
+  private final Supplier<List<String>> routerIdSource;
+ private final String localId;
   private final Set<Integer> usedIds = new HashSet<>();
-  private final int maxSequence;
+  private List<String> routerIds = List.of();
+ private @Nullable String[] routerIdsBySlot = {};
+ private int maxSequence;
   private int localSlot;
 
   /** Starts at random, so that an id from before a restart is unlikely to match. */
   private int lastSequence;
 
-  ConnectionIds(List<String> routerIds, String localId) {
+  ConnectionIds(Supplier<List<String>> routerIdSource, String localId) {
+    this.routerIdSource = routerIdSource;
+    this.localId = localId;
+    updateSlots();
+    lastSequence = ThreadLocalRandom.current().nextInt(maxSequence);
+  }
+
+  private void updateSlots() {
+    List<String> currentIds = routerIdSource.get();
+    if (currentIds.equals(routerIds)) {
+      return;
+    }
+    routerIds = currentIds;
     int slotCount = Math.max(MIN_SLOT_COUNT, routerIds.size());
     routerIdsBySlot = new String[slotCount];
     for (String routerId : routerIds) {
@@ -36,12 +52,12 @@ final class ConnectionIds {
       }
     }
     maxSequence = Integer.MAX_VALUE / slotCount - 1;
-    lastSequence = ThreadLocalRandom.current().nextInt(maxSequence);
   }
 
   synchronized int allocateId() {
-    int id;
-    do {
+    updateSlots();
+ int id;
+ do {
       lastSequence = lastSequence % maxSequence + 1;
       id = lastSequence * routerIdsBySlot.length + localSlot;
     } while (!usedIds.add(id));
@@ -53,7 +69,7 @@ final class ConnectionIds {
   }
 
   /** Returns null if no router allocates {@code id}. */
-  @Nullable String findRouterId(long id) {
+  synchronized @Nullable String findRouterId(long id) { updateSlots();
     return id < routerIdsBySlot.length || id > Integer.MAX_VALUE
         ? null
         : routerIdsBySlot[(int) id % routerIdsBySlot.length];

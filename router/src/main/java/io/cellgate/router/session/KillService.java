@@ -104,7 +104,7 @@ final class KillService {
 
     @Override
     public void onMessage(ByteReader message) {
-      if (!links.routerIds().contains(connection.getPeerId())) {
+      if (!links.routerIds().get().contains(connection.getPeerId())) {
         connection.close();
         return;
       }

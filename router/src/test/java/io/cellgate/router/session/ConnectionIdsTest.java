@@ -3,6 +3,7 @@ package io.cellgate.router.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,22 +15,22 @@ class ConnectionIdsTest {
   void everyRouterFindsTheRouterOfAnId(int routerCount) {
     List<String> routerIds =
         IntStream.range(0, routerCount).mapToObj(index -> "r" + index).toList();
-    ConnectionIds first = new ConnectionIds(routerIds, "r0");
+    ConnectionIds first = new ConnectionIds(() -> routerIds, "r0");
     for (String routerId : routerIds) {
-      int id = new ConnectionIds(routerIds, routerId).allocateId();
+      int id = new ConnectionIds(() -> routerIds, routerId).allocateId();
       assertThat(first.findRouterId(id)).isEqualTo(routerId);
     }
   }
 
   @Test
   void addedRouterKeepsTheIdsOfTheOthers() {
-    int id = new ConnectionIds(List.of("b", "c"), "c").allocateId();
-    assertThat(new ConnectionIds(List.of("a", "b", "c"), "a").findRouterId(id)).isEqualTo("c");
+    int id = new ConnectionIds(() -> List.of("b", "c"), "c").allocateId();
+    assertThat(new ConnectionIds(() -> List.of("a", "b", "c"), "a").findRouterId(id)).isEqualTo("c");
   }
 
   @Test
   void idInUseIsSkippedAfterWraparound() {
-    ConnectionIds ids = new ConnectionIds(List.of("a"), "a");
+    ConnectionIds ids = new ConnectionIds(() -> List.of("a"), "a");
     int usedId = ids.allocateId();
     IntStream laterIds =
         IntStream.range(0, 3_000_000)
@@ -39,5 +40,14 @@ class ConnectionIdsTest {
               return id;
             });
     assertThat(laterIds.filter(id -> id <= 0 || id == usedId).count()).isZero();
+  }
+
+@Test
+  void routerThatIsAddedLaterIsFound() {
+    AtomicReference<List<String>> routerIds = new AtomicReference<>(List.of("a"));
+    ConnectionIds running = new ConnectionIds(routerIds::get, "a");
+    routerIds.set(List.of("a", "b"));
+
+    assertThat(running.findRouterId(new ConnectionIds(routerIds::get, "b").allocateId())).isEqualTo("b");
   }
 }

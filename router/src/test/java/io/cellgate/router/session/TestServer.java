@@ -82,7 +82,7 @@ final class TestServer implements AutoCloseable {
         new Credentials(
             CLUSTER_ID, "router", Map.of(), new byte[32], null, InjectedLinks.createDisabled());
     RouterLinks links =
-        new RouterLinks(loop, new NettyNetwork(loop, credentials), List.of("router"));
+        new RouterLinks(loop, new NettyNetwork(loop, credentials), () -> List.of("router"));
     SqlServer router = new SqlServer(options, List.of(new SqlLoop(loop, view)), links, counters);
     routers.add(router);
     return router

@@ -5,8 +5,8 @@ import io.cellgate.router.cache.ResultStore;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.PrimaryProbe;
 import io.cellgate.router.routing.ClusterMonitor;
-import io.cellgate.router.session.RouterLinks;
 import io.cellgate.router.session.ClientGate;
+import io.cellgate.router.session.RouterLinks;
 import io.cellgate.router.session.RouterPeers;
 import io.cellgate.router.session.SessionLimits;
 import io.cellgate.router.session.SqlLoop;
@@ -99,9 +99,8 @@ public final class RouterProcess {
     }
     PrimaryProbe probe =
         sqlLoops.getFirst().loop().callAndWait(() -> new PrimaryProbe(clients.getFirst()));
-    List<String> routerIds = config.getRouters().stream().map(ProcessConfig::id).toList();
-    RouterLinks links = new RouterLinks(controlLoop, controlNetwork, routerIds);
-    ClusterAdmin admin = new ClusterAdmin(view, context.credentials());
+    RouterLinks links = new RouterLinks(controlLoop, controlNetwork, () -> view.getConfig().getRouters().stream().map(ProcessConfig::id).toList());
+ClusterAdmin admin = new ClusterAdmin(view, context.credentials());
     SqlServer sqlServer = createSqlServer(context, sqlLoops, links, createPeers(context, admin));
     sqlServer.getGate().watchCluster(monitor::getAvailabilityProblem);
     Supervisor supervisor =
