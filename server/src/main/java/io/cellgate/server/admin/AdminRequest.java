@@ -4,9 +4,9 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.cellgate.replication.EntryId;
 import io.cellgate.server.config.Faults;
-import java.util.Map;
 import io.cellgate.server.config.PlacementMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**

@@ -1,7 +1,5 @@
 package io.cellgate.server.admin;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;

@@ -1,6 +1,7 @@
 package io.cellgate.server.admin;
 
 import io.cellgate.node.NodeStatus;
+import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Placement;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.SnapshotKind;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds what would be lost if some processes stopped now. Drained replicas may stop too. */

@@ -3,13 +3,13 @@ package io.cellgate.server.config;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.cellgate.server.CommandException;
+import io.cellgate.transport.netty.InjectedLinks.SiteLink;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
-import io.cellgate.transport.netty.InjectedLinks.SiteLink;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashSet;

@@ -83,7 +83,7 @@ private List<ReplicaSpec> storedSpecs = List.of();
   }
 
   /** Runs the node {@code id} until the process is stopped or removed. */
-  public static void run(ClusterConfig config, String id) throws IOException {
+  public static void run(ClusterConfig config, String id) throws IOException, InterruptedException {
     NodeProcess process = new NodeProcess(ProcessContext.open(config, id, "node"));
     new StartupSpace(process.context.directory().getPath())
         .reclaimOrFail(

@@ -1,7 +1,5 @@
 package io.cellgate.server.process;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.ProcessAddress;
 import io.cellgate.server.config.ChecksummedFile;
@@ -11,12 +9,10 @@ import io.cellgate.transport.netty.Peer;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -4,10 +4,13 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ProcessStatus;
+import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Placement;
+import io.cellgate.server.config.PlacementMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Decides whether a replica that has stopped after a media error may be emptied. An outage of

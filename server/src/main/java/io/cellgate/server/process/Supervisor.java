@@ -1,7 +1,5 @@
 package io.cellgate.server.process;
 
-import io.cellgate.core.topology.ReplicaSpec;
-import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.config.Hosts;
 import io.cellgate.server.config.ProcessConfig;
