@@ -2,6 +2,7 @@ package io.cellgate.node.primary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.shard.LockMode;
 import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ReplicaScope;
@@ -20,7 +21,8 @@ class ProbeMemoryTest {
   private static final LockRequest LOCK = new LockRequest(new byte[1], LockMode.EXCLUSIVE);
 
   private final TestLoop loop = new TestLoop();
-  private final NodeBudgets budgets = NodeBudgets.create(4L * VISIT_BUDGET_BYTES, 0);
+  private final NodeBudgets budgets =
+      NodeBudgets.create(4L * VISIT_BUDGET_BYTES, 1, loop, new Counters());
   private final List<ReplicaScope> scopes =
       Stream.generate(() -> new ReplicaScope(loop, budgets, _ -> {})).limit(PRIMARY_COUNT).toList();
 

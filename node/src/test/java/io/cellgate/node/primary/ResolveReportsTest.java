@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.state.Command;
+import io.cellgate.node.state.EntryDecoder;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.storage.MemoryEngine;
@@ -20,7 +21,10 @@ class ResolveReportsTest {
   void reportConfirmsLaterCommitsHoweverManyAreInDoubt() {
     ShardState state =
         new ShardState(
-            new MemoryEngine(), new RowCache(0), new MemoryBudget(1 << 30).openAccount());
+            new MemoryEngine(),
+            new RowCache(0),
+            new MemoryBudget(1 << 30).openAccount(),
+            new EntryDecoder(Long.MAX_VALUE, (_, _) -> {}));
     Command.WriteSet noWrites = new Command.WriteSet(List.of(), List.of());
     for (int index = 1; index <= IN_DOUBT_COUNT; index++) {
       Command prepare =

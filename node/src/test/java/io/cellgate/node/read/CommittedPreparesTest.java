@@ -8,6 +8,7 @@ import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.state.Command;
+import io.cellgate.node.state.EntryDecoder;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.storage.MemoryEngine;
@@ -30,7 +31,10 @@ final class CommittedPreparesTest {
   void scanMergesAllTheirWrites(boolean descending) {
     ShardState state =
         new ShardState(
-            new MemoryEngine(), new RowCache(0), new MemoryBudget(1 << 30).openAccount());
+            new MemoryEngine(),
+            new RowCache(0),
+            new MemoryBudget(1 << 30).openAccount(),
+            new EntryDecoder(Long.MAX_VALUE, (_, _) -> {}));
     for (int index = 1; index <= PREPARE_COUNT; index++) {
       TransactionId id = new TransactionId(index, 1);
       List<Write> writes = List.of(createWrite(index), createWrite(PREPARE_COUNT + index));

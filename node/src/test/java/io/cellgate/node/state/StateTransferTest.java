@@ -9,12 +9,14 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.SnapshotStore;
+import io.cellgate.replication.consensus.PeerTable;
 import io.cellgate.replication.peer.SnapshotReceiver;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
@@ -93,8 +95,7 @@ class StateTransferTest {
             (_, _, _) -> {
               throw error;
             });
-    ReplicaScope scope =
-        new ReplicaScope(new QueueLoop(), NodeBudgets.create(0, 0), Assertions::fail);
+    ReplicaScope scope = createScope();
     return new StateTransfer(
             scope, createProxy(Engine.class, (_, _, _) -> failing), state, () -> {})
         .openSink();
@@ -146,8 +147,7 @@ class StateTransferTest {
         createProxy(
             Engine.class,
             (_, method, _) -> method.getName().equals("startImport") ? files : freeBytes.get());
-    ReplicaScope scope =
-        new ReplicaScope(new QueueLoop(), NodeBudgets.create(0, 0), Assertions::fail);
+    ReplicaScope scope = createScope();
     StateTransfer transfer = new StateTransfer(scope, target, state, () -> {});
     List<Boolean> results = new ArrayList<>();
     for (int attempt = 0; attempt < 4; attempt++) {
@@ -178,11 +178,12 @@ class StateTransferTest {
     Engine target =
         createProxy(
             Engine.class, (_, method, _) -> method.getName().equals("startImport") ? files : 500L);
-    ReplicaScope scope =
-        new ReplicaScope(new QueueLoop(), NodeBudgets.create(0, 0), Assertions::fail);
+    ReplicaScope scope = createScope();
     StateTransfer transfer = new StateTransfer(scope, target, state, () -> {});
+    PeerTable peers = new PeerTable();
+    peers.register(new ReplicaSpec("primary", "a", 0, "primary"));
     SnapshotReceiver receiver =
-        new SnapshotReceiver(List.of("primary"), transfer, (_, _) -> true, _ -> calls.add("done"));
+        new SnapshotReceiver(peers, transfer, (_, _) -> true, _ -> calls.add("done"));
     Connection connection =
         createProxy(
             Connection.class,
@@ -221,6 +222,11 @@ class StateTransferTest {
   }
 
   /** Runs tasks and timers in the order of their submission, and blocking work at once. */
+  private ReplicaScope createScope() {
+    EventLoop loop = new QueueLoop();
+    return new ReplicaScope(loop, NodeBudgets.create(0, 1, loop, new Counters()), Assertions::fail);
+  }
+
   private final class QueueLoop implements EventLoop {
     @Override
     public long nanoTime() {
