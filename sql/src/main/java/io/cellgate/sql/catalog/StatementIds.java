@@ -31,12 +31,9 @@ public final class StatementIds {
 
   public static DatabaseException createExhaustedError(TableDefinition table) {
     SqlType type = table.getColumnType(table.findAutoIncrementColumn());
-    if (type.equals(SqlType.UNSIGNED_BIGINT)) {
-      return SqlError.unsupported(
-          "generating AUTO_INCREMENT values above 2^63 - 1, as table '" + table.name() + "' needs");
-    }
+    
     return SqlError.AUTO_INCREMENT_EXHAUSTED.toException(
-        "The AUTO_INCREMENT values of table '" + table.name() + "' are exhausted");
+        "The AUTO_INCREMENT values of table '" + table.name() + "' are exhausted" + (type.equals(SqlType.UNSIGNED_BIGINT) ? "; generated values end at 2^63 - 1" : ""));
   }
 
   /** Returns the error with which a shard refuses the generated value {@code id}. */

@@ -62,7 +62,7 @@ final class InsertExecution extends WriteExecution {
       }
       sourceRows = readRows;
       rowCount = insert.hasQuery() ? sourceRows.size() : insert.rows().size();
-      inserted = InsertedRows.evaluate(insert, context, sourceRows);
+      inserted = InsertedRows.evaluate(insert, context, sourceRows, memory);
       evaluationWarnings = program.canSkipRows() ? new Warnings().copyFrom(warnings) : null;
       if (table.findAutoIncrementColumn() >= 0) {
         ids =

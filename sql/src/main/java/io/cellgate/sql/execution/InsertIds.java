@@ -115,8 +115,8 @@ boolean isBulk, StatementIds ids, boolean keepsLocks) {
   }
 
   InsertProgram.IdInterval getInterval(int index) {
-    return generatedRows.get(index)
-        ? requireNonNull(intervals.floorEntry(index)).getValue()
+    Map.Entry<Integer, InsertProgram.IdInterval> interval = intervals.floorEntry(index);
+return generatedRows.get(index) && interval != null ? interval.getValue()
         : InsertProgram.IdInterval.EMPTY;
   }
 

@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
@@ -26,7 +27,7 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
 
   /** {@code sourceRows} is empty if the statement has no source. */
   static InsertedRows evaluate(
-      Operation.Insert insert, ExecutionContext context, List<@Nullable Object[]> sourceRows) {
+      Operation.Insert insert, ExecutionContext context, List<@Nullable Object[]> sourceRows, QueryMemory memory) {
     List<ColumnDefinition> columns = insert.program().table().definition().columns();
     // MySQL warns when it parses the statement, so not when it executes a prepared one.
     for (int call = 0;
@@ -59,7 +60,8 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
         }
         return new InsertedRows(rows, new InsertResult.Failure(rows.size() + 1, e));
       }
-      rows.add(values);
+      if (insert.hasQuery()) { memory.addBytes(SourceRows.computeBytes(values)); }
+rows.add(values);
     }
     return new InsertedRows(rows, null);
   }

@@ -59,8 +59,8 @@ final class ModifyInRouterExecution extends WriteExecution {
           && primaryKeys.add(
               new ByteKey(
                   Keys.encodeKey(definition, definition.getPrimaryKey(), Row.of(values))))) {
-        rows.add(
-            new RowChange.SourceRow(
+        memory.addBytes(SourceRows.computeBytes(values));
+rows.add(new RowChange.SourceRow(
                 modify.numbersRows() ? rows.size() + 1L : Warnings.UNKNOWN_ROW_NUMBER, values));
       }
     }

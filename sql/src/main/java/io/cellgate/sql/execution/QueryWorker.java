@@ -37,7 +37,10 @@ public final class QueryWorker {
   private static final int OUTPUT_BATCH_BYTES = 64 << 10;
   private static final int STEPS_PER_ROW = 512;
 
-  private record PendingBatch(List<ShardRequest> requests, CompletableFuture<List<Page>> pages) {}
+  /** A result row is in its encoder, in {@link #outputRows} and in up to two {@link Output}s. */
+private static final int OUTPUT_COPY_COUNT = 4;
+
+private record PendingBatch(List<ShardRequest> requests, CompletableFuture<List<Page>> pages) {}
 
   private record Output(ByteReader rows, CompletableFuture<Boolean> isConsumed) {}
 
@@ -148,7 +151,8 @@ if (batch == null || pages == null) {
 
   /** Takes a row from the worker, and blocks it while the client is behind. */
   void writeRow(byte[] buffer, int offset, int length) {
-    outputRows.writeVarInt(length).writeRaw(buffer, offset, length);
+    ValueBudget.reserveBytes((long) OUTPUT_COPY_COUNT * length);
+outputRows.writeVarInt(length).writeRaw(buffer, offset, length);
     if (outputRows.getSize() >= OUTPUT_BATCH_BYTES) {
       if (uncheckedGuards != null) {
         awaitPages(submitBatch(List.of()));
@@ -217,7 +221,7 @@ onStopped.run();
     DatabaseException failure = null;
     try {
       try {
-        memory.enableSpilling();
+        memory.enableSpilling(this::checkNotAborted);
         warnings.runCollecting(() ->
             ValueBudget.runLimited(this::createValueMemory, () -> {
               resetValueBudget = ValueBudget.getResetAction();

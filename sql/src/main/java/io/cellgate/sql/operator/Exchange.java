@@ -58,7 +58,7 @@ public record Exchange(
         row -> {
           ByteReader reader = row.createReader();
           for (int index = 0; index < outputSlots.length; index++) {
-            run.slots[outputSlots[index]] = TextRows.readValue(reader, types[index]);
+            run.setSlot(outputSlots[index], TextRows.readValue(reader, types[index]));
           }
           return consumer.acceptRow();
         });
@@ -88,6 +88,7 @@ public record Exchange(
     }
     boolean isComplete = run.worker.readRows(stages, !query.program().locking(), consumer);
     stages.releaseMemory();
+run.clearSlots(outputSlots);
     return isComplete;
   }
 

@@ -48,8 +48,7 @@ public record HashJoin(Side probe, Side build, int @Nullable [] cacheSlots, bool
       if (deferredRows.isEmpty()) {
         isStopped = !table.probe(key, consumer);
       } else {
-        run.writeSlots(
-            probe.slots, deferredRows.get(JoinTable.getPartition(key)).startRow().writeBytes(key));
+        deferredRows.get(JoinTable.getPartition(key)).addRow(writer -> run.writeSlots(probe.slots, writer.writeBytes(key)));
       }
       return !isStopped && !table.isEmpty();
     }
@@ -58,6 +57,7 @@ public record HashJoin(Side probe, Side build, int @Nullable [] cacheSlots, bool
     boolean finish() {
       if (table != null && !deferredRows.isEmpty()) {
         isStopped = !table.joinPartitions(deferredRows, probe.slots, consumer);
+deferredRows.forEach(RowStore::releaseMemory);
       }
       if (table != null && cacheSlots == null) {
         table.releaseMemory();

@@ -41,10 +41,8 @@ final class HashTable {
       addresses = Arrays.copyOf(addresses, 2 * entryCount);
       hashes = Arrays.copyOf(hashes, 2 * entryCount);
     }
-    ByteWriter writer = rows.startRow();
-    addresses[entryCount] = rows.getAddress();
+    addresses[entryCount] = rows.addRow(writer -> writer.writeBytes(key).writeVarInt(length).writeRaw(buffer, offset, length));
     hashes[entryCount++] = computeHash(key);
-    writer.writeBytes(key).writeVarInt(length).writeRaw(buffer, offset, length);
     memory.addBytes(BYTES_PER_ENTRY);
   }
 

@@ -36,7 +36,7 @@ final class InputBatches implements RowConsumer {
 
   @Override
   public boolean acceptRow() {
-    run.writeSlots(slots, rows.startRowOrSpill());
+    rows.addRowOrSpill(writer -> run.writeSlots(slots, writer));
     return rows.getRowCount() < targetRowCount || flush();
   }
 

@@ -67,7 +67,7 @@ final class JoinTable {
       int length = row.readVarInt();
       if (!matches) {
         row.skip(length);
-      } else if (!outputRow(row, consumer)) {
+      } else if (!outputRow(row, consumer)) { rows.releaseMemory();
         return false;
       }
     }
@@ -108,7 +108,7 @@ final class JoinTable {
     return proceeds;
   }
 
-  void releaseMemory() {
+  void releaseMemory() { partitions.forEach(RowStore::releaseMemory);
     table.releaseMemory();
   }
 
@@ -133,8 +133,7 @@ final class JoinTable {
   private void addRow(byte[] key, byte[] buffer, int offset, int length) {
     isEmpty = false;
     if (isOnDisk()) {
-      ByteWriter writer = partitions.get(getPartition(key)).startRow();
-      writer.writeBytes(key).writeVarInt(length).writeRaw(buffer, offset, length);
+      partitions.get(getPartition(key)).addRow(writer -> writer.writeBytes(key).writeVarInt(length).writeRaw(buffer, offset, length));
       return;
     }
     table.addRow(key, buffer, offset, length);

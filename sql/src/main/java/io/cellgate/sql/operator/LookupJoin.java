@@ -1,5 +1,6 @@
 package io.cellgate.sql.operator;
 
+import io.cellgate.sql.spill.QueryMemory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,7 +26,8 @@ public record LookupJoin(
   /** A key that does not determine its shard is sent to all of them. */
   private static final int MAX_KEYS_TIMES_SHARDS = 1 << 17;
 
-  private static final int MIN_BATCH_ROW_COUNT = 512;
+  private static final int KEY_OVERHEAD_BYTES = 160;
+private static final int MIN_BATCH_ROW_COUNT = 512;
   private static final int MAX_BATCH_ROW_COUNT = 8192;
 
   @Override
@@ -38,7 +40,7 @@ public record LookupJoin(
             MIN_BATCH_ROW_COUNT,
             MAX_BATCH_ROW_COUNT);
     Map<ByteBuffer, @Nullable Object[]> keys = new LinkedHashMap<>();
-    long[] keyBytes = {0};
+    QueryMemory keyMemory = run.memory.createScope();
     InputBatches batches =
         new InputBatches(
             run,
@@ -49,8 +51,10 @@ public record LookupJoin(
               run.slots[keySlot] = new Exchange.LookupKeys(new ArrayList<>(keys.values()));
               keyCount[0] += keys.size();
               keys.clear();
-              keyBytes[0] = 0;
-              return run.produceRows(batchJoin, consumer);
+              boolean proceeds = run.produceRows(batchJoin, consumer);
+run.slots[keySlot] = null;
+keyMemory.releaseAll();
+return proceeds;
             });
     HashJoin.Prober prober = fullJoin.new Prober(run, consumer);
     run.produceRows(
@@ -65,11 +69,12 @@ public record LookupJoin(
           }
           keys.computeIfAbsent(
               ByteBuffer.wrap(key), _ -> run.evaluateAll(lookupKeys.expressions()));
-          keyBytes[0] += key.length;
+          keyMemory.addBytes(KEY_OVERHEAD_BYTES + 2L * key.length);
           return batches.acceptRow()
-              && (keyBytes[0] < run.memory.getShareBytes() / 4 || batches.flush());
+              && (keyMemory.getBytes() < run.memory.getShareBytes() / 2 || batches.flush());
         });
     boolean isComplete = batches.flush();
+keyMemory.releaseAll();
     return prober.finish() && isComplete;
   }
 

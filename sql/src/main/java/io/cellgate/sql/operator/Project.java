@@ -12,7 +12,7 @@ public record Project(PlanNode input, List<BoundExpression> expressions, int[] s
         input,
         () -> {
           for (int index = 0; index < slots.length; index++) {
-            run.slots[slots[index]] = run.evaluate(expressions.get(index));
+            run.setSlot(slots[index], run.evaluate(expressions.get(index)));
           }
           return consumer.acceptRow();
         });

@@ -57,7 +57,7 @@ public record RecursiveUnion(
               keyBytes[0] += KEY_OVERHEAD_BYTES + key.length;
               run.memory.addBytes((long) KEY_OVERHEAD_BYTES + key.length);
             }
-            run.writeSlots(slots, rows.startRowOrSpill());
+            rows.addRowOrSpill(writer -> run.writeSlots(slots, writer));
             return consumer.acceptRow();
           };
       proceeds =

@@ -130,7 +130,7 @@ final class SubqueryEvaluator {
 
     void addCurrentRow(ByteBuffer key) {
       run.slots[indexSlot] = (long) pendingResults.size();
-      run.writeSlots(node.slots(), rows.startRow());
+      rows.addRow(writer -> run.writeSlots(node.slots(), writer));
       pendingResults.add(addResult(key));
     }
 

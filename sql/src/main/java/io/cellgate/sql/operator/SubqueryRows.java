@@ -39,7 +39,7 @@ final class SubqueryRows {
     isEmpty = false;
     Subquery.Membership membership = subquery.membership();
     if (membership == null) {
-      run.writeSlots(subquery.outputSlots(), rows.startRowOrSpill());
+      rows.addRowOrSpill(writer -> run.writeSlots(subquery.outputSlots(), writer));
       return true;
     }
     byte[] key = membership.innerKeys().encode(run);

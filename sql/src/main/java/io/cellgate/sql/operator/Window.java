@@ -1,5 +1,6 @@
 package io.cellgate.sql.operator;
 
+import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.SortKey;
 import java.util.Arrays;
@@ -42,17 +43,19 @@ public record Window(
   }
 
   private boolean outputPartition(WindowPartition partition, TreeRun run, RowConsumer consumer) {
-    List<WindowEvaluator> evaluators =
-        functions.stream().map(function -> new WindowEvaluator(function, partition, run)).toList();
+    QueryMemory stateMemory = run.memory.createScope();
+List<WindowEvaluator> evaluators =
+        functions.stream().map(function -> new WindowEvaluator(function, partition, run, stateMemory.createScope())).toList();
     boolean proceeds = true;
     for (int row = 0; proceeds && row < partition.getRowCount(); row++) {
       for (int index = 0; index < resultSlots.length; index++) {
-        run.slots[resultSlots[index]] = evaluators.get(index).evaluate(row);
+        run.setSlot(resultSlots[index], evaluators.get(index).evaluate(row));
       }
       partition.loadRow(row);
       proceeds = consumer.acceptRow();
     }
-    partition.clear();
+    stateMemory.releaseAll();
+partition.clear();
     return proceeds;
   }
 

@@ -1,5 +1,6 @@
 package io.cellgate.sql.operator;
 
+import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.expression.Accumulator;
@@ -15,6 +16,7 @@ final class WindowEvaluator {
   private final WindowFunction function;
   private final WindowPartition partition;
   private final TreeRun run;
+private final QueryMemory accumulatorMemory;
   private final int rowCount;
   private int peersStart;
   private int peersEnd;
@@ -28,7 +30,8 @@ final class WindowEvaluator {
   private int accumulatedStart;
   private int accumulatedEnd;
 
-  WindowEvaluator(WindowFunction function, WindowPartition partition, TreeRun run) {
+  WindowEvaluator(WindowFunction function, WindowPartition partition, TreeRun run, QueryMemory accumulatorMemory) {
+this.accumulatorMemory = accumulatorMemory;
     this.function = function;
     this.partition = partition;
     this.run = run;
@@ -105,6 +108,7 @@ final class WindowEvaluator {
         accumulatedEnd++) {
       partition.loadRow(accumulatedEnd);
       accumulator.add(run, run.parameters);
+accumulatorMemory.setBytes(accumulator.getRetainedBytes());
     }
     return accumulator.getResult();
   }

@@ -35,9 +35,7 @@ final class WindowPartition {
     if (rowCount == addresses.length) {
       addresses = Arrays.copyOf(addresses, 2 * rowCount);
     }
-    ByteWriter writer = rows.startRow();
-    addresses[rowCount++] = rows.getAddress();
-    run.writeSlots(slots, writer);
+    addresses[rowCount++] = rows.addRow(writer -> run.writeSlots(slots, writer));
     run.memory.addBytes(BYTES_PER_ROW);
   }
 

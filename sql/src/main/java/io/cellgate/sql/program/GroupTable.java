@@ -1,5 +1,6 @@
 package io.cellgate.sql.program;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
@@ -86,9 +87,9 @@ private EncodedRow encode(byte[] distinctKey, ByteWriter scratch) {
     retainedBytes += group.getStateBytes();
   }
 
-  /** Removes all groups, and appends each in order to the writer that {@code startRow} returns. {@code scanSortKey} travels as the distinct key, which a partial group does not need. */
-  public void drainPartialGroups(byte[] scanSortKey, Supplier<ByteWriter> startRow) {
-    groups.values().forEach(group -> group.encode(scanSortKey, scratch).writeTo(startRow.get()));
+  /** Removes all groups, and passes each in order to {@code consumer}. {@code scanSortKey} travels as the distinct key, which a partial group does not need. */
+  public void drainPartialGroups(byte[] scanSortKey, Consumer<EncodedRow> consumer) {
+    groups.values().forEach(group -> consumer.accept(group.encode(scanSortKey, scratch)));
     groups.clear();
     retainedBytes = 0;
   }

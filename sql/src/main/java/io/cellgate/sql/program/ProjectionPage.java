@@ -82,7 +82,7 @@ final class ProjectionPage implements PageWriter {
   @Override
   public void finishPage() {
     if (topRows != null) {
-      topRows.drainTo(() -> output);
+      topRows.drainTo(row -> row.writeTo(output));
     }
   }
 }

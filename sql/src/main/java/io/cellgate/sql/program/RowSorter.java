@@ -1,5 +1,6 @@
 package io.cellgate.sql.program;
 
+import java.util.function.Consumer;
 import io.cellgate.core.codec.ByteWriter;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -32,9 +33,9 @@ public final class RowSorter {
     }
   }
 
-  /** Removes all rows, and appends each in order to the writer that {@code startRow} returns. */
-  public void drainTo(Supplier<ByteWriter> startRow) {
-    entries.forEach(entry -> entry.row().writeTo(startRow.get()));
+  /** Removes all rows, and passes each in order to {@code consumer}. */
+  public void drainTo(Consumer<EncodedRow> consumer) {
+    entries.forEach(entry -> consumer.accept(entry.row()));
     entries.clear();
     retainedBytes = 0;
   }

@@ -24,8 +24,7 @@ public final class DistinctRows {
 
   private @Nullable ExternalSorter resultRows;
 
-  public DistinctRows(QueryMemory memory) {
-    this.memory = memory;
+  public DistinctRows(QueryMemory parentMemory) { memory = parentMemory.createScope();
   }
 
   /** Returns true if {@code row} is a result now, and false if it is a duplicate or deferred. */
@@ -49,8 +48,7 @@ public final class DistinctRows {
   }
 
   /** Ends the input, and returns the deferred results in sort key order, or null for none. */
-  public @Nullable RowSource finish() {
-    releaseMemory();
+  public @Nullable RowSource finish() { releaseKeys();
     if (deferredRows == null) {
       return null;
     }
@@ -67,13 +65,13 @@ public final class DistinctRows {
     return resultRows.finish();
   }
 
-  public void releaseMemory() {
+  public void releaseMemory() { memory.releaseAll(); }
+
+private void releaseKeys() {
     keys.clear();
     memory.addBytes(-retainedBytes);
     retainedBytes = 0;
-    if (resultRows != null) {
-      resultRows.releaseMemory();
-    }
+    
   }
 
   private static EncodedRow swapKeys(EncodedRow row) {

@@ -22,13 +22,12 @@ public final class ExternalSorter {
   private final QueryMemory memory;
   private final RowSorter sorter;
   private final boolean keepsTopRows;
-  private final List<RowStore> diskRuns = new ArrayList<>();
+  private final SortedRuns diskRuns;
   private final List<RowStore> memoryRuns = new ArrayList<>();
   private long runBytes;
 
   /** Rows after the first {@code rowLimit} need not be returned. */
-  public ExternalSorter(long rowLimit, QueryMemory memory) {
-    this.memory = memory;
+  public ExternalSorter(long rowLimit, QueryMemory parentMemory) { memory = parentMemory.createScope(); diskRuns = new SortedRuns(memory);
     sorter = new RowSorter(rowLimit);
     keepsTopRows = rowLimit <= MAX_TOP_ROW_COUNT;
   }
@@ -55,36 +54,26 @@ public final class ExternalSorter {
   /** Ends the input, and returns the rows in order. They stay valid. */
   public RowSource finish() {
     finishRun();
-    return mergeRuns(Stream.concat(diskRuns.stream(), memoryRuns.stream()), memory); }
-
- public void releaseMemory() {
-    memory.addBytes(-sorter.getRetainedBytes());
-    memoryRuns.forEach(RowStore::releaseMemory);
+return diskRuns.mergeAll(memoryRuns);
   }
 
-  static RowSource mergeRuns(Stream<RowStore> runs, QueryMemory memory) {
-    List<RowStore.Cursor> cursors = runs.map(RowStore::openCursor).toList();
-    return cursors.size() == 1 ? cursors.getFirst() : new SortedMerge(cursors, memory);
+  public void releaseMemory() {
+    memoryRuns.forEach(RowStore::releaseMemory);
+    memory.releaseAll();
   }
 
   private void finishRun() {
     memory.addBytes(-sorter.getRetainedBytes());
     RowStore run = new RowStore(memory);
-    sorter.drainTo(run::startRow);
-    run.openCursor();
+    sorter.drainTo(row -> run.addRow(row::writeTo));
+    run.sealChunk();
     runBytes += run.getRetainedBytes();
     memoryRuns.add(run);
   }
 
   private void spillRuns() {
-    RowStore run = new RowStore(memory).spill();
-    RowSource merged = mergeRuns(memoryRuns.stream(), memory);
-    for (EncodedRow row = merged.pollRow(); row != null; row = merged.pollRow()) {
-      row.writeTo(run.startRow());
-    }
-    memoryRuns.forEach(RowStore::releaseMemory);
+    diskRuns.addRun(diskRuns.mergeToDisk(memoryRuns));
     memoryRuns.clear();
     runBytes = 0;
-    diskRuns.add(run);
   }
 }

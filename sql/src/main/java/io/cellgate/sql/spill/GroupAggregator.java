@@ -18,13 +18,12 @@ public final class GroupAggregator {
   private final boolean hasKeys;
   private final boolean isInputSorted;
   private final QueryMemory memory;
-  private final List<RowStore> runs = new ArrayList<>();
+  private final SortedRuns runs;
   private @Nullable RowSource mergedRuns;
   private long countedBytes;
   private boolean isInputFinished;
 
-  public GroupAggregator(Aggregation aggregation, QueryMemory memory) {
-    this.memory = memory;
+  public GroupAggregator(Aggregation aggregation, QueryMemory parentMemory) { memory = parentMemory.createScope(); runs = new SortedRuns(memory);
     groups = new GroupTable(aggregation);
     hasKeys = !aggregation.groupKeys().isEmpty();
     isInputSorted = aggregation.sorted();
@@ -44,7 +43,7 @@ public final class GroupAggregator {
     isInputFinished = true;
     if (!runs.isEmpty()) {
       writeRun();
-      mergedRuns = ExternalSorter.mergeRuns(runs.stream(), memory);
+      mergedRuns = runs.mergeAll(List.of());
     } else if (!hasKeys && groups.getGroupCount() == 0) {
       groups.addEmptyGroup();
     }
@@ -70,8 +69,7 @@ public final class GroupAggregator {
   }
 
   public void releaseMemory() {
-    memory.addBytes(-countedBytes);
-    countedBytes = 0;
+    memory.releaseAll();
   }
 
   private void spillIfNeeded() {
@@ -83,8 +81,7 @@ public final class GroupAggregator {
 
   private void writeRun() {
     RowStore run = new RowStore(memory).spill();
-    groups.drainPartialGroups(EncodedRow.NO_KEY, run::startRow);
-    runs.add(run);
+    groups.drainPartialGroups(EncodedRow.NO_KEY, group -> run.addRow(group::writeTo)); runs.addRun(run);
     countMemory();
   }
 

@@ -82,9 +82,9 @@ public final class QueryMemory {
     return root.usedBytes > getShareBytes();
   }
 
-  /** The calling thread may block from now on. */
-  public void enableSpilling() {
-    root.spillFile = new SpillFile(resources);
+  /** The calling thread may block from now on. Each use of the disk runs {@code checkNotAborted}. */
+public void enableSpilling(Runnable checkNotAborted) {
+    root.spillFile = new SpillFile(resources, checkNotAborted);
   }
 
   /** Returns whether an operator that holds {@code operatorBytes} must move them to disk. */

@@ -1,5 +1,7 @@
 package io.cellgate.sql.spill;
 
+import static java.util.Objects.requireNonNull;
+import java.util.function.Consumer;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.execution.RowSource;
@@ -18,43 +20,45 @@ public final class RowStore {
 
   private final QueryMemory memory;
   private final List<Chunk> chunks = new ArrayList<>();
+
+  /** Between calls, its size is below {@link QueryMemory#getChunkBytes}. */
   private ByteWriter openChunk = new ByteWriter();
-  private long retainedBytes;
+
   private long rowCount;
+  private int maxChunkBytes;
   private boolean isOnDisk;
 
-  public RowStore(QueryMemory memory) {
-    this.memory = memory;
+  public RowStore(QueryMemory parentMemory) {
+    memory = parentMemory.createScope();
   }
 
-  /** Starts a row, whose bytes the caller appends to the result. */
-  public ByteWriter startRow() {
+  /** Adds what {@code writeRow} appends, and returns its address for {@link #readAt}. */
+  public long addRow(Consumer<ByteWriter> writeRow) {
+    int start = openChunk.getSize();
+    // The marker gives a row without values a length.
+    writeRow.accept(openChunk.writeByte(0));
+    long address = (long) chunks.size() << Integer.SIZE | (start + 1);
+    rowCount++;
+    memory.addBytes((long) openChunk.getSize() - start);
     if (openChunk.getSize() >= memory.getChunkBytes()) {
       sealChunk();
     }
-    rowCount++;
-    // The marker gives a row without values a length.
-    return openChunk.writeByte(0);
+    return address;
   }
 
-  /** Like {@link #startRow}, and moves the store to disk if memory is short. */
-  public ByteWriter startRowOrSpill() {
-    if (memory.shouldSpill(retainedBytes)) {
+  /** Like {@link #addRow}, and moves the store to disk if memory is short. */
+  public void addRowOrSpill(Consumer<ByteWriter> writeRow) {
+    if (!isOnDisk && memory.shouldSpill(memory.getBytes())) {
       spill();
     }
-    return startRow();
-  }
-
-  /** Returns the address, for {@link #readAt}, of the next byte of the open row. */
-  public long getAddress() {
-    return (long) chunks.size() << Integer.SIZE | openChunk.getSize();
+    addRow(writeRow);
   }
 
   /** The store is in memory. */
   public ByteReader readAt(long address) {
     int chunkIndex = (int) (address >> Integer.SIZE);
     byte[] bytes =
-        chunkIndex == chunks.size() ? openChunk.getBuffer() : loadChunk(chunks.get(chunkIndex));
+        chunkIndex == chunks.size() ? openChunk.getBuffer() : requireNonNull(chunks.get(chunkIndex).bytes);
     return new ByteReader(bytes, (int) address, bytes.length - (int) address);
   }
 
@@ -62,7 +66,6 @@ public final class RowStore {
   public RowStore spill() {
     isOnDisk = true;
     chunks.replaceAll(chunk -> chunk.bytes == null ? chunk : writeChunk(chunk.bytes));
-    releaseMemory();
     return this;
   }
 
@@ -71,50 +74,45 @@ public final class RowStore {
   }
 
   public long getRetainedBytes() {
-    return retainedBytes;
+    return memory.getBytes();
   }
 
-  /** Stops counting the rows as query memory; the caller drops the store. */
+  /** Discards the rows. Neither the store nor its cursors are used afterwards. */
   public void releaseMemory() {
-    memory.addBytes(-retainedBytes);
-    retainedBytes = 0;
+    chunks.clear();
+    openChunk = new ByteWriter();
+    memory.releaseAll();
   }
 
   /** Returns a cursor over the rows. No row is added afterwards. */
   public Cursor openCursor() {
-    if (openChunk.getSize() > 0) {
-      sealChunk();
-    }
+    sealChunk();
     return new Cursor();
   }
 
-  private void sealChunk() {
-    byte[] bytes = openChunk.toByteArray();
-    if (bytes.length > 2 * memory.getChunkBytes()) {
+  /** Returns the most that a cursor loads from disk at once. */
+  int getMaxChunkBytes() {
+    return maxChunkBytes;
+  }
+
+  void sealChunk() {
+    if (openChunk.getSize() > 0) {
+      byte[] bytes = openChunk.toByteArray();
       openChunk = new ByteWriter();
-    }
-    openChunk.truncate(0);
-    if (isOnDisk) {
-      chunks.add(writeChunk(bytes));
-    } else {
-      chunks.add(new Chunk(bytes, 0, bytes.length));
-      retainedBytes += bytes.length;
-      memory.addBytes(bytes.length);
+      maxChunkBytes = Math.max(maxChunkBytes, bytes.length);
+      chunks.add(isOnDisk ? writeChunk(bytes) : new Chunk(bytes, 0, bytes.length));
     }
   }
 
   private Chunk writeChunk(byte[] bytes) {
-    return new Chunk(null, memory.getSpillFile().append(bytes), bytes.length);
-  }
-
-  private byte[] loadChunk(Chunk chunk) {
-    return chunk.bytes == null
-        ? memory.getSpillFile().read(chunk.fileOffset, chunk.length)
-        : chunk.bytes;
+    long fileOffset = memory.getSpillFile().append(bytes);
+    memory.addBytes(-bytes.length);
+    return new Chunk(null, fileOffset, bytes.length);
   }
 
   /** Reads the rows in order. As a {@link RowSource}, it takes them for {@link EncodedRow}s. */
   public final class Cursor implements RowSource {
+    private final QueryMemory loadedChunk = memory.createScope();
     private ByteReader reader = new ByteReader(new byte[0]);
     private int chunkIndex;
 
@@ -122,12 +120,27 @@ public final class RowStore {
     public @Nullable ByteReader nextRow() {
       if (reader.getRemaining() == 0) {
         if (chunkIndex == chunks.size()) {
+          releaseMemory();
           return null;
         }
         reader = new ByteReader(loadChunk(chunks.get(chunkIndex++)));
       }
       reader.skip(1);
       return reader;
+    }
+
+    /** Ends a cursor before its last row. */
+    public void releaseMemory() {
+      reader = new ByteReader(new byte[0]);
+      loadedChunk.releaseAll();
+    }
+
+    private byte[] loadChunk(Chunk chunk) {
+      if (chunk.bytes != null) {
+        return chunk.bytes;
+      }
+      loadedChunk.setBytes(chunk.length);
+      return memory.getSpillFile().read(chunk.fileOffset, chunk.length);
     }
 
     @Override
