@@ -105,12 +105,15 @@ public final class BuildMonitor {
               scheduleCheck(build, progress);
             });
     DdlExecutor executor = new DdlExecutor(cluster, loop, catalogs);
-    if (build.isResumable()) { executor.resumeBuild(build, checkpoints, onCompletion); } else {
+    if (build.isResumable()) {
+      executor.resumeBuild(build, checkpoints, onCompletion);
+    } else {
       executor.abortBuild(
           build,
           ClusterError.INTERRUPTED.toException("The router of their ALTER TABLE has stopped"),
           onCompletion);
-    } }
+    }
+  }
 
   private void scheduleCheck(IndexBuild build, Progress progress) {
     progress.isBusy = false;

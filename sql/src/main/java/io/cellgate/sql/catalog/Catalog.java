@@ -192,9 +192,11 @@ public final class Catalog {
     return objects.tables.get(tableId);
   }
 
-  @Nullable View findViewById(long viewId) { return objects.views.get(viewId); }
+  @Nullable View findViewById(long viewId) {
+    return objects.views.get(viewId);
+  }
 
-/** Returns each unfinished index as a build of its own, except for those that lost entries. */
+  /** Returns each unfinished index as a build of its own, except for those that lost entries. */
   List<IndexBuild> getUnfinishedBuilds() {
     return objects.tables.values().stream()
         .map(CatalogTable::definition)

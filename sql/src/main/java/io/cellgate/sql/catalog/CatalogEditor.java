@@ -97,7 +97,10 @@ final class CatalogEditor {
     return build;
   }
 
-  /** Drops the indexes of {@code build} that were never readable, or returns false if all are readable. */
+  /**
+   * Drops the indexes of {@code build} that were never readable, or returns false if all are
+   * readable.
+   */
   boolean abortBuild(IndexBuild build) {
     CatalogTable table = objects.tables.get(build.tableId());
     if (table == null) {

@@ -40,7 +40,7 @@ final class CatalogObjects {
       case CatalogKeys.NEXT_TABLE_ID -> nextTableId = reader.readVarLong();
       case CatalogKeys.DATABASE -> putDatabase(Database.readFrom(reader));
       case CatalogKeys.TABLE -> putTable(shareTable(CatalogTable.readFrom(reader), value, known));
-case CatalogKeys.VIEW -> putView(shareView(View.readFrom(reader), value, known));
+      case CatalogKeys.VIEW -> putView(shareView(View.readFrom(reader), value, known));
       case CatalogKeys.ACCOUNT -> putAccount(Account.readFrom(reader));
       case CatalogKeys.TABLE_LOCK -> putLock(TableLock.readFrom(reader));
       case CatalogKeys.STATISTICS -> putStatistics(TableStatistics.readFrom(reader));
@@ -129,7 +129,9 @@ case CatalogKeys.VIEW -> putView(shareView(View.readFrom(reader), value, known))
 
   private static View shareView(View view, byte[] value, Catalog known) {
     View existing = known.findViewById(view.shape().id());
-    return existing != null && Arrays.equals(encodeValue(existing::writeTo), value) ? existing : view;
+    return existing != null && Arrays.equals(encodeValue(existing::writeTo), value)
+        ? existing
+        : view;
   }
 
   private static byte[] encodeValue(Consumer<ByteWriter> writeValue) {

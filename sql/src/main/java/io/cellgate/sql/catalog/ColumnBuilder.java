@@ -155,7 +155,9 @@ final class ColumnBuilder {
         switch (defaultKind) {
           case VALUE -> defaultValue;
           case CURRENT_TIMESTAMP -> truncateToScale(statementTime);
-case EXPRESSION -> DefaultExpressions.evaluateOnce((String) requireNonNull(defaultValue), type, statementTime);
+          case EXPRESSION ->
+              DefaultExpressions.evaluateOnce(
+                  (String) requireNonNull(defaultValue), type, statementTime);
           case NONE, DROPPED -> nullable ? null : getImplicitDefault();
         };
     absentValue = defaultKind == DefaultKind.VALUE ? value : build().convertValue(value);
@@ -174,8 +176,6 @@ case EXPRESSION -> DefaultExpressions.evaluateOnce((String) requireNonNull(defau
     absentValue = previous.absentValue();
     return this;
   }
-
-  
 
   ColumnDefinition build() {
     if (name.equalsIgnoreCase(RowIdColumn.DEFINITION.name())) {

@@ -45,7 +45,6 @@ public final class DdlExecutor {
   private final Cluster cluster;
   private final EventLoop loop;
   private final CatalogCache cache;
-  
 
   /** What an edit returned, and the position of a cut that includes the edit. */
   private record Commit<T>(T result, long position) {}
@@ -99,8 +98,9 @@ public final class DdlExecutor {
               operation,
               build,
               commit.position(),
-editor -> createEditor.apply(editor).completeStatement(statement, build), respond);
-};
+              editor -> createEditor.apply(editor).completeStatement(statement, build),
+              respond);
+        };
     Consumer<Consumer<DatabaseException>> applyStatement =
         onFailure ->
             changeCatalog(

@@ -12,7 +12,6 @@ import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
 import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Set;
 import java.util.function.Predicate;

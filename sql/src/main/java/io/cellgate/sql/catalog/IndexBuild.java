@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The indexes that one statement added to a table, and that it must backfill. */
 record IndexBuild(long tableId, List<IndexDefinition> indexes) {
-  boolean isResumable() { return indexes.getFirst().resumable();
+  boolean isResumable() {
+    return indexes.getFirst().resumable();
   }
 
   /** {@code table} came from {@link #requireIndexes}. */

@@ -109,12 +109,21 @@ final class StagedIndexes {
       }
     }
     return new IndexDefinition(
-        index.id(), name, keyColumns, index.unique(), false, false, false, index.options(), stagedColumns);
+        index.id(),
+        name,
+        keyColumns,
+        index.unique(),
+        false,
+        false,
+        false,
+        index.options(),
+        stagedColumns);
   }
 
   private static boolean hasSameKeys(IndexDefinition first, IndexDefinition second) {
     return first.columns().equals(second.columns())
-        && first.unique() == second.unique() && getStagedTypes(first).equals(getStagedTypes(second));
+        && first.unique() == second.unique()
+        && getStagedTypes(first).equals(getStagedTypes(second));
   }
 
   private static List<SqlType> getStagedTypes(IndexDefinition index) {

@@ -307,7 +307,7 @@ final class StatementEditor {
     }
 
     boolean isResumable = alter.alterations().size() == 1;
-addedKeys.forEach(add -> builder.addKey(add.key(), add.ifNotExists(), isResumable));
+    addedKeys.forEach(add -> builder.addKey(add.key(), add.ifNotExists(), isResumable));
     builder.checkDuplicateIndexes();
     return builder;
   }

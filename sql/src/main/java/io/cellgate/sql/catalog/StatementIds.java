@@ -31,9 +31,12 @@ public final class StatementIds {
 
   public static DatabaseException createExhaustedError(TableDefinition table) {
     SqlType type = table.getColumnType(table.findAutoIncrementColumn());
-    
+
     return SqlError.AUTO_INCREMENT_EXHAUSTED.toException(
-        "The AUTO_INCREMENT values of table '" + table.name() + "' are exhausted" + (type.equals(SqlType.UNSIGNED_BIGINT) ? "; generated values end at 2^63 - 1" : ""));
+        "The AUTO_INCREMENT values of table '"
+            + table.name()
+            + "' are exhausted"
+            + (type.equals(SqlType.UNSIGNED_BIGINT) ? "; generated values end at 2^63 - 1" : ""));
   }
 
   /** Returns the error with which a shard refuses the generated value {@code id}. */
@@ -45,7 +48,8 @@ public final class StatementIds {
   /** Returns whether new values can cure {@code error}. MySQL's own error of that code is final. */
   public static boolean isRefusal(DatabaseException error) {
     return error.hasCode(SqlError.AUTO_INCREMENT_CONFLICT)
-        && (error.getMessage().startsWith(REFUSAL_PREFIX) || IdCounter.isUncheckedRangeError(error));
+        && (error.getMessage().startsWith(REFUSAL_PREFIX)
+            || IdCounter.isUncheckedRangeError(error));
   }
 
   /** Returns the first of {@code count} consecutive values. Later ones can exceed the column. */

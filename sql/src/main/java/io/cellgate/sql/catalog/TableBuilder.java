@@ -100,7 +100,8 @@ final class TableBuilder {
           primaryKey.columns().stream().anyMatch(column.name()::equalsIgnoreCase);
       builder.appendColumn(new ColumnBuilder(column, builder.collation, inPrimaryKey));
     }
-    builder.indexes.add(builder.createIndex(IndexDefinition.PRIMARY_ID, "PRIMARY", primaryKey, false));
+    builder.indexes.add(
+        builder.createIndex(IndexDefinition.PRIMARY_ID, "PRIMARY", primaryKey, false));
     List<KeySpec> secondaryKeys = new ArrayList<>(create.keys());
     secondaryKeys.remove(primaryKey);
     secondaryKeys.forEach(key -> builder.addKey(key, false, false));
@@ -176,7 +177,7 @@ final class TableBuilder {
    * equal.
    */
   void addKey(KeySpec key, boolean ifNotExists, boolean isResumable) {
- if (key.kind() == KeyKind.PRIMARY) {
+    if (key.kind() == KeyKind.PRIMARY) {
       throw RowIdColumn.getFirstVisibleColumn(createDefinition()) > 0
           ? SqlError.unsupported("adding a primary key to a table")
           : SqlError.MULTIPLE_PRIMARY_KEYS.toException("Multiple primary key defined");
@@ -196,8 +197,8 @@ final class TableBuilder {
       }
       throw SqlError.DUPLICATE_INDEX.toException("Duplicate key name '" + indexName + "'");
     }
-IndexDefinition index = createIndex(nextIndexId++, indexName, key, isResumable);
-indexes.add(isRebuild ? index.withState(index.id(), false, true) : index);
+    IndexDefinition index = createIndex(nextIndexId++, indexName, key, isResumable);
+    indexes.add(isRebuild ? index.withState(index.id(), false, true) : index);
     TableRules.checkIndexCount(indexes.size());
   }
 
@@ -236,9 +237,7 @@ indexes.add(isRebuild ? index.withState(index.id(), false, true) : index);
 
   /** Makes {@code added} readable, with the entries of the staged index {@code built}. */
   void adoptEntries(IndexDefinition added, IndexDefinition built) {
-    indexes.set(
-        indexes.indexOf(added),
-        added.withState(built.id(), true, false));
+    indexes.set(indexes.indexOf(added), added.withState(built.id(), true, false));
   }
 
   void removeIndexes(Predicate<IndexDefinition> selector) {
@@ -255,7 +254,8 @@ indexes.add(isRebuild ? index.withState(index.id(), false, true) : index);
 
   /** Warns of each new key that repeats another. */
   void checkDuplicateIndexes() {
-    DdlWarnings.checkDuplicateIndexes(createDefinition(), original == null ? 0 : original.nextIndexId());
+    DdlWarnings.checkDuplicateIndexes(
+        createDefinition(), original == null ? 0 : original.nextIndexId());
   }
 
   /** Validates the table. It gets {@code version} unless it is unchanged. */
@@ -305,7 +305,8 @@ indexes.add(isRebuild ? index.withState(index.id(), false, true) : index);
     indexes.sort(Comparator.comparingInt(index -> index.getRank(unsorted)));
   }
 
-  private IndexDefinition createIndex(int indexId, String indexName, KeySpec key, boolean isResumable) {
+  private IndexDefinition createIndex(
+      int indexId, String indexName, KeySpec key, boolean isResumable) {
     if (key.requestsHash()) {
       Warnings.raiseNote(
           SqlError.UNSUPPORTED_INDEX_ALGORITHM,
@@ -318,7 +319,9 @@ indexes.add(isRebuild ? index.withState(index.id(), false, true) : index);
         key.kind() != KeyKind.NON_UNIQUE,
         false,
         false,
-        isResumable, key.options(), List.of());
+        isResumable,
+        key.options(),
+        List.of());
   }
 
   private void appendColumn(ColumnBuilder column) {

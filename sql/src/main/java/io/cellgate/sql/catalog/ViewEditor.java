@@ -163,7 +163,9 @@ final class ViewEditor {
     return new PlanContext(
         catalog,
         database,
-        List.of(), false, collation,
+        List.of(),
+        false,
+        collation,
         false,
         _ -> {
           throw SqlError.VIEW_WITH_VARIABLE.toException(

@@ -151,7 +151,8 @@ final class ExplainExecution extends StepwiseExecution {
     TableDefinition table = insert.program().table().definition();
     int shardCount = context.getShardCount();
     Set<Integer> shards = new TreeSet<>();
-    for (@Nullable Object[] values : InsertedRows.evaluate(insert, context, List.of(), memory).rows()) {
+    for (@Nullable Object[] values :
+        InsertedRows.evaluate(insert, context, List.of(), memory).rows()) {
       Object shardKey = values[table.shardKeyColumn()];
       if (shardKey == null) {
         IntStream.range(0, shardCount).forEach(shards::add);

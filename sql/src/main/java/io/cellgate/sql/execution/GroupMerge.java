@@ -49,9 +49,11 @@ final class GroupMerge implements RowSource {
 
   @Override
   public @Nullable EncodedRow pollRow() {
-while (!isPaused()) {
-GroupTable.Group group = pollGroup();
-if (group == null) { break; }
+    while (!isPaused()) {
+      GroupTable.Group group = pollGroup();
+      if (group == null) {
+        break;
+      }
       @Nullable Object[] values =
           new Object[aggregation.firstAggregateSlot() + aggregation.aggregates().size()];
       group.copyValues(aggregation, index -> aggregation.firstAggregateSlot() + index, values);
@@ -68,8 +70,6 @@ if (group == null) { break; }
     }
     return null;
   }
-
-  
 
   /** Returns null if {@code group} does not satisfy HAVING. */
   private @Nullable EncodedRow projectGroup(Row group) {
@@ -107,7 +107,7 @@ if (group == null) { break; }
     while (group == null && !isInputFinished) {
       EncodedRow partialGroup = input.pollRow();
       if (partialGroup != null) {
-groups.addPartialGroup(partialGroup);
+        groups.addPartialGroup(partialGroup);
         if (query.program().mergesByKey()
             && (lowestScanKey == null
                 || Arrays.compareUnsigned(partialGroup.distinctKey(), lowestScanKey) < 0)) {

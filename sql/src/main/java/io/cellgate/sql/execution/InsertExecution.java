@@ -66,7 +66,13 @@ final class InsertExecution extends WriteExecution {
       evaluationWarnings = program.canSkipRows() ? new Warnings().copyFrom(warnings) : null;
       if (table.findAutoIncrementColumn() >= 0) {
         ids =
-new InsertIds(program, inserted.rows(), rowCount, insert.hasQuery(), getStatementIds(), !context.commit());
+            new InsertIds(
+                program,
+                inserted.rows(),
+                rowCount,
+                insert.hasQuery(),
+                getStatementIds(),
+                !context.commit());
       }
     }
     if (ids != null && !ids.assignIds(this)) {
@@ -198,7 +204,8 @@ new InsertIds(program, inserted.rows(), rowCount, insert.hasQuery(), getStatemen
         ids == null ? IdCounter.NO_RANGE_USED : getStatementIds().getCheckPosition();
     for (List<InsertProgram.NewRow> page :
         splitIntoPages(shardRows, maxRowCount, maxByteCount, row -> row.rowBytes().length)) {
-      addPageRequest(shard, InsertProgram.encodeArguments(page, parameters, reportsFailure, checkPosition));
+      addPageRequest(
+          shard, InsertProgram.encodeArguments(page, parameters, reportsFailure, checkPosition));
     }
   }
 

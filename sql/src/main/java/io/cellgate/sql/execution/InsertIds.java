@@ -1,6 +1,5 @@
 package io.cellgate.sql.execution;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import io.cellgate.sql.catalog.StatementIds;
@@ -70,8 +69,10 @@ final class InsertIds {
       InsertProgram program,
       List<@Nullable Object[]> rows,
       int statementRowCount,
-boolean isBulk, StatementIds ids, boolean keepsLocks) {
- this.isBulk = isBulk;
+      boolean isBulk,
+      StatementIds ids,
+      boolean keepsLocks) {
+    this.isBulk = isBulk;
     this.program = program;
     this.table = program.table().definition();
     this.column = table.findAutoIncrementColumn();
@@ -116,7 +117,8 @@ boolean isBulk, StatementIds ids, boolean keepsLocks) {
 
   InsertProgram.IdInterval getInterval(int index) {
     Map.Entry<Integer, InsertProgram.IdInterval> interval = intervals.floorEntry(index);
-return generatedRows.get(index) && interval != null ? interval.getValue()
+    return generatedRows.get(index) && interval != null
+        ? interval.getValue()
         : InsertProgram.IdInterval.EMPTY;
   }
 
@@ -165,7 +167,7 @@ return generatedRows.get(index) && interval != null ? interval.getValue()
     Set<Long> generatedIds = generatedRows.stream().mapToObj(this::getId).collect(toSet());
     int[] skipped =
         IntStream.range(0, rows.size())
-.filter(index -> index < outcome.getLastReachedIndex())
+            .filter(index -> index < outcome.getLastReachedIndex())
             .filter(index -> precedesGeneratedIds(index) && !raisesNextId(outcome, index))
             .filter(index -> !generatedIds.contains(getExplicitId(index)))
             .toArray();
@@ -303,7 +305,8 @@ return generatedRows.get(index) && interval != null ? interval.getValue()
     return LongStream.concat(
         IntStream.range(0, rows.size()).mapToLong(this::getSaturatedId),
         LongStream.concat(
-            intervals.values().stream().mapToLong(InsertProgram.IdInterval::last), LongStream.of(intervalEnd)));
+            intervals.values().stream().mapToLong(InsertProgram.IdInterval::last),
+            LongStream.of(intervalEnd)));
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.cellgate.sql.execution;
 
-import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
@@ -8,6 +7,7 @@ import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.ColumnAssignment;
 import io.cellgate.sql.program.InsertResult;
 import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,10 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
 
   /** {@code sourceRows} is empty if the statement has no source. */
   static InsertedRows evaluate(
-      Operation.Insert insert, ExecutionContext context, List<@Nullable Object[]> sourceRows, QueryMemory memory) {
+      Operation.Insert insert,
+      ExecutionContext context,
+      List<@Nullable Object[]> sourceRows,
+      QueryMemory memory) {
     List<ColumnDefinition> columns = insert.program().table().definition().columns();
     // MySQL warns when it parses the statement, so not when it executes a prepared one.
     for (int call = 0;
@@ -60,8 +63,10 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
         }
         return new InsertedRows(rows, new InsertResult.Failure(rows.size() + 1, e));
       }
-      if (insert.hasQuery()) { memory.addBytes(SourceRows.computeBytes(values)); }
-rows.add(values);
+      if (insert.hasQuery()) {
+        memory.addBytes(SourceRows.computeBytes(values));
+      }
+      rows.add(values);
     }
     return new InsertedRows(rows, null);
   }

@@ -60,7 +60,8 @@ final class ModifyInRouterExecution extends WriteExecution {
               new ByteKey(
                   Keys.encodeKey(definition, definition.getPrimaryKey(), Row.of(values))))) {
         memory.addBytes(SourceRows.computeBytes(values));
-rows.add(new RowChange.SourceRow(
+        rows.add(
+            new RowChange.SourceRow(
                 modify.numbersRows() ? rows.size() + 1L : Warnings.UNKNOWN_ROW_NUMBER, values));
       }
     }

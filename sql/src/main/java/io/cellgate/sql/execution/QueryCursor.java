@@ -9,7 +9,6 @@ import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.Aggregation;
-import io.cellgate.sql.program.DeferredPages;
 import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.KeySpan;
 import io.cellgate.sql.program.ProgramDecoder;
@@ -96,9 +95,11 @@ final class QueryCursor {
         if (stages.isFinished()) {
           break;
         }
-if (!stages.isPaused()) { return fetchPages(stages, sink); }
-yieldLoop(stages::resume);
-return true;
+        if (!stages.isPaused()) {
+          return fetchPages(stages, sink);
+        }
+        yieldLoop(stages::resume);
+        return true;
       }
       if (rowIndex++ >= offset) {
         sink.writeRow(row.buffer(), row.offset(), row.length());
@@ -107,7 +108,8 @@ return true;
         lastLockedKey = row.sortKey();
       }
     }
-    if (query.program().rowOutput() instanceof Aggregation) { lastLockedKey = stages.getLowestScanKey();
+    if (query.program().rowOutput() instanceof Aggregation) {
+      lastLockedKey = stages.getLowestScanKey();
     }
     // An autocommit statement is about to release all its locks.
     if (lastLockedKey == null || stages.getShards().size() == 1 || execution.context.commit()) {

@@ -1,10 +1,10 @@
 package io.cellgate.sql.execution;
 
-import io.cellgate.sql.SqlError;
-import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.SharedBudget;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.spill.QueryMemory;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -39,7 +39,7 @@ public final class QueryResources {
     this.primaryPages = primaryPages;
     this.queryMemoryBytes = queryMemoryBytes;
     this.totalMemoryBytes = totalMemoryBytes;
-this.budget = new SharedBudget("query memory", totalMemoryBytes);
+    this.budget = new SharedBudget("query memory", totalMemoryBytes);
   }
 
   public static QueryResources createDefault() {

@@ -1,13 +1,14 @@
 package io.cellgate.sql.execution;
 
 import static java.util.Objects.requireNonNull;
-import io.cellgate.sql.program.DeferredPages;
+
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.plan.EncodedProgram;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.Aggregation;
+import io.cellgate.sql.program.DeferredPages;
 import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.KeySpan;
 import io.cellgate.sql.program.PageLimits;
@@ -29,8 +30,8 @@ public final class QueryStages implements RowSource {
   private final QueryMemory memory;
   private final List<ShardStream> streams = new ArrayList<>();
   private final RowSource rows;
-private final int maxBatchBytes;
-private @Nullable GroupMerge groups;
+  private final int maxBatchBytes;
+  private @Nullable GroupMerge groups;
 
   /**
    * What one run reads.
@@ -69,11 +70,14 @@ private @Nullable GroupMerge groups;
   }
 
   public QueryStages(
-      Operation.Query query, Options options, ExecutionContext context, QueryMemory statementMemory) {
+      Operation.Query query,
+      Options options,
+      ExecutionContext context,
+      QueryMemory statementMemory) {
     this.query = query;
     this.parameters = options.parameters;
     memory = statementMemory.createScope();
-maxBatchBytes = context.environment().getResources().getMaxBatchBytes();
+    maxBatchBytes = context.environment().getResources().getMaxBatchBytes();
     openStreams(options, context);
     RowSource shardRows =
         hasSortedPages() && streams.size() > 1
@@ -93,22 +97,35 @@ maxBatchBytes = context.environment().getResources().getMaxBatchBytes();
   }
 
   /** Returns whether {@link #pollRow} awaits {@link #resume}, so that other work can run first. */
-boolean isPaused() { return groups != null && groups.isPaused(); }
+  boolean isPaused() {
+    return groups != null && groups.isPaused();
+  }
 
-void resume() { requireNonNull(groups).resume(); }
+  void resume() {
+    requireNonNull(groups).resume();
+  }
 
-/** See {@link GroupMerge#getLowestScanKey}. */
-byte @Nullable [] getLowestScanKey() { return groups == null ? null : groups.getLowestScanKey(); }
+  /** See {@link GroupMerge#getLowestScanKey}. */
+  byte @Nullable [] getLowestScanKey() {
+    return groups == null ? null : groups.getLowestScanKey();
+  }
 
-/** Returns the requests of the shards that have more rows, and room for another page. The first batch goes to every shard, as the choice and retention of the cut require. */
+  /**
+   * Returns the requests of the shards that have more rows, and room for another page. The first
+   * batch goes to every shard, as the choice and retention of the cut require.
+   */
   public Batch createBatch() {
     Batch batch = new Batch();
-long freeBytes = maxBatchBytes;
+    long freeBytes = maxBatchBytes;
     for (ShardStream stream : streams) {
       ShardRequest request = stream.getRequestToSend();
       if (request == null) {
         batch.isLast &= stream.isFinished();
-      } else if (stream.getMaxPageBytes() > freeBytes && !batch.streams.isEmpty()) { batch.isLast = false; } else { freeBytes -= stream.getMaxPageBytes(); batch.streams.add(stream);
+      } else if (stream.getMaxPageBytes() > freeBytes && !batch.streams.isEmpty()) {
+        batch.isLast = false;
+      } else {
+        freeBytes -= stream.getMaxPageBytes();
+        batch.streams.add(stream);
         batch.requests.add(request);
       }
     }
@@ -130,11 +147,13 @@ long freeBytes = maxBatchBytes;
     PageLimits pageLimits =
         new PageLimits(Math.min(limits.keyCount(), options.maxPageKeys), limits.byteCount());
     @Nullable Object[] selected = program.selectParameters(parameters);
-    int pageBytes = spansByShard.size() > 1 ? maxBatchBytes / spansByShard.size() : DeferredPages.NO_LIMIT;
-spansByShard.forEach((shard, spans) -> {
+    int pageBytes =
+        spansByShard.size() > 1 ? maxBatchBytes / spansByShard.size() : DeferredPages.NO_LIMIT;
+    spansByShard.forEach((shard, spans) -> {
       byte[] arguments = new ScanArguments(pageLimits, options.rowLimit, spans, selected).encode();
       streams.add(
-          new ShardStream(new ShardRequest(shard, program.bytes(), arguments, null), pageBytes, memory));
+          new ShardStream(
+              new ShardRequest(shard, program.bytes(), arguments, null), pageBytes, memory));
     });
   }
 
@@ -150,7 +169,7 @@ spansByShard.forEach((shard, spans) -> {
     RowSource source = shardRows;
     if (query.program().rowOutput() instanceof Aggregation aggregation) {
       groups = new GroupMerge(source, aggregation, query, parameters, memory);
-source = groups;
+      source = groups;
     }
     if (query.projection().distinct()) {
       source = new DistinctFilter(source, memory);

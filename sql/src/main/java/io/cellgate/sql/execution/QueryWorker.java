@@ -1,12 +1,12 @@
 package io.cellgate.sql.execution;
 
-import io.cellgate.core.runtime.BudgetReservation;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Page;
@@ -38,9 +38,9 @@ public final class QueryWorker {
   private static final int STEPS_PER_ROW = 512;
 
   /** A result row is in its encoder, in {@link #outputRows} and in up to two {@link Output}s. */
-private static final int OUTPUT_COPY_COUNT = 4;
+  private static final int OUTPUT_COPY_COUNT = 4;
 
-private record PendingBatch(List<ShardRequest> requests, CompletableFuture<List<Page>> pages) {}
+  private record PendingBatch(List<ShardRequest> requests, CompletableFuture<List<Page>> pages) {}
 
   private record Output(ByteReader rows, CompletableFuture<Boolean> isConsumed) {}
 
@@ -49,10 +49,10 @@ private record PendingBatch(List<ShardRequest> requests, CompletableFuture<List<
   private final QueryMemory memory;
   private final long budgetOwner;
 
-/** Counts the pages that have arrived until the worker takes them. Both threads lock it. */
-private final QueryMemory receivedPages;
+  /** Counts the pages that have arrived until the worker takes them. Both threads lock it. */
+  private final QueryMemory receivedPages;
 
-private volatile @Nullable DatabaseException abortError;
+  private volatile @Nullable DatabaseException abortError;
 
   // The worker's state.
   private final Warnings warnings = new Warnings();
@@ -84,8 +84,8 @@ private volatile @Nullable DatabaseException abortError;
     this.memory = memory;
     loop = execution.context.environment().getLoop();
     budgetOwner = execution.context.environment().getBudgetOwner();
-receivedPages = execution.createWorkerMemory();
-uncheckedGuards = guardProgram;
+    receivedPages = execution.createWorkerMemory();
+    uncheckedGuards = guardProgram;
     execution.attachWorker(this);
     Thread.ofVirtual().name("query-worker").start(() -> runTask(task));
   }
@@ -111,11 +111,20 @@ uncheckedGuards = guardProgram;
   /** The worker calls this for each row. It throws if the statement was stopped. */
   public void startRow() {
     stepsSinceYield += STEPS_PER_ROW + ValueBudget.getStepCount();
- resetValueBudget.run(); checkNotAborted(); if (stepsSinceYield >= ValueBudget.PAGE_STEPS) { yieldThread(); } }
+    resetValueBudget.run();
+    checkNotAborted();
+    if (stepsSinceYield >= ValueBudget.PAGE_STEPS) {
+      yieldThread();
+    }
+  }
 
- /** Virtual threads are not preempted, and short statements share the carriers. */
- @SuppressWarnings("ThreadPriorityCheck") // Only fairness depends on the yield.
- private void yieldThread() { stepsSinceYield = 0; Thread.yield(); checkNotAborted(); }
+  /** Virtual threads are not preempted, and short statements share the carriers. */
+  @SuppressWarnings("ThreadPriorityCheck") // Only fairness depends on the yield.
+  private void yieldThread() {
+    stepsSinceYield = 0;
+    Thread.yield();
+    checkNotAborted();
+  }
 
   /**
    * Passes the rows of {@code stages} to {@code consumer}, and returns false if that stopped them.
@@ -128,15 +137,22 @@ uncheckedGuards = guardProgram;
     for (int batchCount = 0; ; batchCount++) {
       for (EncodedRow row = stages.pollRow(); row != null; row = stages.pollRow()) {
         startRow();
-        if (!consumer.test(row)) { if (pages != null) { var _ = pages.thenAccept(unused -> countPages(unused, -1)); }
-return false;
+        if (!consumer.test(row)) {
+          if (pages != null) {
+            var _ = pages.thenAccept(unused -> countPages(unused, -1));
+          }
+          return false;
         }
       }
       if (stages.isFinished()) {
         return true;
       }
-      if (stages.isPaused()) { yieldThread(); stages.resume(); continue; }
-if (batch == null || pages == null) {
+      if (stages.isPaused()) {
+        yieldThread();
+        stages.resume();
+        continue;
+      }
+      if (batch == null || pages == null) {
         batch = stages.createBatch();
         pages = submitBatch(batch.getRequests());
       }
@@ -152,7 +168,7 @@ if (batch == null || pages == null) {
   /** Takes a row from the worker, and blocks it while the client is behind. */
   void writeRow(byte[] buffer, int offset, int length) {
     ValueBudget.reserveBytes((long) OUTPUT_COPY_COUNT * length);
-outputRows.writeVarInt(length).writeRaw(buffer, offset, length);
+    outputRows.writeVarInt(length).writeRaw(buffer, offset, length);
     if (outputRows.getSize() >= OUTPUT_BATCH_BYTES) {
       if (uncheckedGuards != null) {
         awaitPages(submitBatch(List.of()));
@@ -210,7 +226,7 @@ outputRows.writeVarInt(length).writeRaw(buffer, offset, length);
   void stop(Runnable onStopped) {
     if (isIdle()) {
       receivedPages.releaseAll();
-onStopped.run();
+      onStopped.run();
     } else {
       abort(ClusterError.INTERRUPTED.toException("Query execution was interrupted"));
       onProgress = () -> stop(onStopped);
@@ -223,10 +239,12 @@ onStopped.run();
       try {
         memory.enableSpilling(this::checkNotAborted);
         warnings.runCollecting(() ->
-            ValueBudget.runLimited(this::createValueMemory, () -> {
-              resetValueBudget = ValueBudget.getResetAction();
-              task.accept(this);
-            }));
+            ValueBudget.runLimited(
+                this::createValueMemory,
+                () -> {
+                  resetValueBudget = ValueBudget.getResetAction();
+                  task.accept(this);
+                }));
       } finally {
         memory.releaseAll();
       }
@@ -246,9 +264,11 @@ onStopped.run();
     });
   }
 
-  private BudgetReservation createValueMemory() { return getContext().environment().getResources().createValueMemory(() -> budgetOwner); }
+  private BudgetReservation createValueMemory() {
+    return getContext().environment().getResources().createValueMemory(() -> budgetOwner);
+  }
 
-private Output takeOutput() {
+  private Output takeOutput() {
     Output output = new Output(new ByteReader(outputRows.toByteArray()), new CompletableFuture<>());
     outputRows.truncate(0);
     return output;
@@ -269,12 +289,22 @@ private Output takeOutput() {
     return batch.pages;
   }
 
-  private List<Page> awaitPages(CompletableFuture<List<Page>> future) { List<Page> pages = awaitResult(future); countPages(pages, -1); return pages; }
+  private List<Page> awaitPages(CompletableFuture<List<Page>> future) {
+    List<Page> pages = awaitResult(future);
+    countPages(pages, -1);
+    return pages;
+  }
 
-/** {@code sign} is 1 when {@code pages} arrive, and -1 when the worker takes them. */
-private void countPages(List<Page> pages, int sign) { synchronized (receivedPages) { for (Page page : pages) { receivedPages.addBytes((long) sign * page.output().length); } } }
+  /** {@code sign} is 1 when {@code pages} arrive, and -1 when the worker takes them. */
+  private void countPages(List<Page> pages, int sign) {
+    synchronized (receivedPages) {
+      for (Page page : pages) {
+        receivedPages.addBytes((long) sign * page.output().length);
+      }
+    }
+  }
 
-private <T> T awaitResult(CompletableFuture<T> future) {
+  private <T> T awaitResult(CompletableFuture<T> future) {
     try {
       return future.join();
     } catch (CompletionException e) {
@@ -299,7 +329,7 @@ private <T> T awaitResult(CompletableFuture<T> future) {
       return;
     }
     isBatchInFlight = true;
-    
+
     Consumer<DatabaseException> onFailure =
         failure -> {
           // The failure of a batch can end the transaction, so it takes precedence.
@@ -309,8 +339,17 @@ private <T> T awaitResult(CompletableFuture<T> future) {
           abort(failure);
           finishBatch();
         };
-    Consumer<List<Page>> onPages = pages -> { try { countPages(pages, 1); batch.pages.complete(pages); } catch (DatabaseException e) { abort(e); } finishBatch(); };
-execution.sendWorkerBatch(batch.requests, Callback.of(onPages, onFailure));
+    Consumer<List<Page>> onPages =
+        pages -> {
+          try {
+            countPages(pages, 1);
+            batch.pages.complete(pages);
+          } catch (DatabaseException e) {
+            abort(e);
+          }
+          finishBatch();
+        };
+    execution.sendWorkerBatch(batch.requests, Callback.of(onPages, onFailure));
   }
 
   private void finishBatch() {

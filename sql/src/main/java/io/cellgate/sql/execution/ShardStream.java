@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardStream implements RowSource {
   final int shard;
   private final QueryMemory memory;
-  
+
   private final Deque<RowBuffer> pages = new ArrayDeque<>(2);
   private @Nullable ShardRequest nextRequest;
 

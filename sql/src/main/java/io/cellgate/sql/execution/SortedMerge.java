@@ -1,8 +1,8 @@
 package io.cellgate.sql.execution;
 
-import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.RankedRow;
+import io.cellgate.sql.spill.QueryMemory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class SortedMerge implements RowSource {
   private final Deque<Integer> inputsWithoutHead = new ArrayDeque<>();
 
   /** The rows of {@code inputs} must stay valid after later calls. */
-public  SortedMerge(List<? extends RowSource> inputs, QueryMemory memory) {
+  public SortedMerge(List<? extends RowSource> inputs, QueryMemory memory) {
     this.inputs = inputs;
     this.memory = memory;
     IntStream.range(0, inputs.size()).forEach(inputsWithoutHead::add);

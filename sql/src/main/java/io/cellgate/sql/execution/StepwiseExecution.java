@@ -150,7 +150,9 @@ abstract class StepwiseExecution implements Execution {
 
   final void sendWorkerBatch(List<ShardRequest> requests, Callback<List<Page>> onPages) {
     hasSentRequests = true;
-    context.getSession().execute(requests, Callback.of(meterPages(onPages::onSuccess), onPages::onFailure));
+    context
+        .getSession()
+        .execute(requests, Callback.of(meterPages(onPages::onSuccess), onPages::onFailure));
   }
 
   /** Returns a counter that another thread can use, since it never reads the session's state. */

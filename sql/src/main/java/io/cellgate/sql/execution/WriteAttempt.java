@@ -1,12 +1,12 @@
 package io.cellgate.sql.execution;
 
-import io.cellgate.sql.catalog.IdCounter;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.sql.catalog.IdCounter;
 import io.cellgate.sql.program.EntryProgram;
 import io.cellgate.sql.program.EntryProgram.KeyLock;
 import io.cellgate.sql.program.EntryProgram.KeyWrite;
@@ -34,7 +34,7 @@ final class WriteAttempt implements ShardSet {
   private final Map<Integer, ShardChanges> changesByShard = new TreeMap<>();
   private final Map<ShardKey, Optional<byte[]>> lockedValues;
   private long idCheckPosition = IdCounter.NO_RANGE_USED;
-private boolean isIncomplete;
+  private boolean isIncomplete;
 
   /** {@code lockedValues} are the results of earlier attempts. */
   WriteAttempt(int shardCount, Map<ShardKey, Optional<byte[]>> lockedValues) {
@@ -54,9 +54,11 @@ private boolean isIncomplete;
   }
 
   @Override
-public void requireCheckedRange(long idCheckPosition) { this.idCheckPosition = idCheckPosition; }
+  public void requireCheckedRange(long idCheckPosition) {
+    this.idCheckPosition = idCheckPosition;
+  }
 
-boolean hasAssumptions() {
+  boolean hasAssumptions() {
     return changesByShard.values().stream().anyMatch(changes -> !changes.locks.isEmpty());
   }
 
@@ -79,7 +81,8 @@ boolean hasAssumptions() {
             new ShardRequest(
                 shard,
                 program,
-                EntryProgram.encodeArguments(idCheckPosition, lowestId, changes.locks.values(), writes),
+                EntryProgram.encodeArguments(
+                    idCheckPosition, lowestId, changes.locks.values(), writes),
                 null));
       }
     });

@@ -88,7 +88,7 @@ public record Exchange(
     }
     boolean isComplete = run.worker.readRows(stages, !query.program().locking(), consumer);
     stages.releaseMemory();
-run.clearSlots(outputSlots);
+    run.clearSlots(outputSlots);
     return isComplete;
   }
 

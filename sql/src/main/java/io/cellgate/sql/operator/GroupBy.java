@@ -34,8 +34,12 @@ public record GroupBy(
         group -> {
           run.worker.startRow();
           group.copyValues(aggregation, index -> aggregateSlots[index], run.slots);
-for (int slot : aggregation.columns()) { run.countSlot(slot); }
-for (int slot : aggregateSlots) { run.countSlot(slot); }
+          for (int slot : aggregation.columns()) {
+            run.countSlot(slot);
+          }
+          for (int slot : aggregateSlots) {
+            run.countSlot(slot);
+          }
           if (rollup != null) {
             rollup.setKeySlots(group.key(), aggregation, run);
           }

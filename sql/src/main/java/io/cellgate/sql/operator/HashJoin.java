@@ -48,7 +48,9 @@ public record HashJoin(Side probe, Side build, int @Nullable [] cacheSlots, bool
       if (deferredRows.isEmpty()) {
         isStopped = !table.probe(key, consumer);
       } else {
-        deferredRows.get(JoinTable.getPartition(key)).addRow(writer -> run.writeSlots(probe.slots, writer.writeBytes(key)));
+        deferredRows
+            .get(JoinTable.getPartition(key))
+            .addRow(writer -> run.writeSlots(probe.slots, writer.writeBytes(key)));
       }
       return !isStopped && !table.isEmpty();
     }
@@ -57,7 +59,7 @@ public record HashJoin(Side probe, Side build, int @Nullable [] cacheSlots, bool
     boolean finish() {
       if (table != null && !deferredRows.isEmpty()) {
         isStopped = !table.joinPartitions(deferredRows, probe.slots, consumer);
-deferredRows.forEach(RowStore::releaseMemory);
+        deferredRows.forEach(RowStore::releaseMemory);
       }
       if (table != null && cacheSlots == null) {
         table.releaseMemory();

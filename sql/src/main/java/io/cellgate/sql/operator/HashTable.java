@@ -1,7 +1,6 @@
 package io.cellgate.sql.operator;
 
 import io.cellgate.core.codec.ByteReader;
-import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.spill.RowStore;
 import java.util.Arrays;
@@ -41,7 +40,9 @@ final class HashTable {
       addresses = Arrays.copyOf(addresses, 2 * entryCount);
       hashes = Arrays.copyOf(hashes, 2 * entryCount);
     }
-    addresses[entryCount] = rows.addRow(writer -> writer.writeBytes(key).writeVarInt(length).writeRaw(buffer, offset, length));
+    addresses[entryCount] =
+        rows.addRow(
+            writer -> writer.writeBytes(key).writeVarInt(length).writeRaw(buffer, offset, length));
     hashes[entryCount++] = computeHash(key);
     memory.addBytes(BYTES_PER_ENTRY);
   }

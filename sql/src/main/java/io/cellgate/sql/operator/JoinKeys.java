@@ -1,5 +1,7 @@
 package io.cellgate.sql.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.schema.Keys;
@@ -7,6 +9,7 @@ import io.cellgate.sql.spill.ValueCodec;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.SqlType;
 import java.math.BigDecimal;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,17 @@ public record JoinKeys(List<BoundExpression> expressions, List<SqlType> types) {
       appendValue(key, types.get(index), value);
     }
     return key.toByteArray();
+  }
+
+  /**
+   * Appends those {@code values} of {@link #expressions} whose indexes are not in {@code omitted}.
+   */
+  void appendValues(ByteWriter key, @Nullable Object[] values, BitSet omitted) {
+    for (int index = omitted.nextClearBit(0);
+        index < values.length;
+        index = omitted.nextClearBit(index + 1)) {
+      appendValue(key, types.get(index), requireNonNull(values[index]));
+    }
   }
 
   private static void appendValue(ByteWriter key, SqlType type, Object value) {

@@ -67,7 +67,8 @@ final class JoinTable {
       int length = row.readVarInt();
       if (!matches) {
         row.skip(length);
-      } else if (!outputRow(row, consumer)) { rows.releaseMemory();
+      } else if (!outputRow(row, consumer)) {
+        rows.releaseMemory();
         return false;
       }
     }
@@ -108,7 +109,8 @@ final class JoinTable {
     return proceeds;
   }
 
-  void releaseMemory() { partitions.forEach(RowStore::releaseMemory);
+  void releaseMemory() {
+    partitions.forEach(RowStore::releaseMemory);
     table.releaseMemory();
   }
 
@@ -133,7 +135,10 @@ final class JoinTable {
   private void addRow(byte[] key, byte[] buffer, int offset, int length) {
     isEmpty = false;
     if (isOnDisk()) {
-      partitions.get(getPartition(key)).addRow(writer -> writer.writeBytes(key).writeVarInt(length).writeRaw(buffer, offset, length));
+      partitions
+          .get(getPartition(key))
+          .addRow(writer ->
+              writer.writeBytes(key).writeVarInt(length).writeRaw(buffer, offset, length));
       return;
     }
     table.addRow(key, buffer, offset, length);

@@ -27,7 +27,7 @@ public record LookupJoin(
   private static final int MAX_KEYS_TIMES_SHARDS = 1 << 17;
 
   private static final int KEY_OVERHEAD_BYTES = 160;
-private static final int MIN_BATCH_ROW_COUNT = 512;
+  private static final int MIN_BATCH_ROW_COUNT = 512;
   private static final int MAX_BATCH_ROW_COUNT = 8192;
 
   @Override
@@ -52,9 +52,9 @@ private static final int MIN_BATCH_ROW_COUNT = 512;
               keyCount[0] += keys.size();
               keys.clear();
               boolean proceeds = run.produceRows(batchJoin, consumer);
-run.slots[keySlot] = null;
-keyMemory.releaseAll();
-return proceeds;
+              run.slots[keySlot] = null;
+              keyMemory.releaseAll();
+              return proceeds;
             });
     HashJoin.Prober prober = fullJoin.new Prober(run, consumer);
     run.produceRows(
@@ -74,7 +74,7 @@ return proceeds;
               && (keyMemory.getBytes() < run.memory.getShareBytes() / 2 || batches.flush());
         });
     boolean isComplete = batches.flush();
-keyMemory.releaseAll();
+    keyMemory.releaseAll();
     return prober.finish() && isComplete;
   }
 

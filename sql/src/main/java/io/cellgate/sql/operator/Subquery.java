@@ -1,6 +1,7 @@
 package io.cellgate.sql.operator;
 
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Call;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param outputSlots the columns of {@code plan}
  * @param outerSlots the slots of enclosing queries on which the result depends
  * @param batchPlan null if the subquery cannot run for many values of {@code outerSlots} at once
- * @param membership if not null, {@code value} is one equality with an uncorrelated subquery
+ * @param membership if not null, {@code value} is a conjunction of equalities with an uncorrelated
+ *     subquery
+ * @param inequality if not null, {@code value} is this inequality, whose last operand is from an
+ *     uncorrelated subquery
  */
 public record Subquery(
     int slot,
@@ -23,6 +27,7 @@ public record Subquery(
     int[] outerSlots,
     @Nullable BatchPlan batchPlan,
     @Nullable Membership membership,
+    @Nullable Call inequality,
     boolean isCorrelated)
     implements PlanNode {
   public enum Kind {

@@ -32,6 +32,8 @@ final class SubqueryEvaluator {
   /** The rows of an uncorrelated subquery that is compared with values of the outer query. */
   private @Nullable SubqueryRows storedRows;
 
+  private @Nullable MembershipTable members;
+
   private final class Result {
     @Nullable Object value = subquery.kind() == Subquery.Kind.SCALAR ? null : (Object) 0L;
     int rowCount;
@@ -78,12 +80,16 @@ final class SubqueryEvaluator {
 
   @Nullable Object evaluate() {
     boolean readsStoredRows = !subquery.isCorrelated() && subquery.outerSlots().length > 0;
+    if (readsStoredRows && subquery.membership() != null) {
+      if (members == null) {
+        members = new MembershipTable(subquery, subquery.membership(), run);
+      }
+      return members.testMembership();
+    }
     if (readsStoredRows && storedRows == null) {
       storedRows = new SubqueryRows(subquery, run);
     }
-    if (storedRows != null && subquery.membership() != null) {
-      return storedRows.testMembership(subquery.membership());
-    }
+
     ByteBuffer key = encodeOuterValues();
     Result result = results.get(key);
     if (result == null) {

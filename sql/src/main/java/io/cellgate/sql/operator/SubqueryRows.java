@@ -1,6 +1,12 @@
 package io.cellgate.sql.operator;
 
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.expression.Call;
+import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.spill.RowStore;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.Values;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of an uncorrelated subquery, with which each outer row is compared. */
@@ -9,45 +15,71 @@ final class SubqueryRows {
   private final TreeRun run;
   private final RowStore rows;
 
-  /** For a {@link Subquery.Membership}, which stores no {@link #rows}. */
-  private final HashTable keys;
+  /** The row that has the lowest, the highest or a NULL operand so far. */
+  private final class Candidate {
+    private final QueryMemory memory = run.memory.createScope();
+    private byte @Nullable [] row;
+    private @Nullable Object operand;
 
-  private boolean isEmpty = true;
-  private boolean hasNull;
+    void takeCurrentRow(@Nullable Object newOperand) {
+      operand = newOperand;
+      row = run.writeSlots(subquery.outputSlots(), new ByteWriter()).toByteArray();
+      memory.setBytes(row.length + Values.getVariableBytes(operand));
+    }
+
+    void storeRow() {
+      byte[] bytes = row;
+      if (bytes != null) {
+        rows.addRow(writer -> writer.writeRaw(bytes));
+      }
+      memory.releaseAll();
+    }
+  }
 
   SubqueryRows(Subquery subquery, TreeRun run) {
     this.subquery = subquery;
     this.run = run;
     rows = new RowStore(run.memory);
-    keys = new HashTable(run.memory);
-    run.produceRows(subquery, this::addRow);
+    Call inequality = subquery.inequality();
+    if (inequality == null) {
+      run.produceRows(subquery, this::addRow);
+    } else {
+      addExtremeRows(inequality);
+    }
   }
 
   void replayRows(RowConsumer consumer) {
     run.replayRows(rows, subquery.outputSlots(), consumer);
   }
 
-  @Nullable Long testMembership(Subquery.Membership membership) {
-    byte[] key = isEmpty ? new byte[0] : membership.outerKeys().encode(run);
-    if (key != null && !keys.visitMatches(key, _ -> false)) {
-      return 1L;
-    }
-    return key == null || hasNull ? null : (Long) 0L;
+  private boolean addRow() {
+    rows.addRowOrSpill(writer -> run.writeSlots(subquery.outputSlots(), writer));
+    return true;
   }
 
-  private boolean addRow() {
-    isEmpty = false;
-    Subquery.Membership membership = subquery.membership();
-    if (membership == null) {
-      rows.addRowOrSpill(writer -> run.writeSlots(subquery.outputSlots(), writer));
-      return true;
-    }
-    byte[] key = membership.innerKeys().encode(run);
-    if (key == null) {
-      hasNull = true;
-    } else {
-      keys.addRow(key, key, 0, 0);
-    }
-    return true;
+  /** An inequality that holds for any operand holds for the lowest or the highest. */
+  private void addExtremeRows(Call inequality) {
+    SqlType type = inequality.operands().getFirst().type();
+    Candidate lowest = new Candidate();
+    Candidate highest = new Candidate();
+    Candidate unknown = new Candidate();
+    run.produceRows(
+        subquery,
+        () -> {
+          Object operand = run.evaluate(inequality.operands().getLast());
+          if (operand == null) {
+            unknown.takeCurrentRow(null);
+            return true;
+          }
+          if (lowest.operand == null || Values.compareOperands(type, operand, lowest.operand) < 0) {
+            lowest.takeCurrentRow(operand);
+          }
+          if (highest.operand == null
+              || Values.compareOperands(type, operand, highest.operand) > 0) {
+            highest.takeCurrentRow(operand);
+          }
+          return true;
+        });
+    List.of(lowest, highest, unknown).forEach(Candidate::storeRow);
   }
 }

@@ -1,6 +1,5 @@
 package io.cellgate.sql.operator;
 
-import io.cellgate.sql.type.Values;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.execution.QueryWorker;
@@ -14,6 +13,7 @@ import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.spill.RowStore;
 import io.cellgate.sql.spill.ValueCodec;
 import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.Values;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Supplier;
@@ -22,18 +22,19 @@ import org.jspecify.annotations.Nullable;
 /** The state of one execution of a plan tree. Reading the slot of a subquery runs it. */
 public final class TreeRun implements Row {
   /** The memory of the plan covers smaller values. */
-private static final int MIN_COUNTED_VALUE_BYTES = 1024;
+  private static final int MIN_COUNTED_VALUE_BYTES = 1024;
 
-final QueryWorker worker;
+  final QueryWorker worker;
   final QueryMemory memory;
   final @Nullable Object[] parameters;
   final @Nullable Object[] slots;
   final ByteWriter scratch = new ByteWriter();
   final @Nullable TreeProfile profile;
-  /** What {@link #countSlot} has charged for each slot. */
-private final long[] slotBytes;
 
-private final IdentityHashMap<PlanNode, Object> states = new IdentityHashMap<>();
+  /** What {@link #countSlot} has charged for each slot. */
+  private final long[] slotBytes;
+
+  private final IdentityHashMap<PlanNode, Object> states = new IdentityHashMap<>();
 
   /** {@code profile} is null except for EXPLAIN ANALYZE. */
   public TreeRun(Operation.Tree tree, QueryWorker worker, @Nullable TreeProfile profile) {
@@ -42,7 +43,7 @@ private final IdentityHashMap<PlanNode, Object> states = new IdentityHashMap<>()
     memory = worker.getMemory();
     parameters = worker.getContext().parameters();
     slots = new Object[tree.slotCount()];
-slotBytes = new long[slots.length];
+    slotBytes = new long[slots.length];
     for (Subquery subquery : tree.subqueries()) {
       slots[subquery.slot()] = new SubqueryEvaluator(subquery, this);
     }
@@ -97,17 +98,28 @@ slotBytes = new long[slots.length];
     return values;
   }
 
-  void setSlot(int slot, @Nullable Object value) { slots[slot] = value; countSlot(slot); }
+  void setSlot(int slot, @Nullable Object value) {
+    slots[slot] = value;
+    countSlot(slot);
+  }
 
-/** Charges the value in {@code slot}, since each slot keeps its value until it gets another. */
-void countSlot(int slot) {
-long valueBytes = Values.getVariableBytes(slots[slot]);
-long byteCount = valueBytes < MIN_COUNTED_VALUE_BYTES ? 0 : valueBytes;
-if (byteCount != slotBytes[slot]) { memory.addBytes(byteCount - slotBytes[slot]); slotBytes[slot] = byteCount; } }
+  /** Charges the value in {@code slot}, since each slot keeps its value until it gets another. */
+  void countSlot(int slot) {
+    long valueBytes = Values.getVariableBytes(slots[slot]);
+    long byteCount = valueBytes < MIN_COUNTED_VALUE_BYTES ? 0 : valueBytes;
+    if (byteCount != slotBytes[slot]) {
+      memory.addBytes(byteCount - slotBytes[slot]);
+      slotBytes[slot] = byteCount;
+    }
+  }
 
-void clearSlots(int[] slotList) { for (int slot : slotList) { setSlot(slot, null); } }
+  void clearSlots(int[] slotList) {
+    for (int slot : slotList) {
+      setSlot(slot, null);
+    }
+  }
 
-void setSlots(int[] slotList, @Nullable Object[] values) {
+  void setSlots(int[] slotList, @Nullable Object[] values) {
     for (int index = 0; index < slotList.length; index++) {
       setSlot(slotList[index], values[index]);
     }
@@ -154,7 +166,9 @@ void setSlots(int[] slotList, @Nullable Object[] values) {
   boolean replayRows(RowStore rows, int[] slotList, RowConsumer consumer) {
     RowStore.Cursor cursor = rows.openCursor();
     for (ByteReader row = cursor.nextRow(); row != null; row = cursor.nextRow()) {
-      readSlots(slotList, row); if (!consumer.acceptRow()) { cursor.releaseMemory();
+      readSlots(slotList, row);
+      if (!consumer.acceptRow()) {
+        cursor.releaseMemory();
         return false;
       }
     }

@@ -1,8 +1,8 @@
 package io.cellgate.sql.operator;
 
-import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.SortKey;
+import io.cellgate.sql.spill.QueryMemory;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +44,11 @@ public record Window(
 
   private boolean outputPartition(WindowPartition partition, TreeRun run, RowConsumer consumer) {
     QueryMemory stateMemory = run.memory.createScope();
-List<WindowEvaluator> evaluators =
-        functions.stream().map(function -> new WindowEvaluator(function, partition, run, stateMemory.createScope())).toList();
+    List<WindowEvaluator> evaluators =
+        functions.stream()
+            .map(function ->
+                new WindowEvaluator(function, partition, run, stateMemory.createScope()))
+            .toList();
     boolean proceeds = true;
     for (int row = 0; proceeds && row < partition.getRowCount(); row++) {
       for (int index = 0; index < resultSlots.length; index++) {
@@ -55,7 +58,7 @@ List<WindowEvaluator> evaluators =
       proceeds = consumer.acceptRow();
     }
     stateMemory.releaseAll();
-partition.clear();
+    partition.clear();
     return proceeds;
   }
 

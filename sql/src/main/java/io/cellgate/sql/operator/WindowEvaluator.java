@@ -1,11 +1,11 @@
 package io.cellgate.sql.operator;
 
-import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.expression.Accumulator;
 import io.cellgate.sql.expression.Aggregate;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Values;
 import java.util.Locale;
@@ -16,7 +16,7 @@ final class WindowEvaluator {
   private final WindowFunction function;
   private final WindowPartition partition;
   private final TreeRun run;
-private final QueryMemory accumulatorMemory;
+  private final QueryMemory accumulatorMemory;
   private final int rowCount;
   private int peersStart;
   private int peersEnd;
@@ -30,8 +30,12 @@ private final QueryMemory accumulatorMemory;
   private int accumulatedStart;
   private int accumulatedEnd;
 
-  WindowEvaluator(WindowFunction function, WindowPartition partition, TreeRun run, QueryMemory accumulatorMemory) {
-this.accumulatorMemory = accumulatorMemory;
+  WindowEvaluator(
+      WindowFunction function,
+      WindowPartition partition,
+      TreeRun run,
+      QueryMemory accumulatorMemory) {
+    this.accumulatorMemory = accumulatorMemory;
     this.function = function;
     this.partition = partition;
     this.run = run;
@@ -108,7 +112,7 @@ this.accumulatorMemory = accumulatorMemory;
         accumulatedEnd++) {
       partition.loadRow(accumulatedEnd);
       accumulator.add(run, run.parameters);
-accumulatorMemory.setBytes(accumulator.getRetainedBytes());
+      accumulatorMemory.setBytes(accumulator.getRetainedBytes());
     }
     return accumulator.getResult();
   }

@@ -1,6 +1,5 @@
 package io.cellgate.sql.operator;
 
-import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.program.SortKey;
 import io.cellgate.sql.spill.RowStore;
 import java.util.Arrays;

@@ -222,11 +222,12 @@ final class TreePlanner {
                 subquery.outputSlots(),
                 SlotSets.toArray(subquery.outerSlots()),
                 isBatchable(subquery) ? planBatch(subquery, values) : null,
-                equalities.size() == 1
+                !equalities.isEmpty()
                     ? new Subquery.Membership(
                         Expressions.getJoinKeys(equalities, 0),
                         Expressions.getJoinKeys(equalities, 1))
                     : null,
+                subquery.findInequality(slots),
                 subquery.isCorrelated()));
   }
 

@@ -35,6 +35,6 @@ final class AggregationPage implements PageWriter {
 
   @Override
   public void finishPage() {
-groups.drainPartialGroups(scanSortKey, row -> row.writeTo(output));
+    groups.drainPartialGroups(scanSortKey, row -> row.writeTo(output));
   }
 }

@@ -21,9 +21,13 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
 
   /** {@code lowestGeneratedId} is 0 if no row for this shard has a generated id. */
   public static byte[] encodeArguments(
-      long idCheckPosition, long lowestGeneratedId, Collection<KeyLock> locks, Collection<KeyWrite> writes) {
+      long idCheckPosition,
+      long lowestGeneratedId,
+      Collection<KeyLock> locks,
+      Collection<KeyWrite> writes) {
     return new ByteWriter()
-        .writeLong(idCheckPosition).writeVarLong(lowestGeneratedId)
+        .writeLong(idCheckPosition)
+        .writeVarLong(lowestGeneratedId)
         .writeList(
             locks, (lock, writer) -> writer.writeBytes(lock.key).writeBoolean(lock.isExclusive))
         .writeList(
@@ -38,7 +42,7 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
     LocalShard store = new LocalShard(table.definition(), view);
     ByteReader reader = new ByteReader(arguments);
     store.requireCheckedRange(reader.readLong());
-long lowestGeneratedId = reader.readVarLong();
+    long lowestGeneratedId = reader.readVarLong();
     if (lowestGeneratedId > 0) {
       store.requireUnfencedId(lowestGeneratedId);
     }

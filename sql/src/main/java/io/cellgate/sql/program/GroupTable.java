@@ -1,6 +1,5 @@
 package io.cellgate.sql.program;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
@@ -12,8 +11,8 @@ import io.cellgate.sql.type.Values;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Groups in key order. A node adds input rows to one, and the router merges partial groups. */
@@ -28,9 +27,11 @@ public final class GroupTable {
   /** {@code columnValues} holds {@link Aggregation#columns} in the form of {@link Values#write}. */
   public record Group(byte[] key, byte[] columnValues, Accumulator[] accumulators) {
     /** Returns a partial group, which is valid until the next use of {@code scratch}. */
-    public EncodedRow encode(ByteWriter scratch) { return encode(EncodedRow.NO_KEY, scratch); }
+    public EncodedRow encode(ByteWriter scratch) {
+      return encode(EncodedRow.NO_KEY, scratch);
+    }
 
-private EncodedRow encode(byte[] distinctKey, ByteWriter scratch) {
+    private EncodedRow encode(byte[] distinctKey, ByteWriter scratch) {
       scratch.truncate(0);
       scratch.writeBytes(columnValues);
       for (Accumulator accumulator : accumulators) {
@@ -87,7 +88,10 @@ private EncodedRow encode(byte[] distinctKey, ByteWriter scratch) {
     retainedBytes += group.getStateBytes();
   }
 
-  /** Removes all groups, and passes each in order to {@code consumer}. {@code scanSortKey} travels as the distinct key, which a partial group does not need. */
+  /**
+   * Removes all groups, and passes each in order to {@code consumer}. {@code scanSortKey} travels
+   * as the distinct key, which a partial group does not need.
+   */
   public void drainPartialGroups(byte[] scanSortKey, Consumer<EncodedRow> consumer) {
     groups.values().forEach(group -> consumer.accept(group.encode(scanSortKey, scratch)));
     groups.clear();

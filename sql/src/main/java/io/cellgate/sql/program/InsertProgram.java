@@ -87,7 +87,11 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
       @Nullable Object[] parameters,
       boolean reportsFailure,
       long idCheckPosition) {
-    ByteWriter writer = new ByteWriter().writeInt(Integer.MAX_VALUE).writeBoolean(reportsFailure).writeLong(idCheckPosition);
+    ByteWriter writer =
+        new ByteWriter()
+            .writeInt(Integer.MAX_VALUE)
+            .writeBoolean(reportsFailure)
+            .writeLong(idCheckPosition);
     Values.writeAll(writer, parameters);
     for (NewRow row : rows) {
       writer.writeVarInt(row.number).writeBytes(row.rowBytes).writeEnum(row.idSource);
@@ -127,7 +131,7 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
     ByteReader reader = new ByteReader(arguments);
     int maxRowCount = reader.readInt();
     boolean reportsFailure = reader.readBoolean();
-shards.requireCheckedRange(reader.readLong());
+    shards.requireCheckedRange(reader.readLong());
     InsertPage page = new InsertPage(this, shards, Values.readAll(reader), reportsFailure);
     IdSource[] idSources = IdSource.values();
     boolean defersCommit = false;

@@ -35,10 +35,12 @@ final class LocalShard implements ShardSet, EntryStore {
   }
 
   @Override
-  public void requireCheckedRange(long idCheckPosition) { IdCounter.requireCheckedRange(view, idCheckPosition); }
+  public void requireCheckedRange(long idCheckPosition) {
+    IdCounter.requireCheckedRange(view, idCheckPosition);
+  }
 
-@Override
-public EntryStore getRowStore(TableDefinition rowTable, Row row) {
+  @Override
+  public EntryStore getRowStore(TableDefinition rowTable, Row row) {
     return this;
   }
 

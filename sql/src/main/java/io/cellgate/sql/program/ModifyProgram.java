@@ -25,7 +25,11 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implemen
     PageBudget budget = new PageBudget(scanArguments.pageLimits());
     ModifyPage page =
         new ModifyPage(
-            new TableWriter(scan.getDefinition(), new LocalShard(scan.getDefinition(), view)), update, scanArguments, budget, output);
+            new TableWriter(scan.getDefinition(), new LocalShard(scan.getDefinition(), view)),
+            update,
+            scanArguments,
+            budget,
+            output);
     try {
       byte[] next =
           new JoinScanner(
@@ -40,8 +44,6 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implemen
       return WriteResult.COMMIT_DEFERRED;
     }
   }
-
-  
 
   /** As in InnoDB, only an UPDATE that scans the table has semi-consistent reads. */
   private Locking getLocking() {

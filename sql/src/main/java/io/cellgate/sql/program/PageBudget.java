@@ -19,7 +19,7 @@ public final class PageBudget {
     remainingKeys -= keyCount;
   }
 
-public  void chargeValue(byte[] value) {
+  public void chargeValue(byte[] value) {
     remainingKeys -= value.length / Cursor.VALUE_BYTES_PER_COST;
   }
 

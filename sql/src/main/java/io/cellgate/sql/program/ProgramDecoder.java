@@ -33,10 +33,13 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
     return switch (reader.readEnum(Kind.values())) {
       case CATALOG -> CatalogPrograms.decode(program);
       case POINT_READ -> ValueBudget.limitProgram(PointReadProgram.readFrom(reader));
-case SELECT -> DeferredPages.limitOutput(addScopes(FoldingProgram.wrapIfNeeded(SelectProgram.readFrom(reader)::mapExpressions), false));
+      case SELECT ->
+          DeferredPages.limitOutput(
+              addScopes(
+                  FoldingProgram.wrapIfNeeded(SelectProgram.readFrom(reader)::mapExpressions),
+                  false));
       case INSERT -> new SplittableInsert(InsertProgram.readFrom(reader));
-      case EXPORT ->
-          ValueBudget.limitProgram(ExportProgram.readFrom(reader));
+      case EXPORT -> ValueBudget.limitProgram(ExportProgram.readFrom(reader));
       case GUARD -> GuardProgram.readFrom(reader);
       case UNLOCK -> new UnlockProgram();
       case WRITE_ENTRIES -> EntryProgram.readFrom(reader);

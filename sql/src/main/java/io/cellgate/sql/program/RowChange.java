@@ -1,7 +1,7 @@
 package io.cellgate.sql.program;
 
-import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.expression.ConstantFolding;
 import io.cellgate.sql.schema.TableDefinition;
@@ -37,23 +37,28 @@ public record RowChange(TableDefinition table, @Nullable RowUpdate update) {
     List<Long> unclaimedIds = new ArrayList<>(0);
     long changedCount = 0;
     DatabaseException failure = null;
-try { for (SourceRow row : rows) {
-      Warnings.setRowNumber(row.number());
-      if (update == null) {
-        writer.deleteRow(Row.of(row.values()));
-        changedCount++;
-      } else if (writer.applyUpdate(
-          update,
-          Arrays.copyOf(row.values(), columnCount),
-          slot -> row.values()[columnCount + slot],
-          parameters,
-          unclaimedIds)) {
-        changedCount++;
+    try {
+      for (SourceRow row : rows) {
+        Warnings.setRowNumber(row.number());
+        if (update == null) {
+          writer.deleteRow(Row.of(row.values()));
+          changedCount++;
+        } else if (writer.applyUpdate(
+            update,
+            Arrays.copyOf(row.values(), columnCount),
+            slot -> row.values()[columnCount + slot],
+            parameters,
+            unclaimedIds)) {
+          changedCount++;
+        }
       }
-    }
     } catch (DatabaseException e) {
-if (!WriteResult.isReportedFailure(e, table, update)) { throw e; }
-failure = e; }
-new WriteResult(changedCount, rows.size(), unclaimedIds, failure).writeTo(output); return failure != null || !unclaimedIds.isEmpty();
+      if (!WriteResult.isReportedFailure(e, table, update)) {
+        throw e;
+      }
+      failure = e;
+    }
+    new WriteResult(changedCount, rows.size(), unclaimedIds, failure).writeTo(output);
+    return failure != null || !unclaimedIds.isEmpty();
   }
 }

@@ -1,9 +1,7 @@
 package io.cellgate.sql.program;
 
-import java.util.function.Consumer;
-import io.cellgate.core.codec.ByteWriter;
 import java.util.TreeSet;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

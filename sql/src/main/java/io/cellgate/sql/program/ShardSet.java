@@ -11,8 +11,8 @@ public interface ShardSet {
 
   EntryStore getStore(long shardHash);
 
-/** Makes each shard of the write apply {@link IdCounter#requireCheckedRange}. */
-void requireCheckedRange(long idCheckPosition);
+  /** Makes each shard of the write apply {@link IdCounter#requireCheckedRange}. */
+  void requireCheckedRange(long idCheckPosition);
 
   default EntryStore getRowStore(TableDefinition table, Row row) {
     return getStore(ShardHash.computeHash(table, row));

@@ -1,9 +1,9 @@
 package io.cellgate.sql.program;
 
-import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
 import java.util.BitSet;
@@ -38,10 +38,12 @@ public record ShardSubsetSession(ShardSession session, BitSet shards) implements
   }
 
   @Override
-  public void setPageMeter(PageMeter meter) { session.setPageMeter(meter); }
+  public void setPageMeter(PageMeter meter) {
+    session.setPageMeter(meter);
+  }
 
-@Override
-public long getPosition() {
+  @Override
+  public long getPosition() {
     return session.getPosition();
   }
 

@@ -1,9 +1,9 @@
 package io.cellgate.sql.program;
 
-import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.schema.TableDefinition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +23,18 @@ public record WriteResult(
   @SuppressWarnings("MutablePublicArray") // It is empty.
   public static final byte[] COMMIT_DEFERRED = {};
 
-  /** Returns whether {@code error} belongs in the output. As in InnoDB, the values that earlier rows got raise the counter even though the statement fails. */
-static boolean isReportedFailure(DatabaseException error, TableDefinition table, @Nullable RowUpdate update) {
-return update != null && update.assignsAny(List.of(table.findAutoIncrementColumn())) && InsertResult.isRowError(error); }
+  /**
+   * Returns whether {@code error} belongs in the output. As in InnoDB, the values that earlier rows
+   * got raise the counter even though the statement fails.
+   */
+  static boolean isReportedFailure(
+      DatabaseException error, TableDefinition table, @Nullable RowUpdate update) {
+    return update != null
+        && update.assignsAny(List.of(table.findAutoIncrementColumn()))
+        && InsertResult.isRowError(error);
+  }
 
-void writeTo(ByteWriter writer) {
+  void writeTo(ByteWriter writer) {
     writer.writeVarLong(changedRows).writeVarLong(matchedRows);
     writer.writeList(unclaimedIds, (id, output) -> output.writeVarLong(id));
     Optionals.write(writer, failure, DatabaseException::writeTo);

@@ -1,7 +1,5 @@
 package io.cellgate.sql.schema;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.type.Row;
@@ -101,7 +99,9 @@ public record IndexDefinition(
         .writeByte(
             (readable ? READABLE_FLAG : 0)
                 | (damaged ? DAMAGED_FLAG : 0)
-| (stagedColumns.isEmpty() ? 0 : STAGED_COLUMNS_FLAG) | (hasOptions ? OPTIONS_FLAG : 0) | (resumable ? RESUMABLE_FLAG : 0));
+                | (stagedColumns.isEmpty() ? 0 : STAGED_COLUMNS_FLAG)
+                | (hasOptions ? OPTIONS_FLAG : 0)
+                | (resumable ? RESUMABLE_FLAG : 0));
     if (hasOptions) {
       options.writeTo(writer);
     }
@@ -123,7 +123,7 @@ public record IndexDefinition(
         unique,
         (flags & READABLE_FLAG) != 0,
         (flags & DAMAGED_FLAG) != 0,
-(flags & RESUMABLE_FLAG) != 0,
+        (flags & RESUMABLE_FLAG) != 0,
         (flags & OPTIONS_FLAG) == 0 ? IndexOptions.NONE : IndexOptions.readFrom(reader),
         (flags & STAGED_COLUMNS_FLAG) == 0
             ? List.of()

@@ -24,7 +24,8 @@ public final class DistinctRows {
 
   private @Nullable ExternalSorter resultRows;
 
-  public DistinctRows(QueryMemory parentMemory) { memory = parentMemory.createScope();
+  public DistinctRows(QueryMemory parentMemory) {
+    memory = parentMemory.createScope();
   }
 
   /** Returns true if {@code row} is a result now, and false if it is a duplicate or deferred. */
@@ -48,7 +49,8 @@ public final class DistinctRows {
   }
 
   /** Ends the input, and returns the deferred results in sort key order, or null for none. */
-  public @Nullable RowSource finish() { releaseKeys();
+  public @Nullable RowSource finish() {
+    releaseKeys();
     if (deferredRows == null) {
       return null;
     }
@@ -65,13 +67,14 @@ public final class DistinctRows {
     return resultRows.finish();
   }
 
-  public void releaseMemory() { memory.releaseAll(); }
+  public void releaseMemory() {
+    memory.releaseAll();
+  }
 
-private void releaseKeys() {
+  private void releaseKeys() {
     keys.clear();
     memory.addBytes(-retainedBytes);
     retainedBytes = 0;
-    
   }
 
   private static EncodedRow swapKeys(EncodedRow row) {

@@ -1,13 +1,11 @@
 package io.cellgate.sql.spill;
 
 import io.cellgate.sql.execution.RowSource;
-import io.cellgate.sql.execution.SortedMerge;
 import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.RowSorter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Sorts rows by sort key; equal keys stay in arrival order. It sorts runs that fit the CPU's cache,
@@ -27,7 +25,9 @@ public final class ExternalSorter {
   private long runBytes;
 
   /** Rows after the first {@code rowLimit} need not be returned. */
-  public ExternalSorter(long rowLimit, QueryMemory parentMemory) { memory = parentMemory.createScope(); diskRuns = new SortedRuns(memory);
+  public ExternalSorter(long rowLimit, QueryMemory parentMemory) {
+    memory = parentMemory.createScope();
+    diskRuns = new SortedRuns(memory);
     sorter = new RowSorter(rowLimit);
     keepsTopRows = rowLimit <= MAX_TOP_ROW_COUNT;
   }
@@ -54,7 +54,7 @@ public final class ExternalSorter {
   /** Ends the input, and returns the rows in order. They stay valid. */
   public RowSource finish() {
     finishRun();
-return diskRuns.mergeAll(memoryRuns);
+    return diskRuns.mergeAll(memoryRuns);
   }
 
   public void releaseMemory() {

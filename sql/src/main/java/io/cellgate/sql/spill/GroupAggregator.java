@@ -5,7 +5,6 @@ import io.cellgate.sql.program.Aggregation;
 import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.GroupTable;
 import io.cellgate.sql.type.Row;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,9 @@ public final class GroupAggregator {
   private long countedBytes;
   private boolean isInputFinished;
 
-  public GroupAggregator(Aggregation aggregation, QueryMemory parentMemory) { memory = parentMemory.createScope(); runs = new SortedRuns(memory);
+  public GroupAggregator(Aggregation aggregation, QueryMemory parentMemory) {
+    memory = parentMemory.createScope();
+    runs = new SortedRuns(memory);
     groups = new GroupTable(aggregation);
     hasKeys = !aggregation.groupKeys().isEmpty();
     isInputSorted = aggregation.sorted();
@@ -81,7 +82,8 @@ public final class GroupAggregator {
 
   private void writeRun() {
     RowStore run = new RowStore(memory).spill();
-    groups.drainPartialGroups(EncodedRow.NO_KEY, group -> run.addRow(group::writeTo)); runs.addRun(run);
+    groups.drainPartialGroups(EncodedRow.NO_KEY, group -> run.addRow(group::writeTo));
+    runs.addRun(run);
     countMemory();
   }
 

@@ -1,9 +1,9 @@
 package io.cellgate.sql.spill;
 
-import io.cellgate.sql.SqlError;
-import io.cellgate.core.runtime.BudgetReservation;
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.runtime.BudgetReservation;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.execution.QueryResources;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,11 @@ public final class QueryMemory {
     this(resources, reservation, maxBytes, null);
   }
 
-  private QueryMemory(QueryResources resources, BudgetReservation reservation, long maxBytes, @Nullable QueryMemory parent) {
+  private QueryMemory(
+      QueryResources resources,
+      BudgetReservation reservation,
+      long maxBytes,
+      @Nullable QueryMemory parent) {
     this.resources = resources;
     this.reservation = reservation;
     this.maxBytes = maxBytes;
@@ -48,7 +52,10 @@ public final class QueryMemory {
     root = parent == null ? this : parent.root;
   }
 
-  /** Returns a counter whose bytes also count here, and whose {@link #releaseAll} releases only them. */
+  /**
+   * Returns a counter whose bytes also count here, and whose {@link #releaseAll} releases only
+   * them.
+   */
   public QueryMemory createScope() {
     return new QueryMemory(resources, reservation, maxBytes, this);
   }
@@ -82,14 +89,17 @@ public final class QueryMemory {
     return root.usedBytes > getShareBytes();
   }
 
-  /** The calling thread may block from now on. Each use of the disk runs {@code checkNotAborted}. */
-public void enableSpilling(Runnable checkNotAborted) {
+  /**
+   * The calling thread may block from now on. Each use of the disk runs {@code checkNotAborted}.
+   */
+  public void enableSpilling(Runnable checkNotAborted) {
     root.spillFile = new SpillFile(resources, checkNotAborted);
   }
 
   /** Returns whether an operator that holds {@code operatorBytes} must move them to disk. */
   public boolean shouldSpill(long operatorBytes) {
-    return root.spillFile != null && operatorBytes > getShareBytes()
+    return root.spillFile != null
+        && operatorBytes > getShareBytes()
         && (root.usedBytes > resources.getQueryMemoryBytes() / 2 || resources.isMemoryShort());
   }
 
@@ -110,9 +120,12 @@ public void enableSpilling(Runnable checkNotAborted) {
   }
 
   public void releaseAll() {
-    if (parent != null) { setBytes(0); return; }
-reservation.releaseAll();
-usedBytes = 0;
+    if (parent != null) {
+      setBytes(0);
+      return;
+    }
+    reservation.releaseAll();
+    usedBytes = 0;
     SpillFile file = spillFile;
     spillFile = null;
     if (file != null) {

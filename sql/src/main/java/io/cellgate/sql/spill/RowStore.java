@@ -1,13 +1,14 @@
 package io.cellgate.sql.spill;
 
 import static java.util.Objects.requireNonNull;
-import java.util.function.Consumer;
+
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.execution.RowSource;
 import io.cellgate.sql.program.EncodedRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,9 @@ public final class RowStore {
   public ByteReader readAt(long address) {
     int chunkIndex = (int) (address >> Integer.SIZE);
     byte[] bytes =
-        chunkIndex == chunks.size() ? openChunk.getBuffer() : requireNonNull(chunks.get(chunkIndex).bytes);
+        chunkIndex == chunks.size()
+            ? openChunk.getBuffer()
+            : requireNonNull(chunks.get(chunkIndex).bytes);
     return new ByteReader(bytes, (int) address, bytes.length - (int) address);
   }
 

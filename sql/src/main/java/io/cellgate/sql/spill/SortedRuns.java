@@ -7,7 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Sorted runs on disk. A merge holds a chunk of each of its runs, so too many runs are first merged in groups. */
+/**
+ * Sorted runs on disk. A merge holds a chunk of each of its runs, so too many runs are first merged
+ * in groups.
+ */
 final class SortedRuns {
   /** Limits the chunks of one merge. The copies of their first keys can take as much again. */
   private static final int SHARES_PER_MERGE = 6;
@@ -47,7 +50,8 @@ final class SortedRuns {
   /** Returns the rows of all runs and of {@code laterRuns} in order. Ties go to the earlier run. */
   RowSource mergeAll(List<RowStore> laterRuns) {
     long maxBytes = SHARES_PER_MERGE * memory.getShareBytes();
-    while (runs.size() > 2 && runs.stream().mapToLong(RowStore::getMaxChunkBytes).sum() > maxBytes) {
+    while (runs.size() > 2
+        && runs.stream().mapToLong(RowStore::getMaxChunkBytes).sum() > maxBytes) {
       mergeGroups(maxBytes);
     }
     return openMerge(Stream.concat(runs.stream(), laterRuns.stream()));

@@ -18,15 +18,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpillFile {
   private final QueryResources resources;
-private final Runnable checkNotAborted;
+  private final Runnable checkNotAborted;
   private @Nullable FileChannel channel;
   private long size;
 
-  SpillFile(QueryResources resources, Runnable checkNotAborted) { this.checkNotAborted = checkNotAborted; this.resources = resources;
+  SpillFile(QueryResources resources, Runnable checkNotAborted) {
+    this.checkNotAborted = checkNotAborted;
+    this.resources = resources;
   }
 
   /** Appends {@code bytes}, and returns their offset. */
-  long append(byte[] bytes) { checkNotAborted.run();
+  long append(byte[] bytes) {
+    checkNotAborted.run();
     resources.reserveSpillBytes(size, bytes.length);
     long offset = size;
     size += bytes.length;
@@ -48,7 +51,8 @@ private final Runnable checkNotAborted;
     return offset;
   }
 
-  byte[] read(long offset, int length) { checkNotAborted.run();
+  byte[] read(long offset, int length) {
+    checkNotAborted.run();
     ByteBuffer buffer = ByteBuffer.allocate(length);
     try {
       while (buffer.hasRemaining()) {

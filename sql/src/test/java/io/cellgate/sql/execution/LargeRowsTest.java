@@ -1,12 +1,12 @@
 package io.cellgate.sql.execution;
 
-import io.cellgate.sql.spill.QueryMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.spill.QueryMemory;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -75,7 +75,9 @@ class LargeRowsTest {
         new ByteWriter().writeBytes(field).writeBytes(field).writeBytes(field).toByteArray();
     QueryMemory memory = database.resources.createQueryMemory(() -> 1);
     SortedMerge merge =
-        new SortedMerge(List.of(new RowBuffer(row, row.length, memory), new RowBuffer(row, row.length, memory)), memory);
+        new SortedMerge(
+            List.of(new RowBuffer(row, row.length, memory), new RowBuffer(row, row.length, memory)),
+            memory);
 
     assertThat(merge.pollRow()).isNotNull();
     assertThat(database.resources.getUsedBytes()).isEqualTo(2L * row.length + 2L * field.length);
