@@ -85,6 +85,8 @@ final class InsertExecution extends WriteExecution {
     if (inserted.failure() != null) {
       // The earlier rows still run, because an error of theirs comes first.
       deferCommit();
+    } else if (ids != null && ids.needsVerification()) {
+      deferCommit();
     } else if (context.commit()
         && (shardCount > 1 || insert.entryProgram() != null)
         && program.isPlain()) {
@@ -106,9 +108,7 @@ final class InsertExecution extends WriteExecution {
 
   @Override
   boolean rollBackForRepetition() {
-    if (ids == null
-        || !(ids.restartBelowSkippedIds(outcome)
-            || (outcome.getFailure() == null && ids.passUnusedIdsOn(outcome)))) {
+    if (ids == null || !ids.correctIds(outcome)) {
       return false;
     }
     // The transaction keeps its locks, so the same rows are duplicates again.
@@ -127,10 +127,7 @@ final class InsertExecution extends WriteExecution {
     if (ids != null) {
       ids.releaseUnusedIds(outcome);
     }
-    if (ids != null && failure != null) {
-      // LAST_INSERT_ID() shows the value that the first inserted row would have had.
-      ids.passUnusedIdsOn(outcome);
-    }
+
     StatementResult result = createResult();
     if (failure == null) {
       return result;

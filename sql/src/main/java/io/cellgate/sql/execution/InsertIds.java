@@ -1,18 +1,15 @@
 package io.cellgate.sql.execution;
 
-import static java.util.stream.Collectors.toSet;
-
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.InsertProgram.IdSource;
 import io.cellgate.sql.program.InsertResult;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Numbers;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,16 +22,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives the rows of an INSERT their AUTO_INCREMENT values, in InnoDB's order: the first row that
  * needs one takes an interval with a value for every row, and an explicit value moves the next
- * generated one past it.
+ * generated one past it. It assumes that all rows are inserted, and corrects the values if some are
+ * not.
  */
 final class InsertIds {
-  private static final int MAX_BULK_INTERVAL = 65535;
+  /** Each repetition corrects at least one more row. */
+  private static final int MAX_REPETITION_COUNT = 16;
 
   private final InsertProgram program;
   private final TableDefinition table;
   private final int column;
   private final List<@Nullable Object[]> rows;
-  private final int statementRowCount;
+
   private final StatementIds ids;
 
   /**
@@ -43,14 +42,13 @@ final class InsertIds {
    */
   private final boolean keepsLocks;
 
-  /** Whether MySQL would not know the number of rows in advance, as for INSERT ... SELECT. */
-  private final boolean isBulk;
+  private final SequentialIds sequentialIds;
 
   /** By row index. */
   private final BitSet generatedRows = new BitSet();
 
-  /** The rows whose explicit values an earlier run showed not to be inserted. */
-  private final BitSet skippedRows = new BitSet();
+  /** Values that a row of this statement can store before another row generates them. */
+  private final Set<Long> sharedIds = new HashSet<>();
 
   /** By the index of the row that took an interval, that interval. */
   private final NavigableMap<Integer, InsertProgram.IdInterval> intervals = new TreeMap<>();
@@ -62,7 +60,15 @@ final class InsertIds {
   private long previousId;
 
   private long intervalEnd;
-  private boolean passesUnusedIdsOn;
+  private int repetitionCount;
+
+  /**
+   * The highest value that an earlier run has locked, except for those near the column's maximum.
+   */
+  private long highestLockedId;
+
+  /** The last outcome, if its updates have assigned values beyond the allocated ones. */
+  private @Nullable InsertOutcome outcomeAwaitingIds;
 
   /** {@code rows} lack those of the statement's {@code statementRowCount} that follow an error. */
   InsertIds(
@@ -72,36 +78,41 @@ final class InsertIds {
       boolean isBulk,
       StatementIds ids,
       boolean keepsLocks) {
-    this.isBulk = isBulk;
+    sequentialIds = new SequentialIds(statementRowCount, isBulk);
     this.program = program;
     this.table = program.table().definition();
     this.column = table.findAutoIncrementColumn();
     this.rows = rows;
-    this.statementRowCount = statementRowCount;
+
     this.ids = ids;
     this.keepsLocks = keepsLocks;
-    this.passesUnusedIdsOn = program.canSkipRows();
   }
 
   /** Returns true once all rows have values. Otherwise it has started an operation. */
   boolean assignIds(StepwiseExecution execution) {
+    if (outcomeAwaitingIds != null
+        && correctIds(outcomeAwaitingIds)
+        && outcomeAwaitingIds != null) {
+      takeInterval(execution, generatedRows.nextSetBit(0));
+      return false;
+    }
     for (; rowIndex < rows.size(); rowIndex++) {
       Object id = rows.get(rowIndex)[column];
       if (id == null && previousId >= intervalEnd) {
         if (claimExplicitIds(execution)) {
-          takeInterval(execution);
+          takeInterval(execution, rowIndex);
         }
         return false;
       }
       if (id == null) {
         generatedRows.set(rowIndex);
-        if (!Numbers.isInRange(table.getColumnType(column), ++previousId)) {
-          throw StatementIds.createExhaustedError(table);
-        }
-        rows.get(rowIndex)[column] = previousId;
-      } else if (getExplicitId(rowIndex) > 0 && !skippedRows.get(rowIndex)) {
+        setGeneratedId(rowIndex, ++previousId);
+      } else if (getExplicitId(rowIndex) > 0) {
         long explicitId = getExplicitId(rowIndex);
         unclaimedIds.add(explicitId);
+        if (program.canSkipRows()) {
+          sharedIds.add(explicitId);
+        }
         previousId = Math.max(previousId, explicitId);
       }
     }
@@ -123,18 +134,19 @@ final class InsertIds {
   }
 
   IdSource getSource(int index) {
-    if (precedesGeneratedIds(index)) {
+    boolean precedesGeneratedIds =
+        program.canSkipRows() && repetitionCount == 0 && generatedRows.nextSetBit(index + 1) >= 0;
+    if (generatedRows.get(index)) {
+      return sharedIds.contains(getId(index))
+          ? IdSource.GENERATED_AND_SHARED
+          : precedesGeneratedIds ? IdSource.GENERATED_BEFORE_OTHERS : IdSource.GENERATED;
+    }
+    if (precedesGeneratedIds) {
       return IdSource.CLAIMED_BEFORE_GENERATED;
     }
-    if (!generatedRows.get(index)) {
-      // With other generated values, a row that an earlier run skipped may be no duplicate.
-      boolean isUnclaimed =
-          skippedRows.get(index) || (!unclaimedIds.isEmpty() && getExplicitId(index) > 0);
-      return isUnclaimed ? IdSource.UNCLAIMED : IdSource.CLAIMED;
-    }
-    return passesUnusedIdsOn && generatedRows.nextSetBit(index + 1) >= 0
-        ? IdSource.GENERATED_BEFORE_OTHERS
-        : IdSource.GENERATED;
+    return !unclaimedIds.isEmpty() && getExplicitId(index) > 0
+        ? IdSource.UNCLAIMED
+        : IdSource.CLAIMED;
   }
 
   /** Returns the unclaimed values of {@code result}'s rows that are stored or stay locked. */
@@ -160,60 +172,33 @@ final class InsertIds {
   }
 
   /**
-   * Returns true, and makes {@link #assignIds} start again, if an explicit value that was not
-   * inserted has raised the generated ones. It does so once.
+   * Gives the rows the values that MySQL generates for {@code outcome}. Returns whether the
+   * statement must run again with them, from {@link #assignIds} on.
    */
-  boolean restartBelowSkippedIds(InsertOutcome outcome) {
-    Set<Long> generatedIds = generatedRows.stream().mapToObj(this::getId).collect(toSet());
-    int[] skipped =
-        IntStream.range(0, rows.size())
-            .filter(index -> index < outcome.getLastReachedIndex())
-            .filter(index -> precedesGeneratedIds(index) && !raisesNextId(outcome, index))
-            .filter(index -> !generatedIds.contains(getExplicitId(index)))
-            .toArray();
-    if (Arrays.stream(skipped)
-        .noneMatch(index -> getExplicitId(index) == getId(generatedRows.nextSetBit(index)) - 1)) {
+  boolean correctIds(InsertOutcome outcome) {
+    if (!program.canSkipRows() || generatedRows.isEmpty()) {
       return false;
     }
-    Arrays.stream(skipped).forEach(skippedRows::set);
-    generatedRows.stream().forEach(index -> rows.get(index)[column] = null);
-    generatedRows.clear();
-    intervals.clear();
-    rowIndex = 0;
-    if (keepsLocks) {
-      // Extends the last interval downwards.
-      previousId = ids.getHighestUsedByOthers();
-    } else {
-      ids.release(0);
-      previousId = 0;
-      intervalEnd = 0;
+    SequentialIds.Assignment assignment =
+        sequentialIds.computeAssignment(
+            generatedRows, this::getSaturatedId, outcome, program.assignsId());
+    outcomeAwaitingIds = assignment == null ? outcome : null;
+    if (assignment != null && !applyAssignment(assignment, outcome)) {
+      return false;
+    }
+    if (++repetitionCount > MAX_REPETITION_COUNT) {
+      throw SqlError.unsupported(
+          "this many conflicts between the explicit and the generated AUTO_INCREMENT values of one INSERT; insert the rows with explicit values in a separate statement");
     }
     return true;
   }
 
   /**
-   * Gives the value of each row that did not store it to the next row, as MySQL does. Returns
-   * whether that changed a stored row, so that the statement must be repeated. It does so once.
+   * Returns whether corrected values can change the outcome, so that {@link #correctIds} must
+   * precede the commit.
    */
-  boolean passUnusedIdsOn(InsertOutcome outcome) {
-    if (!passesUnusedIdsOn) {
-      return false;
-    }
-    passesUnusedIdsOn = false;
-    boolean changed = false;
-    Deque<Long> unusedIds = new ArrayDeque<>();
-    for (int index = 0; index < rows.size(); index++) {
-      if (generatedRows.get(index)) {
-        boolean isUsed = storesId(outcome, index);
-        unusedIds.add(getId(index));
-        changed |= isUsed && unusedIds.size() > 1;
-        rows.get(index)[column] = isUsed ? unusedIds.removeFirst() : unusedIds.getFirst();
-      } else if (outcome.isInserted(index)) {
-        long explicitId = getExplicitId(index);
-        unusedIds.removeIf(id -> id <= explicitId);
-      }
-    }
-    return changed;
+  boolean needsVerification() {
+    return repetitionCount > 0 && dependsOnIds();
   }
 
   /** Refuses the attempt if an update has stored the value of an inserted row. */
@@ -235,12 +220,10 @@ final class InsertIds {
     }
     Map.Entry<Integer, InsertProgram.IdInterval> interval =
         intervals.floorEntry(outcome.getLastReachedIndex());
-    long highestUsed = interval == null ? 0 : interval.getValue().last();
-    if (isBulk && interval != null) {
+    long highestUsed = 0;
+    if (interval != null && !(keepsLocks && repetitionCount > 0)) {
       int lastIndex = generatedRows.previousSetBit(outcome.getLastReachedIndex());
-      long first = interval.getValue().first();
-      highestUsed =
-          Math.min(highestUsed, first - 1 + roundUpBulkCount(getId(lastIndex) - first + 1));
+      highestUsed = sequentialIds.getReservedEnd(interval.getValue(), getId(lastIndex));
     }
     for (int index = 0; index < rows.size(); index++) {
       highestUsed = Math.max(highestUsed, outcome.isInserted(index) ? getSaturatedId(index) : 0);
@@ -270,34 +253,44 @@ final class InsertIds {
     return rows.get(index)[column] instanceof Number id ? id.longValue() : 0;
   }
 
-  /** Returns what InnoDB reserves for {@code count} rows, in intervals of 1, 2, 4 and so on. */
-  private static long roundUpBulkCount(long count) {
-    long reserved = 0;
-    for (long size = 1; reserved < count; size = Math.min(2 * size, MAX_BULK_INTERVAL)) {
-      reserved += size;
+  /** Returns whether a changed value affects the result. */
+  private boolean applyAssignment(SequentialIds.Assignment assignment, InsertOutcome outcome) {
+    highestLockedId = streamTakenIds().filter(id -> !isNearColumnMaximum(id)).reduce(0, Math::max);
+    boolean dependsOnIds = dependsOnIds();
+    boolean isAffected = false;
+    long lastId = 0;
+    for (int index : generatedRows.stream().toArray()) {
+      long id = assignment.ids()[index];
+      isAffected |=
+          id != getId(index)
+              && (dependsOnIds
+                  ? index <= outcome.getLastReachedIndex()
+                  : outcome.getFailure() == null && outcome.isInserted(index));
+      if (dependsOnIds && (id == lastId || outcome.hasAssignedId(id))) {
+        sharedIds.add(id);
+      }
+      setGeneratedId(index, id);
+      lastId = id;
     }
-    return reserved;
-  }
-
-  private boolean precedesGeneratedIds(int index) {
-    return passesUnusedIdsOn
-        && skippedRows.isEmpty()
-        && generatedRows.nextSetBit(index) > index
-        && getExplicitId(index) > 0;
+    isAffected |= program.assignsId() && !intervals.equals(assignment.intervals());
+    intervals.clear();
+    intervals.putAll(assignment.intervals());
+    return isAffected;
   }
 
   /**
-   * Returns whether the explicit value at {@code index} raises the statement's next generated one.
-   * In MySQL, a value that an update stored does so only before the first generated value.
+   * Returns whether the generated values can decide which rows are duplicates, or what an update
+   * stores.
    */
-  private boolean raisesNextId(InsertOutcome outcome, int index) {
-    return index < generatedRows.nextSetBit(0)
-        ? storesId(outcome, index)
-        : outcome.isInserted(index);
+  private boolean dependsOnIds() {
+    return generatedRows.cardinality() < rows.size() || program.dependsOnProposedId();
   }
 
-  private boolean storesId(InsertOutcome outcome, int index) {
-    return outcome.usesGeneratedId(index, getId(index));
+  private void setGeneratedId(int index, long id) {
+    if (!Numbers.isInRange(table.getColumnType(column), id)) {
+      throw StatementIds.createExhaustedError(table);
+    }
+    rows.get(index)[column] = id;
   }
 
   /** Returns the values of all rows and the ends of all intervals. */
@@ -306,7 +299,7 @@ final class InsertIds {
         IntStream.range(0, rows.size()).mapToLong(this::getSaturatedId),
         LongStream.concat(
             intervals.values().stream().mapToLong(InsertProgram.IdInterval::last),
-            LongStream.of(intervalEnd)));
+            LongStream.of(intervalEnd, highestLockedId)));
   }
 
   /**
@@ -338,18 +331,19 @@ final class InsertIds {
     return false;
   }
 
-  private void takeInterval(StepwiseExecution execution) {
-    int firstIndex = intervals.isEmpty() ? rowIndex : intervals.firstKey();
+  private void takeInterval(StepwiseExecution execution, int index) {
     int count =
-        isBulk
-            ? (int) roundUpBulkCount(statementRowCount - rowIndex)
-            : statementRowCount - (rowIndex - firstIndex);
+        sequentialIds.getIntervalSize(index, intervals.isEmpty() ? index : intervals.firstKey());
     ids.allocate(
         count,
         execution.awaitIds(firstId -> {
           previousId = firstId - 1;
           intervalEnd = previousId + Math.min(count, Long.MAX_VALUE - previousId);
-          intervals.put(rowIndex, new InsertProgram.IdInterval(firstId, intervalEnd));
+          intervals.put(index, new InsertProgram.IdInterval(firstId, intervalEnd));
+          if (program.canSkipRows()) {
+            sequentialIds.addAllocatedRange(
+                Math.min(previousId, ids.getHighestUsedByOthers()) + 1, intervalEnd);
+          }
         }));
   }
 }

@@ -54,11 +54,25 @@ final class InsertOutcome {
     return assignedIds.contains(id);
   }
 
-  /** Returns whether the row was inserted, or its update has stored its proposed {@code id}. */
-  boolean usesGeneratedId(int index, long id) {
+  /** Returns whether the row ran before any failure, and was not inserted. */
+  boolean isSkipped(int index) {
+    return (failure == null || index < getLastReachedIndex()) && !isInserted(index);
+  }
+
+  /** Returns whether the row was a duplicate, whose update resulted in the value {@code id}. */
+  boolean isUpdatedTo(int index, long id) {
     Conflict conflict = conflictsByIndex.get(index);
-    return isInserted(index)
-        || (conflict != null && conflict.action() == Action.UPDATED && conflict.id() == id);
+    return conflict != null
+        && (conflict.action() == Action.UPDATED || conflict.action() == Action.UNCHANGED)
+        && conflict.id() == id;
+  }
+
+  /** Returns the new value that the row's update has stored, or 0. */
+  long getAssignedId(int index) {
+    Conflict conflict = conflictsByIndex.get(index);
+    return conflict != null && conflict.action() == Action.UPDATED && hasAssignedId(conflict.id())
+        ? conflict.id()
+        : 0;
   }
 
   long getHighestUpdatedId() {

@@ -6,6 +6,9 @@ import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.ast.Statement.Insert.Mode;
 import io.cellgate.sql.catalog.IdCounter;
+import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Values;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +56,12 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
     UNCLAIMED,
     GENERATED,
     /** Generated, and due to a later row of the statement if this one is not inserted. */
-    GENERATED_BEFORE_OTHERS
+    GENERATED_BEFORE_OTHERS,
+    /**
+     * Generated, but an earlier row of the statement may have stored it, which is an ordinary
+     * duplicate.
+     */
+    GENERATED_AND_SHARED
   }
 
   /** Returns whether an invalid value is an error, and not adjusted with a warning. */
@@ -70,6 +78,23 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
   public boolean assignsId() {
     return update != null
         && update.assignsAny(List.of(table.definition().findAutoIncrementColumn()));
+  }
+
+  /** Returns whether ON DUPLICATE KEY UPDATE reads a generated value, or can assign one. */
+  public boolean dependsOnProposedId() {
+    TableDefinition definition = table.definition();
+    int column = definition.findAutoIncrementColumn();
+    return update != null
+        && (assignsId()
+            || update
+                .getExpressions()
+                .anyMatch(value -> readsSlot(value, definition.columns().size() + column)));
+  }
+
+  private static boolean readsSlot(BoundExpression expression, int slot) {
+    return expression instanceof ColumnSlot column
+        ? column.slot() == slot
+        : expression.getOperands().stream().anyMatch(operand -> readsSlot(operand, slot));
   }
 
   /** Returns whether every row is inserted as it is, unless the statement fails. */

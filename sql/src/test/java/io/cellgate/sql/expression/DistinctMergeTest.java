@@ -34,8 +34,7 @@ class DistinctMergeTest {
   private static Object countDistinct(List<List<String>> valuesByState) {
     SqlType type = SqlType.ofString(Collation.DEFAULT);
     Accumulator accumulator =
-        new Accumulator(
-            new Aggregate(AggregateFunction.COUNT, true, new Constant("", type)));
+        new Accumulator(new Aggregate(AggregateFunction.COUNT, true, new Constant("", type)));
     return ValueBudget.callLimited(() -> {
       for (List<String> values : valuesByState) {
         ByteWriter state = new ByteWriter();
