@@ -20,6 +20,7 @@ import io.cellgate.sql.plan.PlanContext;
 import io.cellgate.sql.plan.Planner;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -78,7 +79,9 @@ final class StatementTemplate {
   private volatile List<CachedSignature> signatures = List.of();
 
   /** Newest first. The list is replaced, never modified. */
-  private volatile List<CompiledPlan> plans = List.of();
+
+  /** No budget counts what views add to a plan while it is idle, so the collector may drop it. */
+  private volatile SoftReference<List<CompiledPlan>> plans = new SoftReference<>(List.of());
 
   StatementTemplate(ParsedStatement parsed, @Nullable String database) {
     this(parsed, database, false);
@@ -196,7 +199,7 @@ final class StatementTemplate {
               state),
           values);
     }
-    List<CompiledPlan> cachedPlans = plans;
+    List<CompiledPlan> cachedPlans = Objects.requireNonNullElse(plans.get(), List.of());
     for (int index = 0; index < cachedPlans.size(); index++) {
       CompiledPlan cached = cachedPlans.get(index);
       if (cached.isValidFor(catalog, state)
@@ -215,10 +218,11 @@ final class StatementTemplate {
     if (compiled.plan().isCacheable() && !isMetadataQuery) {
       // The plan of a long snapshot's older catalog must not evict those of other connections.
       plans =
-          Stream.concat(Stream.of(compiled), cachedPlans.stream())
-              .filter(plan -> plan.catalogGeneration() >= catalog.getGeneration())
-              .limit(MAX_PLANS)
-              .toList();
+          new SoftReference<>(
+              Stream.concat(Stream.of(compiled), cachedPlans.stream())
+                  .filter(plan -> plan.catalogGeneration() >= catalog.getGeneration())
+                  .limit(MAX_PLANS)
+                  .toList());
     }
     return new BoundPlan(compiled, values);
   }

@@ -15,6 +15,7 @@ import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -65,7 +66,12 @@ final class ViewEditor {
     List<ResultColumn> results = describeQuery(create.query(), queryDatabase, create.collation());
     List<ColumnDefinition> columns = createColumns(results, create.columnNames());
     String queryText = fixColumns(create, results);
-    describeQuery((Select) Parser.parse(queryText).statement(), queryDatabase, create.collation());
+    Select storedQuery = (Select) Parser.parse(queryText).statement();
+    describeQuery(storedQuery, queryDatabase, create.collation());
+    List<String> resolutions =
+        Planner.describeResolutions(
+            storedQuery,
+            createContext(createCatalog(objects.copy()), database, create.collation()));
     boolean hasColumnList =
         IntStream.range(0, columns.size())
             .anyMatch(index -> !columns.get(index).name().equals(results.get(index).name()));
@@ -83,7 +89,8 @@ final class ViewEditor {
             editor.getGeneration(),
             queryText,
             hasColumnList,
-            Objects.requireNonNullElse(create.definer(), currentUser)));
+            Objects.requireNonNullElse(create.definer(), currentUser),
+            View.hashResolutions(resolutions)));
   }
 
   /** Returns false if there is no such view. */
@@ -130,21 +137,20 @@ final class ViewEditor {
   }
 
   private static boolean changesMeaning(View view, Catalog before, Catalog after) {
-    List<String> expected;
     try {
-      expected = describeResolutions(view, before);
+      view.requireResolutions(describeResolutions(view, before));
     } catch (DatabaseException _) {
       return false; // The view is already invalid.
     }
     try {
-      return !describeResolutions(view, after).equals(expected);
+      return View.hashResolutions(describeResolutions(view, after)) != view.resolutionHash();
     } catch (DatabaseException error) {
       // As in MySQL, renaming a column that a view reads makes the view invalid.
       return !error.hasCode(SqlError.UNKNOWN_COLUMN) && !error.hasCode(SqlError.INVALID_VIEW);
     }
   }
 
-  private static List<String> describeResolutions(View view, Catalog catalog) {
+  static List<String> describeResolutions(View view, Catalog catalog) {
     return Planner.describeResolutions(
         view.parseQuery(),
         createContext(catalog, view.shape().database(), view.shape().collation()));
@@ -248,9 +254,15 @@ final class ViewEditor {
     if (query.distinct()) {
       throw SqlError.unsupported("DISTINCT with * in a view; list the columns");
     }
-    return results.stream()
-        .map(result -> "`" + result.name().replace("`", "``") + "`")
-        .collect(
-            Collectors.joining(", ", "SELECT ", " FROM (" + create.queryText() + ") AS `source`"));
+    // Without a column list, the tables can gain columns later.
+    boolean hasColumnList =
+        results.stream().map(result -> result.name().toLowerCase(Locale.ROOT)).distinct().count()
+            < results.size();
+    String names =
+        (hasColumnList ? create.columnNames().stream() : results.stream().map(ResultColumn::name))
+            .map(name -> "`" + name.replace("`", "``") + "`")
+            .collect(Collectors.joining(", "));
+    return "SELECT %s FROM (%s) AS `source`%s"
+        .formatted(names, create.queryText(), hasColumnList ? " (" + names + ")" : "");
   }
 }

@@ -229,8 +229,8 @@ final class InsertIds {
       highestUsed = Math.max(highestUsed, outcome.isInserted(index) ? getSaturatedId(index) : 0);
     }
     if (keepsLocks) {
-      highestUsed =
-          streamTakenIds().filter(id -> !isNearColumnMaximum(id)).reduce(highestUsed, Math::max);
+      recordLockedIds();
+      highestUsed = Math.max(highestUsed, highestLockedId);
     }
     ids.release(Math.max(highestUsed, outcome.getHighestUpdatedId()));
   }
@@ -255,7 +255,7 @@ final class InsertIds {
 
   /** Returns whether a changed value affects the result. */
   private boolean applyAssignment(SequentialIds.Assignment assignment, InsertOutcome outcome) {
-    highestLockedId = streamTakenIds().filter(id -> !isNearColumnMaximum(id)).reduce(0, Math::max);
+    recordLockedIds();
     boolean dependsOnIds = dependsOnIds();
     boolean isAffected = false;
     long lastId = 0;
@@ -286,6 +286,10 @@ final class InsertIds {
     return generatedRows.cardinality() < rows.size() || program.dependsOnProposedId();
   }
 
+  private void recordLockedIds() {
+    highestLockedId = streamTakenIds().filter(id -> !isNearColumnMaximum(id)).reduce(0, Math::max);
+  }
+
   private void setGeneratedId(int index, long id) {
     if (!Numbers.isInRange(table.getColumnType(column), id)) {
       throw StatementIds.createExhaustedError(table);
@@ -293,13 +297,11 @@ final class InsertIds {
     rows.get(index)[column] = id;
   }
 
-  /** Returns the values of all rows and the ends of all intervals. */
+  /** Returns the values of all rows, and the highest ones that the statement took before. */
   private LongStream streamTakenIds() {
     return LongStream.concat(
         IntStream.range(0, rows.size()).mapToLong(this::getSaturatedId),
-        LongStream.concat(
-            intervals.values().stream().mapToLong(InsertProgram.IdInterval::last),
-            LongStream.of(intervalEnd, highestLockedId)));
+        LongStream.of(intervalEnd, highestLockedId));
   }
 
   /**
@@ -337,6 +339,9 @@ final class InsertIds {
     ids.allocate(
         count,
         execution.awaitIds(firstId -> {
+          if (!isNearColumnMaximum(intervalEnd)) {
+            highestLockedId = Math.max(highestLockedId, intervalEnd);
+          }
           previousId = firstId - 1;
           intervalEnd = previousId + Math.min(count, Long.MAX_VALUE - previousId);
           intervals.put(index, new InsertProgram.IdInterval(firstId, intervalEnd));

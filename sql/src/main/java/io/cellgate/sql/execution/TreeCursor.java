@@ -32,6 +32,7 @@ final class TreeCursor {
     if (execution.context.session() instanceof Transaction transaction && tree.readsSnapshot()) {
       transaction.requireSnapshot();
     }
+    execution.memory.addBytes(tree.expandedBytes());
     worker =
         new QueryWorker(
             execution, execution.createCursorMemory(), tree.guardProgram(), createTask.apply(this));

@@ -63,6 +63,7 @@ record ShowResults(
       case CREATE_TABLE, CREATE_VIEW -> {
         View view = findView();
         if (view != null) {
+          view.checkDefinition(catalog);
           yield ViewTables.describeDefinition(view);
         }
         TableDefinition table = getTable();

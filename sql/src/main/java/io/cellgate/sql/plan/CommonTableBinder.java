@@ -127,6 +127,8 @@ final class CommonTableBinder {
               .formatted(name));
     }
     QueryBinder.checkColumnCount(block, anchor);
+    context.binder().recordColumnOrder(anchor.columns());
+    context.binder().recordColumnOrder(block.columns());
     for (int index = 0; index < block.outputs().size(); index++) {
       checkAssignable(block.outputs().get(index).type(), anchor.columns().get(index).type());
     }

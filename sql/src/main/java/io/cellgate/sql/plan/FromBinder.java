@@ -75,7 +75,8 @@ final class FromBinder {
       case TableSource.Join join -> addJoin(join, target, isOuterJoined);
       case TableSource.Derived derived -> {
         NameScope preceding = NameScope.ofTables(derived.lateral() ? namedTables : List.of());
-        QueryContext nested = context.descend(preceding.createColumnResolver("field list"));
+        QueryContext nested =
+            context.descend(context.createColumnResolver(preceding, "field list"));
         BoundQuery query =
             bindTableQuery(null, () -> QueryBinder.bindQuery(derived.select(), nested));
         yield addQuery(derived.alias(), "", derived.columnNames(), query, target, isOuterJoined);
@@ -100,7 +101,14 @@ final class FromBinder {
           bindTableQuery(
               null,
               () ->
-                  new CommonTableBinder(commonTable, context.depth()).bindReference(isOuterJoined));
+                  context
+                      .binder()
+                      .getExpansion()
+                      .bindCommonTable(
+                          commonTable.definition().select(),
+                          () ->
+                              new CommonTableBinder(commonTable, context.depth())
+                                  .bindReference(isOuterJoined)));
       return addQuery(
           alias, "", commonTable.definition().columnNames(), query, target, isOuterJoined);
     }
@@ -212,6 +220,9 @@ final class FromBinder {
         isSimple || alias.isEmpty() || !(query instanceof QueryBlock)
             ? query.columns()
             : query.columns().stream().map(DerivedTables::describeMaterialized).toList();
+    if (!columnNames.isEmpty() && database.isEmpty()) {
+      context.binder().recordColumnOrder(columns);
+    }
     GuardedTable table = DerivedTables.defineTable(alias, database, columnNames, columns);
     if (isSimple
         && query.outputs().stream().allMatch(output -> isMergeable(output, query, isOuterJoined))) {
@@ -258,6 +269,7 @@ final class FromBinder {
     if (namedTables.stream().anyMatch(other -> other.hasName(qualifiedName))) {
       throw SqlError.DUPLICATE_ALIAS.toException("Not unique table/alias: '" + alias + "'");
     }
+    context.binder().getExpansion().countColumns(table.definition().columns().size());
     namedTables.add(slots.addTable(alias, table, indexes, derivedColumns));
     return namedTables.getLast();
   }
@@ -297,7 +309,10 @@ final class FromBinder {
                 .filter(name -> second.columns().stream().anyMatch(column -> column.hasName(name)))
                 .toList()
             : join.usingColumns();
-    context.binder().recordResolution(() -> "common columns: " + names.size());
+    context
+        .binder()
+        .recordResolution(() ->
+            "common columns: " + names.stream().sorted(String.CASE_INSENSITIVE_ORDER).toList());
     NameScope joined = first.concatenate(second);
     List<BoundColumn> columns = new ArrayList<>(joined.columns());
     List<BoundColumn> commonColumns = new ArrayList<>();

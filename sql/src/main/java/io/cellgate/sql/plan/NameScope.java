@@ -30,13 +30,6 @@ record NameScope(List<BoundTable> tables, List<BoundColumn> columns) {
         Stream.concat(columns.stream(), other.columns.stream()).toList());
   }
 
-  QueryContext.ColumnResolver createColumnResolver(String clause) {
-    return name -> {
-      BoundColumn column = findColumn(name, clause);
-      return column == null ? null : column.toExpression();
-    };
-  }
-
   /** {@code clause} names the part of the statement in errors, such as "where clause". */
   NameResolver createResolver(String clause) {
     return node -> node instanceof Column name ? getColumn(name, clause).toExpression() : null;

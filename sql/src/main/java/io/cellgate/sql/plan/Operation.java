@@ -132,6 +132,7 @@ public sealed interface Operation {
       List<BoundExpression> outputs,
       List<Subquery> subqueries,
       int slotCount,
+      long expandedBytes,
       byte @Nullable [] guardProgram,
       boolean hasLimit,
       boolean readsSnapshot,

@@ -6,7 +6,6 @@ import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.expression.BoundExpression;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +86,7 @@ record QueryContext(
   }
 
   NameResolver createResolver(NameScope scope, String clause) {
-    ColumnResolver columns = scope.createColumnResolver(clause);
+    ColumnResolver columns = createColumnResolver(scope, clause);
     return createResolver(columns, columns, clause, _ -> null);
   }
 
@@ -108,7 +107,7 @@ record QueryContext(
         if (node instanceof Expression.Column name) {
           BoundExpression column = columns.findColumn(name);
           BoundExpression value = column == null ? getOuterColumn(name, clause) : column;
-          binder.recordResolution(() -> (column == null ? "outer " : "") + describeColumn(value));
+          binder.recordResolution(() -> (column == null ? "outer " : "") + name.name());
           return value;
         }
         if (SubqueryBinder.hasSubquery(node)) {
@@ -123,11 +122,22 @@ record QueryContext(
     };
   }
 
-  String describeColumn(BoundExpression value) {
-    BoundColumn column = slots.findColumn(value);
-    return column == null
-        ? "expression"
-        : column.table().alias() + "." + column.getDefinition().name().toLowerCase(Locale.ROOT);
+  ColumnResolver createColumnResolver(NameScope scope, String clause) {
+    return name -> {
+      BoundColumn column = scope.findColumn(name, clause);
+      if (column == null) {
+        return null;
+      }
+      BoundTable table = column.table();
+      binder.recordResolution(() ->
+          (name.table() == null ? "" : "qualified ")
+              + name.name()
+              + " of "
+              + table.getDefinition().name()
+              + " as "
+              + table.alias());
+      return column.toExpression();
+    };
   }
 
   private BoundExpression getOuterColumn(Expression.Column name, String clause) {

@@ -63,7 +63,10 @@ final class SelectList {
       }
     }
     if (select.distinct()) {
-      context.binder().recordResolution(() -> "distinct columns: " + outputs.size());
+      context
+          .binder()
+          .recordResolution(() ->
+              "distinct columns: " + names.stream().sorted(String.CASE_INSENSITIVE_ORDER).toList());
     }
   }
 
@@ -130,7 +133,7 @@ final class SelectList {
         name -> {
           BoundExpression output = findOutput(name, clause);
           if (output == null) {
-            BoundExpression column = scope.createColumnResolver(clause).findColumn(name);
+            BoundExpression column = context.createColumnResolver(scope, clause).findColumn(name);
             return column != null && (groupKeys.contains(column) || outputs.contains(column))
                 ? column
                 : null;
@@ -163,7 +166,8 @@ final class SelectList {
     addOutput(
         output.name(),
         binder.bind(
-            output.expression(), createResolver(scope.createColumnResolver(clause), clause, true)));
+            output.expression(),
+            createResolver(context.createColumnResolver(scope, clause), clause, true)));
   }
 
   private void addOutput(String name, BoundExpression expression) {
@@ -230,8 +234,8 @@ final class SelectList {
   /** Resolves a name to a table's column, and otherwise to a result column. */
   private QueryContext.ColumnResolver findColumnOrOutput(String clause) {
     return name -> {
-      BoundColumn column = scope.findColumn(name, clause);
-      return column == null ? findOutput(name, clause) : column.toExpression();
+      BoundExpression column = context.createColumnResolver(scope, clause).findColumn(name);
+      return column == null ? findOutput(name, clause) : column;
     };
   }
 
@@ -243,7 +247,8 @@ final class SelectList {
         node ->
             allowsWindows && node instanceof Expression.Window window
                 ? windows.bindWindow(
-                    window, createResolver(scope.createColumnResolver(clause), clause, false))
+                    window,
+                    createResolver(context.createColumnResolver(scope, clause), clause, false))
                 : aggregates.bindNode(node, keys);
     // A subquery of the select list can use the aliases before it.
     QueryContext.ColumnResolver visible = allowsWindows ? findColumnOrOutput(clause) : columns;
@@ -299,7 +304,7 @@ final class SelectList {
           "Unknown column '%s' in '%s'".formatted(Long.toUnsignedString(position), clause));
     }
     BoundExpression output = outputs.get((int) position - 1);
-    binder.recordResolution(() -> context.describeColumn(output));
+    binder.recordResolution(() -> "position " + position + ": " + names.get((int) position - 1));
     return countRepetition(output);
   }
 }

@@ -24,6 +24,7 @@ final class SetOperationBinder {
             .toList();
     BoundQuery first = operands.getFirst();
     operands.forEach(operand -> QueryBinder.checkColumnCount(operand, first));
+    operands.forEach(operand -> context.binder().recordColumnOrder(operand.columns()));
     List<BoundQuery> leaves = operands.stream().flatMap(SetOperationBinder::getLeaves).toList();
     List<SqlType> types =
         IntStream.range(0, first.outputs().size())

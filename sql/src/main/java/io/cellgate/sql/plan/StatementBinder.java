@@ -35,6 +35,7 @@ final class StatementBinder {
   private final List<SessionValue> sessionValues = new ArrayList<>();
   private final List<GuardedTable> tables = new ArrayList<>();
   private final TimeLookups timeLookups = new TimeLookups();
+  private final PlanExpansion expansion = new PlanExpansion();
   private boolean cacheable = true;
   private int variableCount;
   private boolean readsViews;
@@ -48,13 +49,21 @@ final class StatementBinder {
     literalCollation = context.connectionCollation();
   }
 
-  /** Runs {@code binding} with the connection collation that {@code view} was created with. */
+  /**
+   * Runs {@code binding} with the connection collation that {@code view} was created with. Throws
+   * error 1356 if a name in it no longer means what it meant then.
+   */
   BoundQuery bindInView(View view, Supplier<BoundQuery> binding) {
     Collation outerCollation = literalCollation;
     literalCollation = view.shape().collation();
+    List<String> outerNames = resolvedNames;
+    List<String> names = collectResolutions();
     try {
-      return binding.get();
+      BoundQuery query = expansion.bindView(view, binding);
+      view.requireResolutions(names);
+      return query;
     } finally {
+      resolvedNames = outerNames;
       literalCollation = outerCollation;
     }
   }
@@ -70,6 +79,18 @@ final class StatementBinder {
     if (resolvedNames != null) {
       resolvedNames.add(description.get());
     }
+  }
+
+  /**
+   * Records that {@code columns} are matched by position, which another table definition could
+   * change.
+   */
+  void recordColumnOrder(List<ResultColumn> columns) {
+    recordResolution(() -> columns.stream().map(ResultColumn::name).toList().toString());
+  }
+
+  PlanExpansion getExpansion() {
+    return expansion;
   }
 
   boolean requiresFullGroupBy() {
@@ -158,6 +179,7 @@ final class StatementBinder {
         new Scope() {
           @Override
           public @Nullable BoundExpression resolve(Expression node) {
+            expansion.countNode();
             BoundExpression resolved = resolver.resolve(node);
             return resolved == null ? resolveInAnyClause(node) : resolved;
           }

@@ -77,6 +77,7 @@ final class SubqueryBinder {
       throw createColumnCountError(1);
     }
     SqlType type = query.columns().getFirst().type();
+    context.binder().recordColumnOrder(query.columns());
     int[] outputSlots = context.slots().allocateSlots(1);
     return addSubquery(
         Subquery.Kind.SCALAR,
@@ -89,6 +90,7 @@ final class SubqueryBinder {
   private BoundExpression bindComparison(
       Subquery.Kind kind, Select select, UnaryOperator<Expression> compareWithRow) {
     BoundQuery query = bindQuery(select);
+    context.binder().recordColumnOrder(query.columns());
     int[] outputSlots = context.slots().allocateSlots(query.outputs().size());
     Placeholders placeholders = new Placeholders(clauseResolver);
     List<Expression> row = new ArrayList<>();

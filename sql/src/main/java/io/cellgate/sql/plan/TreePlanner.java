@@ -61,6 +61,7 @@ final class TreePlanner {
         outputs,
         subqueries,
         slots.getSlotCount(),
+        binder.getExpansion().getBytes(),
         guards.isEmpty() ? null : new GuardProgram(guards).encode(),
         block.limit != null,
         readsSnapshot,

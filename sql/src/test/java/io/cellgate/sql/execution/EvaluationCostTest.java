@@ -69,11 +69,20 @@ class EvaluationCostTest {
 
   @Test
   void rowListAndLongCaseShortenPages() {
-    String rows = joinTerms(2000, term -> "(2, " + term + ")");
+    String rows = joinTerms(2000, term -> "(x + 1, " + term + ")");
     assertThat(countPages("SELECT COUNT(*) FROM t WHERE (x, x) IN (" + rows + ")"))
         .isGreaterThan(10);
-    String branches = joinTerms(2000, term -> " WHEN " + term + " THEN 2").replace(",", "");
+    String branches = joinTerms(2000, term -> " WHEN x + " + term + " THEN 2").replace(",", "");
     assertThat(countPages("UPDATE t SET x = CASE id" + branches + " END")).isGreaterThan(10);
+  }
+
+  /** Constants are looked up in a table, so the cost of a row does not grow with their number. */
+  @Test
+  void rowListAndCaseOfConstantsKeepWholePages() {
+    String rows = joinTerms(2000, term -> "(2, " + term + ")");
+    assertThat(countPages("SELECT COUNT(*) FROM t WHERE (x, x) IN (" + rows + ")")).isOne();
+    String branches = joinTerms(2000, term -> " WHEN " + term + " THEN 2").replace(",", "");
+    assertThat(countPages("UPDATE t SET x = CASE id" + branches + " END")).isOne();
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
+import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.List;
@@ -125,6 +126,20 @@ class IdCounterTest {
   }
 
   @Test
+  void failedUpdateOfGloballyIndexedRowsMovesTheNextId() {
+    database.run("CREATE UNIQUE INDEX i ON t (v)");
+    failedUpdateMovesTheNextIdPastWhatItAssigned();
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void restartedPrimaryRefusesIdsOfGloballyIndexedRows() {
+    database.run("CREATE UNIQUE INDEX i ON t (v)");
+    idsThatARestartedPrimaryRefusedAreNotReused();
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
   void idsThatARestartedPrimaryRefusedAreNotReused() {
     assertRefusedIdsAreNotReused(
         table -> database.cluster.restartPrimary(Math.floorMod(table.id() + 1, SHARD_COUNT)));
@@ -149,7 +164,11 @@ class IdCounterTest {
         IntStream.rangeClosed(2, 20).mapToObj("(%d)"::formatted).collect(Collectors.joining(", "));
     assertThatThrownBy(() -> database.run("INSERT INTO t (buyer) VALUES " + rows))
         .isInstanceOfSatisfying(
-            DatabaseException.class, error -> assertThat(error.getCode()).isEqualTo(1869));
+            DatabaseException.class,
+            error -> {
+              assertThat(error.getCode()).isEqualTo(1869);
+              assertThat(StatementIds.isRefusal(error)).isTrue();
+            });
     database.run("INSERT INTO t (buyer) VALUES (-1)");
 
     assertThat(database.run("SELECT id FROM t WHERE buyer = -1")).containsExactly("21");

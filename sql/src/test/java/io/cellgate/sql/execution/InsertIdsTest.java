@@ -115,18 +115,20 @@ class InsertIdsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F151: an id that only an earlier run of the statement locked is released",
-      withExceptions = AssertionError.class)
   void lockedLowIdIsNotReleased() {
     recreateTableWithTenantKey();
+    database.cluster.startRecording();
 
-    // The second run locks ids 5 and 6, and the third stores 4 and 5.
     database.run(
         "INSERT IGNORE INTO t (id, buyer) VALUES (2000000000, 1), (NULL, 2), (NULL, 10), (NULL, 11)",
         database.beginTransaction());
 
-    assertThat(allocateId(database.getAllocator())).isGreaterThan(6);
+    // The first run locks only ids near the maximum, and the second stores 4 and 5.
+    assertThat(database.cluster.getBatches())
+        .filteredOn(batch -> batch.getFirst().program()[0] != 0)
+        .as("batches without a catalog program")
+        .hasSize(2);
+    assertThat(allocateId(database.getAllocator())).isEqualTo(6);
   }
 
   @Test

@@ -48,6 +48,20 @@ class LargeRowsTest {
   }
 
   @Test
+  void unsortedRowsOfPlanTreeStream() {
+    database.run("CREATE TABLE stored_rows (id INT PRIMARY KEY, body LONGTEXT)");
+    for (int id = 100; id < ROW_COUNT; id++) {
+      database.run(
+          "INSERT INTO stored_rows VALUES (%d, REPEAT('x', %d))".formatted(id, getSize(id)));
+    }
+    List<String> rows =
+        database.run(
+            "SELECT id, REPEAT('x', size) FROM t WHERE id < 100 UNION ALL SELECT id, body FROM stored_rows");
+    assertThat(rows.stream().map(LargeRowsTest::summarizeRow))
+        .containsExactlyInAnyOrderElementsOf(createSummaries(ROW_COUNT));
+  }
+
+  @Test
   void warningsOfRepeatedPageCountOnce() {
     database.run("SELECT REPEAT('x', size), id / 0 FROM t");
     assertThat(database.warnings.getCount()).isEqualTo(ROW_COUNT);

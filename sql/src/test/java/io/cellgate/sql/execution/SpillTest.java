@@ -69,6 +69,43 @@ class SpillTest {
     assertNothingIsHeld();
   }
 
+  /** Each row is a run of its own, and all runs together are ten times the memory. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, body FROM %s ORDER BY parent",
+        "SELECT DISTINCT body FROM %s",
+        "SELECT MIN(id) FROM %s GROUP BY body"
+      })
+  void mergesMoreRunsThanFitInMemory(String query) {
+    String rows =
+        "(SELECT id, parent, CAST(CONCAT(REPEAT(note, 35), id) AS BINARY) AS body FROM (SELECT * FROM items ORDER BY id LIMIT 300) d LIMIT 300) e";
+    List<String> expected = database.run(query.formatted(rows));
+    limitResources(1L << 30);
+
+    assertThat(database.run(query.formatted(rows))).hasSize(300).hasSameElementsAs(expected);
+    assertNothingIsHeld();
+  }
+
+  @Test
+  void countsLargeValuesOfTheCurrentRow() {
+    limitResources(1L << 30);
+
+    database.assertFails(
+        "SELECT LENGTH(body) FROM (SELECT REPEAT(note, 1000) AS body FROM (SELECT note FROM items LIMIT 1) d LIMIT 1) e",
+        3170);
+  }
+
+  @Test
+  void releasesMemoryOfEachRunOfLateralQuery() {
+    limitResources(1L << 30);
+
+    assertThat(
+            database.run(
+                "SELECT COUNT(*) FROM items a, LATERAL (SELECT DISTINCT b.note FROM items b WHERE b.id BETWEEN a.id AND a.id + 20 ORDER BY 1 LIMIT 1) d"))
+        .containsExactly("3000");
+  }
+
   @Test
   void spillEndsAtItsLimit() {
     limitResources(100_000);

@@ -2,6 +2,7 @@ package io.cellgate.sql.execution;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -86,6 +87,13 @@ final class TestDatabase implements StatementEnvironment {
 
   List<String> run(String sql, ShardSession session) {
     return finish(create(sql, session));
+  }
+
+  void assertFails(String sql, int expectedCode) {
+    assertThatThrownBy(() -> run(sql))
+        .isInstanceOfSatisfying(
+            DatabaseException.class,
+            error -> assertThat(error.getCode()).as("%s", error).isEqualTo(expectedCode));
   }
 
   CompletableFuture<Long> startDdl(DdlStatement ddl) {

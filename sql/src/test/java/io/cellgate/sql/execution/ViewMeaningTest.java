@@ -1,0 +1,92 @@
+package io.cellgate.sql.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.sql.program.PageLimits;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After any DDL, a view has its original meaning or fails. */
+class ViewMeaningTest {
+  private final TestDatabase database = new TestDatabase(2, PageLimits.ON_REPLICAS);
+
+  @BeforeEach
+  void createTables() {
+    database.run("CREATE TABLE buyers (id INT PRIMARY KEY, referrer INT)");
+    database.run("CREATE TABLE sellers (id INT PRIMARY KEY, fee INT)");
+    database.run("INSERT INTO buyers VALUES (1, NULL), (4, 3)");
+    database.run("INSERT INTO sellers VALUES (1, 3)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "SELECT id FROM buyers WHERE EXISTS (SELECT 1 FROM sellers WHERE fee = referrer); id, fee, referrer",
+        "SELECT id FROM buyers NATURAL JOIN sellers; referrer, fee",
+        "SELECT id FROM (SELECT * FROM buyers UNION ALL SELECT * FROM sellers) u; fee, id",
+        "SELECT a FROM (SELECT * FROM sellers) d (a, b); fee, id",
+        "WITH c (a, b) AS (SELECT * FROM sellers) SELECT a FROM c; fee, id",
+        "SELECT id FROM buyers WHERE (id, 3) IN (SELECT * FROM sellers); fee, id",
+        "SELECT COUNT(*) FROM (SELECT DISTINCT * FROM sellers) d; id, city",
+        "SELECT id FROM (SELECT * FROM sellers ORDER BY 1 LIMIT 1) d; fee, id",
+        "SELECT 1 AS parity, COUNT(*) FROM sellers GROUP BY parity; id, fee, parity"
+      })
+  void failsWhileTableIsReplaced(String query, String newColumns) {
+    database.run("CREATE VIEW v AS " + query);
+    database.run("CREATE VIEW nested AS SELECT * FROM v");
+    List<String> expected = database.run("SELECT * FROM nested");
+    database.run("CREATE TABLE other (" + newColumns.replace(",", " INT,") + " INT)");
+    database.run("RENAME TABLE sellers TO original, other TO sellers");
+    assertViewIsInvalid();
+
+    database.run("RENAME TABLE sellers TO other");
+    database.run("CREATE TABLE sellers LIKE other");
+    assertViewIsInvalid();
+
+    database.run("DROP TABLE sellers");
+    database.run("CREATE VIEW sellers AS SELECT * FROM other");
+    assertViewIsInvalid();
+
+    database.run("DROP VIEW sellers");
+    database.run("ALTER TABLE original RENAME TO sellers");
+    assertThat(database.run("SELECT * FROM nested")).isNotEmpty().isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SELECT 7 AS city, fee, id FROM original", "SELECT MAX(fee) AS FEE FROM original"})
+  void readsReplacementThatKeepsItsMeaning(String replacement) {
+    database.run(
+        "CREATE VIEW v AS SELECT id FROM buyers WHERE EXISTS (SELECT * FROM sellers WHERE fee = referrer)");
+    database.run("RENAME TABLE sellers TO original");
+    database.run("CREATE VIEW sellers AS " + replacement);
+    database.run("ALTER TABLE buyers ADD fee INT");
+
+    assertThat(database.run("SELECT * FROM v")).containsExactly("4");
+  }
+
+  @Test
+  void columnListNamesColumnsOfSelfJoin() {
+    database.run("CREATE VIEW v (a, b, c, d) AS SELECT * FROM sellers x, sellers y");
+
+    assertThat(database.run("SELECT a, d FROM v")).containsExactly("1 | 3");
+  }
+
+  @Test
+  void refusesViewsThatExpandBeyondMemoryLimit() {
+    database.run(
+        "CREATE VIEW v AS SELECT id FROM buyers WHERE id IN (1" + ",1".repeat(30_000) + ")");
+
+    database.assertFails("SELECT * FROM v" + " UNION ALL SELECT * FROM v".repeat(300), 3170);
+  }
+
+  private void assertViewIsInvalid() {
+    database.assertFails("SELECT * FROM nested", 1356);
+    database.assertFails("SHOW CREATE VIEW v", 1356);
+  }
+}
