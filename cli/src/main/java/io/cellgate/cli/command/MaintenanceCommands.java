@@ -94,8 +94,9 @@ final class MaintenanceCommands {
     }
 
     private static void checkStop(List<String> ids, ClusterAdmin admin, PrintWriter output) {
- ClusterStatus status = admin.getStatus();
-      List<String> problems = new ArrayList<>(StopCheck.create(ids, admin.getConfig(), status).findProblems());
+      ClusterStatus status = admin.getStatus();
+      List<String> problems =
+          new ArrayList<>(StopCheck.create(ids, admin.getConfig(), status).findProblems());
       if (status.routers().stream().anyMatch(router -> ids.contains(router.id()))
           && status.routers().stream()
               .noneMatch(router -> !ids.contains(router.id()) && takesClients(router))) {

@@ -40,9 +40,7 @@ abstract class ServerCommands implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
       ClusterConfig config = PlacementFile.readWithTopology(configFile);
       if (printReplicaCount) {
-        spec.commandLine()
-            .getOut()
-            .println(config.estimateReplicaCount(config.getNode(id).id()));
+        spec.commandLine().getOut().println(config.estimateReplicaCount(config.getNode(id).id()));
       } else {
         NodeProcess.run(config, id);
       }

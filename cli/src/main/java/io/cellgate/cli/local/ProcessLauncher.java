@@ -192,7 +192,9 @@ public final class ProcessLauncher {
       // bin/cellgate sizes the JVM by it, and would otherwise start another JVM to find it.
       builder
           .environment()
-          .put("CELLGATE_REPLICA_COUNT", Integer.toString(config.estimateReplicaCount(process.id())));
+          .put(
+              "CELLGATE_REPLICA_COUNT",
+              Integer.toString(config.estimateReplicaCount(process.id())));
     }
     try {
       return builder.start();

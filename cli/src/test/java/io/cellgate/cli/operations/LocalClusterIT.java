@@ -219,7 +219,8 @@ class LocalClusterIT extends AbstractCommandsIT {
         new ClusterAdmin(new PlacementView(config), config.createCredentials("router-a-0"))) {
       assertThat(
               admin.sendRequest(
-                  List.of(getNodeId("shard-0-a-0")), new AdminRequest.AcceptDataLoss(Map.of(0, EntryId.NONE))))
+                  List.of(getNodeId("shard-0-a-0")),
+                  new AdminRequest.AcceptDataLoss(Map.of(0, EntryId.NONE))))
           .containsValue("only the operator may change a process");
     }
   }

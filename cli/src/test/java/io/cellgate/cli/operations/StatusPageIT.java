@@ -193,7 +193,7 @@ class StatusPageIT {
           new ServerStatus(
               "",
               statesByNode.getOrDefault(process.id(), Map.of()),
-Map.of(),
+              Map.of(),
               process.isRouter() ? createRouterStatus() : null);
       Map<String, Long> counters = Map.of("sql_errors_total{code=\"9003\"}", 7L);
       replies.put(

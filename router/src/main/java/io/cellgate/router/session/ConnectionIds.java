@@ -16,11 +16,11 @@ final class ConnectionIds {
   private static final int MIN_SLOT_COUNT = 1024;
 
   private final Supplier<List<String>> routerIdSource;
- private final String localId;
+  private final String localId;
   private final Set<Integer> usedIds = new HashSet<>();
   private List<String> routerIds = List.of();
- private @Nullable String[] routerIdsBySlot = {};
- private int maxSequence;
+  private @Nullable String[] routerIdsBySlot = {};
+  private int maxSequence;
   private int localSlot;
 
   /** Starts at random, so that an id from before a restart is unlikely to match. */
@@ -56,8 +56,8 @@ final class ConnectionIds {
 
   synchronized int allocateId() {
     updateSlots();
- int id;
- do {
+    int id;
+    do {
       lastSequence = lastSequence % maxSequence + 1;
       id = lastSequence * routerIdsBySlot.length + localSlot;
     } while (!usedIds.add(id));
@@ -69,7 +69,8 @@ final class ConnectionIds {
   }
 
   /** Returns null if no router allocates {@code id}. */
-  synchronized @Nullable String findRouterId(long id) { updateSlots();
+  synchronized @Nullable String findRouterId(long id) {
+    updateSlots();
     return id < routerIdsBySlot.length || id > Integer.MAX_VALUE
         ? null
         : routerIdsBySlot[(int) id % routerIdsBySlot.length];

@@ -25,7 +25,8 @@ class ConnectionIdsTest {
   @Test
   void addedRouterKeepsTheIdsOfTheOthers() {
     int id = new ConnectionIds(() -> List.of("b", "c"), "c").allocateId();
-    assertThat(new ConnectionIds(() -> List.of("a", "b", "c"), "a").findRouterId(id)).isEqualTo("c");
+    assertThat(new ConnectionIds(() -> List.of("a", "b", "c"), "a").findRouterId(id))
+        .isEqualTo("c");
   }
 
   @Test
@@ -42,12 +43,13 @@ class ConnectionIdsTest {
     assertThat(laterIds.filter(id -> id <= 0 || id == usedId).count()).isZero();
   }
 
-@Test
+  @Test
   void routerThatIsAddedLaterIsFound() {
     AtomicReference<List<String>> routerIds = new AtomicReference<>(List.of("a"));
     ConnectionIds running = new ConnectionIds(routerIds::get, "a");
     routerIds.set(List.of("a", "b"));
 
-    assertThat(running.findRouterId(new ConnectionIds(routerIds::get, "b").allocateId())).isEqualTo("b");
+    assertThat(running.findRouterId(new ConnectionIds(routerIds::get, "b").allocateId()))
+        .isEqualTo("b");
   }
 }

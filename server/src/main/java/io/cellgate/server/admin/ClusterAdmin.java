@@ -167,7 +167,7 @@ public final class ClusterAdmin implements AutoCloseable {
     getConfig().getProcessIds(fromSite);
     getConfig().getProcessIds(toSite);
     SiteLink link = new SiteLink(fromSite, toSite);
- return updateFaults(faults ->
+    return updateFaults(faults ->
         faults.withBlockedLinks(
             oneWay ? List.of(link) : List.of(link, new SiteLink(toSite, fromSite))));
   }
@@ -185,7 +185,7 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Adds {@code delay} to each disk read and sync of a node, one at a time. */
   public Map<String, String> setDiskDelay(String nodeId, Duration delay) {
     ProcessConfig node = getConfig().getNode(nodeId);
- return updateFaults(faults -> faults.withSyncDelay(node.id(), delay));
+    return updateFaults(faults -> faults.withSyncDelay(node.id(), delay));
   }
 
   public Map<String, String> healFaults() {
@@ -263,7 +263,8 @@ public final class ClusterAdmin implements AutoCloseable {
       throw new CommandException(
           "fault injection is disabled: allow_faults is false in " + getConfig().getFile());
     }
-    return Faults.callWithLock(getConfig(), () -> distributeFaults(update.apply(Faults.read(getConfig()))));
+    return Faults.callWithLock(
+        getConfig(), () -> distributeFaults(update.apply(Faults.read(getConfig()))));
   }
 
   private Map<String, String> distributeFaults(Faults faults) {

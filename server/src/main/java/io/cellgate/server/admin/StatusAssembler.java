@@ -90,8 +90,7 @@ public final class StatusAssembler {
     NodeStatus state = findState(spec);
     ClusterStatus.Role absentRole =
         process == null ? ClusterStatus.Role.DOWN : ClusterStatus.Role.RECOVERING;
-    ClusterStatus.Role role =
-        state == null ? absentRole : getRole(state, highestPosition);
+    ClusterStatus.Role role = state == null ? absentRole : getRole(state, highestPosition);
     return new ClusterStatus.Replica(
         spec.id(),
         spec.nodeId(),

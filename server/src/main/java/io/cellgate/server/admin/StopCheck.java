@@ -15,20 +15,25 @@ import java.util.stream.Stream;
 /** Finds what would be lost if some processes stopped now. Drained replicas may stop too. */
 public final class StopCheck {
   private final Set<String> ids;
- private final ClusterConfig config;
+  private final ClusterConfig config;
 
   /** All replicas of each shard that has one on those processes. */
   private final List<List<ClusterStatus.Replica>> shards;
 
-  private StopCheck(Set<String> ids, ClusterConfig config, List<List<ClusterStatus.Replica>> shards) {
-    this.ids = ids; this.config = config;
+  private StopCheck(
+      Set<String> ids, ClusterConfig config, List<List<ClusterStatus.Replica>> shards) {
+    this.ids = ids;
+    this.config = config;
     this.shards = shards;
   }
 
-  public static StopCheck create(Collection<String> ids, ClusterConfig config, ClusterStatus status) {
+  public static StopCheck create(
+      Collection<String> ids, ClusterConfig config, ClusterStatus status) {
     Set<String> idSet = Set.copyOf(ids);
     return new StopCheck(
-        idSet, config, status.replicas().stream()
+        idSet,
+        config,
+        status.replicas().stream()
             .filter(replica -> idSet.contains(replica.node()))
             .map(ClusterStatus.Replica::shard)
             .distinct()
@@ -45,11 +50,14 @@ public final class StopCheck {
     for (List<ClusterStatus.Replica> replicas : shards) {
       Set<String> servingIds =
           streamRemaining(replicas)
-              .filter(replica -> replica.role() != ClusterStatus.Role.RECOVERING && replica.problem().isEmpty())
+              .filter(replica ->
+                  replica.role() != ClusterStatus.Role.RECOVERING && replica.problem().isEmpty())
               .map(ClusterStatus.Replica::id)
               .collect(Collectors.toSet());
       long remainingCount =
-          config.getShard(replicas.getFirst().shard()).countVoters(voter -> servingIds.contains(voter.id()));
+          config
+              .getShard(replicas.getFirst().shard())
+              .countVoters(voter -> servingIds.contains(voter.id()));
       if (remainingCount < Placement.QUORUM_SIZE) {
         problems.add(
             "shard %d would be left with %d replicas in service, and a quorum takes %d"

@@ -10,12 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link PlacementMap} that a process keeps in its data directory. */
 public final class PlacementFile {
-  
 
   /** Bounds the files that one command reads. The processes' maps differ only for moments. */
   private static final int MAX_READ_COUNT = 32;
 
-  private record Content( String clusterId, PlacementMap placement) {}
+  private record Content(String clusterId, PlacementMap placement) {}
 
   private PlacementFile() {}
 
@@ -29,7 +28,9 @@ public final class PlacementFile {
   }
 
   public static void write(ClusterConfig config, String id) {
-    getFile(config, id).writeIfChanged(new Content(config.getSettings().formatClusterId(), config.getPlacementMap()));
+    getFile(config, id)
+        .writeIfChanged(
+            new Content(config.getSettings().formatClusterId(), config.getPlacementMap()));
   }
 
   private static ChecksummedFile<Content> getFile(ClusterConfig config, String id) {

@@ -70,7 +70,9 @@ public record PlacementMap(Map<String, Change> processes, Map<Integer, Shard> sh
     /** Returns the sets of voters of which a quorum needs a majority each: two if it is joint. */
     public List<List<ReplicaSpec>> listVoterSets() {
       ShardConfiguration configuration = toConfiguration();
-      return configuration.isJoint() ? List.of(voters, configuration.getTargetVoters()) : List.of(voters);
+      return configuration.isJoint()
+          ? List.of(voters, configuration.getTargetVoters())
+          : List.of(voters);
     }
 
     /** Counts the voters that satisfy {@code condition}, in the voter set that has the fewest. */
@@ -82,12 +84,13 @@ public record PlacementMap(Map<String, Change> processes, Map<Integer, Shard> sh
     }
 
     /**
-     * Like {@link #countVoters}, but also after a move that has begun: the primary makes its learner a
-     * voter at any time, and the map follows later.
+     * Like {@link #countVoters}, but also after a move that has begun: the primary makes its
+     * learner a voter at any time, and the map follows later.
      */
     public long countVotersThroughMove(Predicate<ReplicaSpec> condition) {
       return Math.min(
-          countVoters(condition), toConfiguration().getTargetVoters().stream().filter(condition).count());
+          countVoters(condition),
+          toConfiguration().getTargetVoters().stream().filter(condition).count());
     }
 
     /** Orders a shard's configurations. A replica has the number of the one that added it. */

@@ -49,7 +49,8 @@ final class DamagedState {
     if (CheckedFiles.isPresent(stateDirectory)) {
       Files.move(stateDirectory, discardedDirectory, StandardCopyOption.ATOMIC_MOVE);
     }
-    Stream.of(discardedDirectory, damagedDirectory, rebuiltMarker).forEach(DurableFiles::deleteTree);
+    Stream.of(discardedDirectory, damagedDirectory, rebuiltMarker)
+        .forEach(DurableFiles::deleteTree);
   }
 
   boolean isAwaitingRebuild() {

@@ -37,7 +37,7 @@ final class HostedReplicas {
   private static final long DELETION_DELAY_NANOS = SECONDS.toNanos(2);
 
   private final ProcessContext context;
- private final String nodeId;
+  private final String nodeId;
   private final NettyEventLoop loop;
   private final Node node;
   private final NodeReplication replication;
@@ -56,7 +56,9 @@ final class HostedReplicas {
       NettyEventLoop loop,
       Node node,
       NodeReplication replication,
-      NodeEngines engines, ReplicaStarter starter) { this.context = context;
+      NodeEngines engines,
+      ReplicaStarter starter) {
+    this.context = context;
     this.nodeId = context.process().id();
     this.loop = loop;
     this.node = node;
@@ -67,13 +69,17 @@ final class HostedReplicas {
 
   /**
    * Returns the replicas that the node {@code nodeId} runs, at most one for each shard: those of
-   * {@code config}, and the retired ones among {@code storedSpecs}, which can hold the last copy of a cut.
+   * {@code config}, and the retired ones among {@code storedSpecs}, which can hold the last copy of
+   * a cut.
    */
-  static List<ReplicaSpec> selectRunnable(ClusterConfig config, String nodeId, List<ReplicaSpec> storedSpecs) {
+  static List<ReplicaSpec> selectRunnable(
+      ClusterConfig config, String nodeId, List<ReplicaSpec> storedSpecs) {
     List<ReplicaSpec> expected = config.getTopology().getHostedReplicas(nodeId);
     Map<Integer, ReplicaSpec> newestByShard = new TreeMap<>();
     Stream.concat(expected.stream(), storedSpecs.stream())
-        .sorted(Comparator.comparing((ReplicaSpec spec) -> !config.isRetired(spec)).thenComparingLong(ReplicaSpec::getSerialNumber))
+        .sorted(
+            Comparator.comparing((ReplicaSpec spec) -> !config.isRetired(spec))
+                .thenComparingLong(ReplicaSpec::getSerialNumber))
         .forEach(spec -> newestByShard.put(spec.shard(), spec));
     // A stored replica that is newer than config owns its shard's log, and waits for the placement.
     return newestByShard.values().stream()
@@ -81,7 +87,9 @@ final class HostedReplicas {
         .toList();
   }
 
-  /** Refuses a log that has a shard of which this node never had a replica, as after a wrong mount. */
+  /**
+   * Refuses a log that has a shard of which this node never had a replica, as after a wrong mount.
+   */
   void requireOwnLog(ClusterConfig config) {
     Set<Integer> foreignShards = new TreeSet<>(loop.callAndWait(replication::listStoredShards));
     Stream.concat(listKnown().stream(), config.getTopology().getHostedReplicas(nodeId).stream())
@@ -132,7 +140,9 @@ final class HostedReplicas {
       // The log has room for one replica of a shard.
       if (config.isRetired(spec)
           && (expectedShards.contains(spec.shard())
-              || (deletionNanoTime != null && System.nanoTime() - deletionNanoTime >= 0)) && isDeletable(spec)) { stopRetired(spec);
+              || (deletionNanoTime != null && System.nanoTime() - deletionNanoTime >= 0))
+          && isDeletable(spec)) {
+        stopRetired(spec);
       }
     }
     for (ReplicaSpec spec = stopped.poll(); spec != null; spec = stopped.poll()) {
@@ -141,7 +151,10 @@ final class HostedReplicas {
     if (!config.equals(reconciledConfig)) {
       List<ReplicaSpec> openSpecs = engines.listSpecs();
       List<ReplicaSpec> closedSpecs =
-          listKnown().stream().filter(Predicate.not(Set.copyOf(openSpecs)::contains)).filter(engines::isStored).toList();
+          listKnown().stream()
+              .filter(Predicate.not(Set.copyOf(openSpecs)::contains))
+              .filter(engines::isStored)
+              .toList();
       List<ReplicaSpec> newSpecs =
           selectRunnable(config, nodeId, closedSpecs).stream()
               .filter(spec -> !startedByShard.containsKey(spec.shard()))
@@ -159,7 +172,10 @@ final class HostedReplicas {
     }
   }
 
-  /** A replica with a conflict marker has the only copy of some writes. An I/O error can hide the marker. */
+  /**
+   * A replica with a conflict marker has the only copy of some writes. An I/O error can hide the
+   * marker.
+   */
   private boolean isDeletable(ReplicaSpec spec) {
     return Files.notExists(engines.getConflictMarker(spec));
   }
@@ -186,7 +202,8 @@ final class HostedReplicas {
   }
 
   /** {@code openErrors} are those of {@link NodeEngines#openAll}. */
-  void startReplicas(List<ReplicaSpec> specs, Map<ReplicaSpec, RuntimeException> openErrors) throws IOException {
+  void startReplicas(List<ReplicaSpec> specs, Map<ReplicaSpec, RuntimeException> openErrors)
+      throws IOException {
     for (ReplicaSpec spec : specs) {
       InitialCounters.registerReplicaCounters(context.counters(), spec);
       startedByShard.put(spec.shard(), spec);

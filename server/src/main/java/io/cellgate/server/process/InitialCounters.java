@@ -14,7 +14,8 @@ final class InitialCounters {
       List.of(
           "node_single_shard_commits_total",
           "node_prepares_total",
-          "node_fences_total", "node_rebuilds_total",
+          "node_fences_total",
+          "node_rebuilds_total",
           "node_outcome_horizons_total",
           "node_resolve_report_requests_total",
           "node_recovered_transactions_total",

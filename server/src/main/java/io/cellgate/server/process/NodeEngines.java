@@ -39,7 +39,7 @@ final class NodeEngines implements AutoCloseable {
 
   private static final String CONFLICT_MARKER_NAME = "CONFLICT";
 
- private final Path stateDirectory;
+  private final Path stateDirectory;
   private final long clusterId;
   private final EngineResources resources;
   private final Map<ReplicaSpec, Engine> engines = new ConcurrentHashMap<>();
@@ -48,7 +48,8 @@ final class NodeEngines implements AutoCloseable {
   private final Set<ReplicaSpec> createdSpecs = ConcurrentHashMap.newKeySet();
 
   /** {@code replicaCount} sizes the write buffers. */
-  NodeEngines(Path stateDirectory, long clusterId, int replicaCount, long cacheBytes, DiskDelay diskDelay) {
+  NodeEngines(
+      Path stateDirectory, long clusterId, int replicaCount, long cacheBytes, DiskDelay diskDelay) {
     this.clusterId = clusterId;
     this.stateDirectory = stateDirectory;
     this.resources = new EngineResources(cacheBytes, replicaCount, diskDelay);
@@ -78,8 +79,11 @@ final class NodeEngines implements AutoCloseable {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    if (corruptions.size() < specs.size()) { DurableFiles.deleteTree(getNoEnginesMarker()); }
- LOGGER.info("Opened {} engines in {} ms",
+    if (corruptions.size() < specs.size()) {
+      DurableFiles.deleteTree(getNoEnginesMarker());
+    }
+    LOGGER.info(
+        "Opened {} engines in {} ms",
         specs.size() - corruptions.size(),
         (System.nanoTime() - startNanoTime) / 1_000_000);
     return corruptions;
@@ -111,7 +115,8 @@ final class NodeEngines implements AutoCloseable {
   }
 
   private static List<Path> listEngineDirectories(Path stateDirectory) {
-    return Stream.concat(Stream.of(stateDirectory), listDirectory(stateDirectory.resolve("replicas")).stream())
+    return Stream.concat(
+            Stream.of(stateDirectory), listDirectory(stateDirectory.resolve("replicas")).stream())
         .filter(parent -> !Files.isRegularFile(parent) && !parent.endsWith("lost+found"))
         .map(parent -> parent.resolve("engine"))
         .filter(CheckedFiles::isPresent)
@@ -244,12 +249,17 @@ final class NodeEngines implements AutoCloseable {
     return Stream.concat(
             config.getInitialPlacement().replicas().stream(),
             listDirectory(stateDirectory.resolve("replicas")).stream()
-                .flatMap(path -> Stream.ofNullable(ReplicaSpec.parseAdded(path.getFileName().toString(), site))))
-        .filter(spec -> spec.nodeId().equals(nodeId) && spec.shard() < config.getTopology().getShardCount())
+                .flatMap(path ->
+                    Stream.ofNullable(ReplicaSpec.parseAdded(path.getFileName().toString(), site))))
+        .filter(spec ->
+            spec.nodeId().equals(nodeId) && spec.shard() < config.getTopology().getShardCount())
         .toList();
   }
 
-  /** Deletes the data of the stopped replica {@code spec}. Its empty directory stays, for {@link #listKnown}. */
+  /**
+   * Deletes the data of the stopped replica {@code spec}. Its empty directory stays, for {@link
+   * #listKnown}.
+   */
   void deleteEngine(ReplicaSpec spec) throws IOException {
     closeEngine(spec);
     Path directory = getDirectory(stateDirectory, spec);

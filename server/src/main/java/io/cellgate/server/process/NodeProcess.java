@@ -69,8 +69,8 @@ public final class NodeProcess {
 
   private @Nullable NodeReplication openReplication;
 
-/** The replicas that had an engine when the log was last opened. */
-private List<ReplicaSpec> storedSpecs = List.of();
+  /** The replicas that had an engine when the log was last opened. */
+  private List<ReplicaSpec> storedSpecs = List.of();
 
   private NodeProcess(ProcessContext context) {
     this.context = context;
@@ -111,7 +111,8 @@ private List<ReplicaSpec> storedSpecs = List.of();
 
   /**
    * Returns with the corrupted log and engine set aside, so that the next run starts empty, or with
-   * its data intact, to run as a new instance, to retry after a media error, or because it is removed.
+   * its data intact, to run as a new instance, to retry after a media error, or because it is
+   * removed.
    *
    * @return whether it began a rebuild that counts toward the limit
    */
@@ -131,7 +132,8 @@ private List<ReplicaSpec> storedSpecs = List.of();
             "node",
             1,
             error -> {
-              if (isCorruption(error, engines) || DiskErrors.isMediaError(error)
+              if (isCorruption(error, engines)
+                  || DiskErrors.isMediaError(error)
                   || error instanceof StaleInstanceException) {
                 corruption.add(error);
                 LockSupport.unpark(mainThread);
@@ -153,7 +155,8 @@ private List<ReplicaSpec> storedSpecs = List.of();
       return false;
     }
     // The same outage can have hidden the stored placement, so that no engine was opened.
-List<ReplicaSpec> specs = Stream.of(engines.listSpecs(), storedSpecs).flatMap(List::stream).distinct().toList();
+    List<ReplicaSpec> specs =
+        Stream.of(engines.listSpecs(), storedSpecs).flatMap(List::stream).distinct().toList();
     if (cause instanceof StaleInstanceException) {
       LOGGER.warn("Restarting as a new instance, unverified: {}", cause.getMessage());
       closeResources(loops, engines);
@@ -167,7 +170,8 @@ List<ReplicaSpec> specs = Stream.of(engines.listSpecs(), storedSpecs).flatMap(Li
       waitBeforeReopen();
       return false;
     }
-    if (DiskErrors.isMediaError(cause) && !rebuildGuard.selectReplaceable(specs).equals(specs)) {LOGGER.error(
+    if (DiskErrors.isMediaError(cause) && !rebuildGuard.selectReplaceable(specs).equals(specs)) {
+      LOGGER.error(
           "Keeping the data in {} and opening it again, because fewer than three other replicas of one of its shards are running with data: {}",
           stateDirectory,
           cause.toString());
@@ -245,7 +249,10 @@ List<ReplicaSpec> specs = Stream.of(engines.listSpecs(), storedSpecs).flatMap(Li
 
   /** Returns the corruption, or null once the node is removed. */
   private @Nullable Throwable serveUntilCorrupted(
-      NettyEventLoop loop, StoredInstances instances, NodeEngines engines, Queue<Throwable> corruption)
+      NettyEventLoop loop,
+      StoredInstances instances,
+      NodeEngines engines,
+      Queue<Throwable> corruption)
       throws IOException, InterruptedException {
     ClusterConfig config = context.getCurrentConfig();
     Topology topology = config.getTopology();
@@ -264,7 +271,9 @@ List<ReplicaSpec> specs = Stream.of(engines.listSpecs(), storedSpecs).flatMap(Li
       context.placement().markComplete();
     }
     List<ReplicaSpec> initialSpecs =
-        context.placement().isComplete() ? HostedReplicas.selectRunnable(config, nodeId, storedSpecs) : List.of();
+        context.placement().isComplete()
+            ? HostedReplicas.selectRunnable(config, nodeId, storedSpecs)
+            : List.of();
     Map<ReplicaSpec, RuntimeException> openErrors = engines.openAll(initialSpecs);
     NodeLimits limits = NodeLimits.createDefault(Runtime.getRuntime().maxMemory());
     Node node =
@@ -291,15 +300,19 @@ List<ReplicaSpec> specs = Stream.of(engines.listSpecs(), storedSpecs).flatMap(Li
             new FileSystemDisk(rollbackRecordDirectory),
             context.counters());
     NodeReplication replication =
-        LogOpener.openWithRetries(() ->         loop.callAndWait(() ->
-            NodeReplication.openWithShards(
-                environment,
-                ReplicationOptions.createDefault(expectedReplicaCount),
-                createCluster,
-                specs.stream().map(ReplicaSpec::shard).toList())), MEDIA_ERROR_TIMEOUT);
+        LogOpener.openWithRetries(
+            () ->
+                loop.callAndWait(() ->
+                    NodeReplication.openWithShards(
+                        environment,
+                        ReplicationOptions.createDefault(expectedReplicaCount),
+                        createCluster,
+                        specs.stream().map(ReplicaSpec::shard).toList())),
+            MEDIA_ERROR_TIMEOUT);
     openReplication = replication;
     ReplicaStarter starter =
-        new ReplicaStarter(context, loop, node, replication, engines, rebuildGuard, ineligibleSpecs);
+        new ReplicaStarter(
+            context, loop, node, replication, engines, rebuildGuard, ineligibleSpecs);
     HostedReplicas hosted = new HostedReplicas(context, loop, node, replication, engines, starter);
     hosted.requireOwnLog(config);
     hosted.startReplicas(initialSpecs, openErrors);
@@ -348,7 +361,9 @@ List<ReplicaSpec> specs = Stream.of(engines.listSpecs(), storedSpecs).flatMap(Li
           nextCheckNanoTime = System.nanoTime() + CHECK_INTERVAL_NANOS;
         }
         LockSupport.parkNanos(
-            hosted.listStarted().isEmpty() ? STARTING_INTERVAL_NANOS : nextCheckNanoTime - System.nanoTime());
+            hosted.listStarted().isEmpty()
+                ? STARTING_INTERVAL_NANOS
+                : nextCheckNanoTime - System.nanoTime());
       }
       return corruption.poll();
     } finally {
@@ -357,7 +372,8 @@ List<ReplicaSpec> specs = Stream.of(engines.listSpecs(), storedSpecs).flatMap(Li
   }
 
   private boolean isRemoved() {
-    return context.getCurrentConfig().getState(context.process().id()) == PlacementMap.State.REMOVED;
+    return context.getCurrentConfig().getState(context.process().id())
+        == PlacementMap.State.REMOVED;
   }
 
   /** Deletes the data of this removed node, unless it has writes that their shard lacks. */
@@ -366,7 +382,9 @@ List<ReplicaSpec> specs = Stream.of(engines.listSpecs(), storedSpecs).flatMap(Li
     context.placement().tryStore();
     context.directory().deleteRollbackRecord();
     if (NodeEngines.hasAnyConflictMarker(stateDirectory)) {
-      LOGGER.error("Keeping {}: a replica there has committed writes that its shard's primary lacks", stateDirectory);
+      LOGGER.error(
+          "Keeping {}: a replica there has committed writes that its shard's primary lacks",
+          stateDirectory);
     } else {
       DurableFiles.deleteTree(stateDirectory);
     }

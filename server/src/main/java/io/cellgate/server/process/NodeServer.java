@@ -17,7 +17,11 @@ import java.util.stream.Stream;
 
 /** A {@link Node} under admin control. */
 record NodeServer(
-    Node node, ProcessContext context, NodePlacement placement, SlowDiskFault slowDisk, Supplier<Map<String, String>> stopReasons)
+    Node node,
+    ProcessContext context,
+    NodePlacement placement,
+    SlowDiskFault slowDisk,
+    Supplier<Map<String, String>> stopReasons)
     implements Server {
   /** Bounds the time for which a status request occupies the event loop at once. */
   private static final int REPLICAS_PER_SLICE = 64;

@@ -29,7 +29,7 @@ final class PeerRegistry {
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private final ChecksummedFile<Bindings> file;
   private final String localId;
- private final boolean isNode;
+  private final boolean isNode;
 
   /** The content of {@link #file}. It can have processes that an outdated placement lacks. */
   private Map<String, ProcessAddress> bindingsById = new TreeMap<>();
@@ -39,7 +39,7 @@ final class PeerRegistry {
   /** Throws a {@link CommandException} if {@code localId} is bound to another address. */
   PeerRegistry(ClusterConfig config, String localId) {
     this.localId = localId;
- this.isNode = !config.getProcess(localId).isRouter();
+    this.isNode = !config.getProcess(localId).isRouter();
     DataDirectory directory = new DataDirectory(config, localId);
     file = new ChecksummedFile<>(directory.getAddressFile(), Bindings.class);
     Bindings stored = file.read();
@@ -72,8 +72,9 @@ final class PeerRegistry {
   }
 
   /**
-   * Durably records the processes and generations that are new in {@code config}, or throws a {@link
-   * CommandException} and changes nothing. This process never takes its own replacement's generation.
+   * Durably records the processes and generations that are new in {@code config}, or throws a
+   * {@link CommandException} and changes nothing. This process never takes its own replacement's
+   * generation.
    */
   synchronized void addPeers(ClusterConfig config) {
     List<Peer> newPeers =

@@ -28,7 +28,7 @@ final class PlacementAgent implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlacementAgent.class);
   private static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(8);
   private static final long MAJORITY_TIMEOUT_NANOS = SECONDS.toNanos(3);
- private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration ACTIVE_INTERVAL = Duration.ofMillis(250);
 
   /** Added for each process, so that rounds stay a small part of a large cluster's work. */
@@ -100,8 +100,8 @@ final class PlacementAgent implements AutoCloseable {
 
   /**
    * Asks until a majority has nothing to add, which covers every replica that this node deleted. A
-   * forced recovery needs empty nodes without that majority, hence the timeout. A deleted replica that
-   * then starts again is an empty disk to its shard, and is deleted once more.
+   * forced recovery needs empty nodes without that majority, hence the timeout. A deleted replica
+   * that then starts again is an empty disk to its shard, and is deleted once more.
    */
   private void learnPlacement(ClusterAdmin admin) {
     long deadline = System.nanoTime() + MAJORITY_TIMEOUT_NANOS;
@@ -110,7 +110,8 @@ final class PlacementAgent implements AutoCloseable {
       ClusterConfig before = admin.getConfig();
       Map<String, PlacementReport> reports =
           admin.getExchange().pull(PlacementExchange.selectWitnessIds(before));
-      if (new PlacementExchange.Round(admin.getConfig(), reports).isAnsweredByMajority() || System.nanoTime() - deadline >= 0) {
+      if (new PlacementExchange.Round(admin.getConfig(), reports).isAnsweredByMajority()
+          || System.nanoTime() - deadline >= 0) {
         store.markComplete();
         return;
       }

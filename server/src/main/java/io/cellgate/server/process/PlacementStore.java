@@ -18,12 +18,13 @@ final class PlacementStore {
   private volatile boolean isComplete;
   private @Nullable ClusterConfig stored;
   private ClusterConfig firstCompleteConfig;
- private boolean hasFailed;
+  private boolean hasFailed;
 
   PlacementStore(ClusterConfig config, String processId) {
     PlacementMap map = PlacementFile.read(config, processId);
     this.view = new PlacementView(map == null ? config : config.withPlacementMap(map));
-    this.processId = processId; this.firstCompleteConfig = view.getConfig();
+    this.processId = processId;
+    this.firstCompleteConfig = view.getConfig();
     this.isComplete = map != null;
     this.stored = view.getConfig().getPlacementMap().equals(map) ? view.getConfig() : null;
   }
@@ -50,7 +51,9 @@ final class PlacementStore {
   }
 
   synchronized void markComplete() {
-    if (!isComplete) { firstCompleteConfig = view.getConfig(); }
+    if (!isComplete) {
+      firstCompleteConfig = view.getConfig();
+    }
     isComplete = true;
     tryStore();
   }

@@ -39,7 +39,7 @@ final class ProcessController {
   private final NettyEventLoop loop;
   private final Server server;
   private final PlacementAgent agent;
-  
+
   private final Path drainMarker;
   private final Path receivedFaultsFile;
   private volatile boolean draining;
@@ -58,7 +58,11 @@ final class ProcessController {
     this.loop = loop;
     this.server = server;
     this.agent = agent;
-    context.addresses().setChangeListener(() -> networks.forEach((networkLoop, network) -> networkLoop.execute(network::closeOutdatedConnections)));
+    context
+        .addresses()
+        .setChangeListener(() ->
+            networks.forEach(
+                (networkLoop, network) -> networkLoop.execute(network::closeOutdatedConnections)));
     this.drainMarker = context.directory().getPath().resolve("draining");
     this.receivedFaultsFile = context.directory().getPath().resolve("faults.json");
     if (CheckedFiles.isPresent(drainMarker)) {
@@ -222,7 +226,6 @@ final class ProcessController {
       throw new CommandException("a running process cannot be replaced");
     }
     context.addresses().replacePeer(address);
-    
   }
 
   private void executeOnReplicas(Set<Integer> shards, Consumer<Replica> action) {

@@ -24,18 +24,21 @@ record RebuildGuard(ProcessContext context) {
       return List.of();
     }
     Map<String, ProcessStatus> statuses;
-    try (ClusterAdmin admin = new ClusterAdmin(context.placement().getView(), context.credentials())) {
+    try (ClusterAdmin admin =
+        new ClusterAdmin(context.placement().getView(), context.credentials())) {
       // The primaries know of moves that this node's map lacks.
       admin.getExchange().pull(listPeerNodeIds(specs));
       statuses = admin.getProcessStatuses(listPeerNodeIds(specs));
     }
     ClusterConfig config = context.getCurrentConfig();
     return specs.stream()
-        .filter(spec -> isReplaceable(spec, config.getShard(spec.shard()), peer -> hasData(peer, statuses)))
+        .filter(spec ->
+            isReplaceable(spec, config.getShard(spec.shard()), peer -> hasData(peer, statuses)))
         .toList();
   }
 
-  static boolean isReplaceable(ReplicaSpec spec, PlacementMap.Shard shard, Predicate<ReplicaSpec> hasData) {
+  static boolean isReplaceable(
+      ReplicaSpec spec, PlacementMap.Shard shard, Predicate<ReplicaSpec> hasData) {
     return shard.countVotersThroughMove(peer -> !peer.equals(spec) && hasData.test(peer))
         >= Placement.QUORUM_SIZE;
   }

@@ -46,7 +46,7 @@ final class ReplicaStarter {
   private final NodeReplication replication;
   private final NodeEngines engines;
   private final PlacementView view;
-  
+
   private final RebuildGuard rebuildGuard;
   private final LongAdder rebuilds;
   private final Map<ReplicaSpec, Integer> rebuildCounts = new HashMap<>();
@@ -54,7 +54,7 @@ final class ReplicaStarter {
 
   private final Set<ReplicaSpec> removedSpecs = new HashSet<>();
 
-/** The replicas that have stopped, and wait for their rebuild. */
+  /** The replicas that have stopped, and wait for their rebuild. */
   private final Queue<Corruption> corruptions = new ConcurrentLinkedQueue<>();
 
   /** The replicas that have stopped after a media error, and keep their log. */
@@ -90,7 +90,7 @@ final class ReplicaStarter {
     this.node = node;
     this.replication = replication;
     this.engines = engines;
-    
+
     this.rebuildGuard = rebuildGuard;
     this.ineligibleSpecs = ineligibleSpecs;
     this.rebuilds = context.counters().getCounter("node_rebuilds_total");
@@ -105,7 +105,8 @@ final class ReplicaStarter {
   }
 
   /** Starts {@code newSpecs}. {@code openErrors} are those of {@link NodeEngines#openAll}. */
-  void startAll(List<ReplicaSpec> newSpecs, Map<ReplicaSpec, RuntimeException> openErrors) throws IOException {
+  void startAll(List<ReplicaSpec> newSpecs, Map<ReplicaSpec, RuntimeException> openErrors)
+      throws IOException {
     loop.execute(() -> {
       node.setCorruptionHandler(this::stopCorrupted);
       replication.setConflictHandler(this::stopConflicting);
@@ -135,14 +136,18 @@ final class ReplicaStarter {
       startWithEmptyEngine(spec);
     }
     for (Corruption next = corruptions.poll(); next != null; next = corruptions.poll()) {
-      if (!removedSpecs.contains(next.spec())) { handleCorruption(next.spec(), next.cause()); }
+      if (!removedSpecs.contains(next.spec())) {
+        handleCorruption(next.spec(), next.cause());
+      }
     }
     resolveMediaErrors();
     specsWithDeletedEngine.removeIf(this::isVerified);
     engines.markRebuilt(this::isVerified);
   }
 
-  /** Ends all attempts to start {@code spec}, whose part of the log another replica may take over. */
+  /**
+   * Ends all attempts to start {@code spec}, whose part of the log another replica may take over.
+   */
   void removeReplica(ReplicaSpec spec) {
     removedSpecs.add(spec);
     clearMediaError(spec);
@@ -230,7 +235,9 @@ final class ReplicaStarter {
         engines.requireOwner(spec);
       }
       ReplicatedLog log =
-          replication.createLogFactory(spec, view.getConfig().getShard(spec.shard()).voters(), endpoint).start(listener, snapshots, stored);
+          replication
+              .createLogFactory(spec, view.getConfig().getShard(spec.shard()).voters(), endpoint)
+              .start(listener, snapshots, stored);
       if (engines.wasCreated(spec) && log.getLastAppended().index() > 0) {
         specsWithDeletedEngine.add(spec);
       }

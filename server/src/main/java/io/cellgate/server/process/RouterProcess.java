@@ -44,7 +44,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class RouterProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(RouterProcess.class);
-  
 
   private RouterProcess() {}
 
@@ -99,8 +98,12 @@ public final class RouterProcess {
     }
     PrimaryProbe probe =
         sqlLoops.getFirst().loop().callAndWait(() -> new PrimaryProbe(clients.getFirst()));
-    RouterLinks links = new RouterLinks(controlLoop, controlNetwork, () -> view.getConfig().getRouters().stream().map(ProcessConfig::id).toList());
-ClusterAdmin admin = new ClusterAdmin(view, context.credentials());
+    RouterLinks links =
+        new RouterLinks(
+            controlLoop,
+            controlNetwork,
+            () -> view.getConfig().getRouters().stream().map(ProcessConfig::id).toList());
+    ClusterAdmin admin = new ClusterAdmin(view, context.credentials());
     SqlServer sqlServer = createSqlServer(context, sqlLoops, links, createPeers(context, admin));
     sqlServer.getGate().watchCluster(monitor::getAvailabilityProblem);
     Supervisor supervisor =
@@ -171,7 +174,6 @@ ClusterAdmin admin = new ClusterAdmin(view, context.credentials());
             config.getSettings().readLog()
                 ? context.directory().getPath().resolve("reads.log")
                 : null,
-            
             peers);
     return new SqlServer(options, sqlLoops, links, context.counters());
   }

@@ -10,7 +10,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** A router under admin control. */
-record RouterServer(ClusterMonitor monitor, PrimaryProbe probe, SqlServer sqlServer) implements Server {
+record RouterServer(ClusterMonitor monitor, PrimaryProbe probe, SqlServer sqlServer)
+    implements Server {
   @Override
   public ServerStatus readStatus(NettyEventLoop loop) {
     RouterStatus status = loop.callAndWait(monitor::getStatus);

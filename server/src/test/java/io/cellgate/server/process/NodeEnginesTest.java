@@ -28,7 +28,10 @@ final class NodeEnginesTest {
   }
 
   private void openEngines(long clusterId) {
-    try (NodeEngines engines = new NodeEngines(state, clusterId, SPECS.size(), 8 << 20, new SlowDiskFault())) { engines.requireEnginesBesideLog(SPECS); assertThat(engines.openAll(SPECS)).isEmpty();
+    try (NodeEngines engines =
+        new NodeEngines(state, clusterId, SPECS.size(), 8 << 20, new SlowDiskFault())) {
+      engines.requireEnginesBesideLog(SPECS);
+      assertThat(engines.openAll(SPECS)).isEmpty();
       SPECS.forEach(engines::adoptEngine);
     }
   }
