@@ -127,7 +127,6 @@ final class NodeReporter {
     return first.readable() == second.readable()
         && first.term() == second.term()
         && first.recoveryEpoch() == second.recoveryEpoch()
-        && first.hasPrimaryContact() == second.hasPrimaryContact()
         && first.primaryNumber() == second.primaryNumber();
   }
 }

@@ -271,7 +271,6 @@ public final class Replica {
         !draining && !membership.isRemoved() && reads.isReadable(),
         log.getTerm(),
         membership.getPrimaryNumber(),
-        log.hasPrimaryContact(),
         Math.max(log.getLastAppended().position(), log.getClosedPosition().position()),
         state.getClosedPosition(),
         state.getResolvedPosition(),

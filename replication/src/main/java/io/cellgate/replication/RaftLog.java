@@ -265,11 +265,6 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean hasPrimaryContact() {
-    return consensus.hasPrimaryContact();
-  }
-
-  @Override
   public int getPrimaryIndex() {
     return replica.getMembership().findMemberIndex(consensus.getPrimaryIndex());
   }

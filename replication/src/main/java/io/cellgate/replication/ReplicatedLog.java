@@ -73,12 +73,6 @@ public interface ReplicatedLog {
    */
   @Nullable String changeConfiguration(ShardConfiguration next);
 
-  /**
-   * Returns whether this replica has a lease, or is connected to a primary that it has heard from
-   * within a lease length. A shard on which a majority lacks this has no working primary.
-   */
-  boolean hasPrimaryContact();
-
   /** Returns the last entry of this replica's log, committed or not. */
   EntryId getLastAppended();
 

@@ -120,6 +120,17 @@ public final class Topology {
     return nodeIdsByReplica.getOrDefault(id, ReplicaSpec.parseProcessId(id));
   }
 
+  /**
+   * Returns whether {@code id} can name a past, present or future replica of {@code shard}. A
+   * message can name one that this process does not know yet, or no longer.
+   */
+  public boolean isReplicaId(int shard, String id) {
+    ReplicaSpec added = ReplicaSpec.parseAdded(id, /* site= */ "");
+    return added != null
+        ? added.shard() == shard
+        : getInitialReplicas(shard).stream().anyMatch(replica -> replica.id().equals(id));
+  }
+
   public List<RouterSpec> getRouters() {
     return routers;
   }

@@ -292,15 +292,6 @@ public final class Consensus {
     return primary != null && primary.hasLease(host.nanoTime() + replica.clock.getMissedNanos());
   }
 
-  /** Returns whether this replica holds a lease, or is connected to the primary that it binds. */
-  public boolean hasPrimaryContact() {
-    boolean isBoundByLease = election.isBoundByLease(VoteKind.VOTE, host.nanoTime());
-    // Only a planned transfer ends a term within its lease, and reads must wait for the successor.
-    return follower == null
-        ? hasLease() || isBoundByLease
-        : host.isConnected(follower.primaryIndex) && isBoundByLease;
-  }
-
   public int getPrimaryIndex() {
     if (primary != null) {
       return replica.index;

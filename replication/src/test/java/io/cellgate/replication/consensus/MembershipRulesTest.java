@@ -3,6 +3,7 @@ package io.cellgate.replication.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.replication.ClosedPosition;
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
@@ -12,6 +13,7 @@ import io.cellgate.replication.consensus.RaftMessage.TimeoutNow;
 import io.cellgate.replication.consensus.RaftMessage.VoteKind;
 import io.cellgate.replication.consensus.RaftMessage.VoteRequest;
 import io.cellgate.replication.consensus.RaftMessage.VoteResponse;
+import io.cellgate.replication.log.TermStarts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,7 +48,16 @@ final class MembershipRulesTest {
     node.receive(
         1,
         new Append(
-            1, 0, 0, 0, 0, Math.max(0, stepCount - 1), 0, ClosedPosition.NONE, null, entries));
+            1,
+            0,
+            0,
+            EntryId.NONE,
+            TermStarts.NONE,
+            Math.max(0, stepCount - 1),
+            0,
+            ClosedPosition.NONE,
+            null,
+            entries));
     node.syncLog();
   }
 
@@ -141,6 +152,29 @@ final class MembershipRulesTest {
     grantVotes(takeRequest(), 1, 4);
 
     assertThat(node.log.getTerm()).isOne();
+  }
+
+  /** Voters 1 to 3 are in both halves, 4 only in the old one, and 5 only in the new one. */
+  @ParameterizedTest
+  @CsvSource({"1, 2, 4, false", "1, 2, 5, false", "1, 4, 5, true"})
+  void unverifiedCandidateDoesNotWinAgainstUnconfirmedMajorityOfEitherHalf(
+      int first, int second, int third, boolean expectedVictory) throws IOException {
+    node = new ScriptedReplica(directory, 0, /* verified= */ false);
+    // A snapshot leaves the log with no term starts, so it can confirm no voter's commit.
+    node.replica.resumeAfter(new EntryId(1, 9, 9), JOINT.encode());
+    node.log.setTerm(1);
+    node.syncLog();
+    node.advanceMillis(2000);
+    VoteRequest request = takeRequest();
+    List<Integer> verifiedVoters = List.of(first, second, third);
+    for (int voter = 1; voter <= 5; voter++) {
+      RecoveryState state =
+          verifiedVoters.contains(voter) ? RecoveryState.VERIFIED : RecoveryState.UNVERIFIED;
+      node.receive(
+          voter,
+          new VoteResponse(1, request, true, state, 0, new EntryId(1, 5, 5), TermStarts.NONE));
+    }
+    assertThat(node.log.getTerm()).isEqualTo(expectedVictory ? 2 : 1);
   }
 
   @Test

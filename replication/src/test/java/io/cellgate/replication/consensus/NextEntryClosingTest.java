@@ -3,8 +3,10 @@ package io.cellgate.replication.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.replication.ClosedPosition;
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.consensus.RaftMessage.Append;
+import io.cellgate.replication.log.TermStarts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,7 +19,8 @@ final class NextEntryClosingTest {
   private static final LogEntry NEXT = new LogEntry(2, 2, 100, new byte[0]);
 
   private static Append createAppend(LogEntry... entries) {
-    return new Append(2, 0, 0, 0, 0, 1, 0, ClosedPosition.NONE, null, List.of(entries));
+    return new Append(
+        2, 0, 0, EntryId.NONE, TermStarts.NONE, 1, 0, ClosedPosition.NONE, null, List.of(entries));
   }
 
   @Test

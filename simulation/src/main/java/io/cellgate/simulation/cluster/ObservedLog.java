@@ -124,11 +124,6 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean hasPrimaryContact() {
-    return log.hasPrimaryContact();
-  }
-
-  @Override
   public int getPrimaryIndex() {
     return log.getPrimaryIndex();
   }

@@ -31,20 +31,6 @@ final class ReplicationTest {
   }
 
   @Test
-  void majorityKeepsPrimaryContactThroughAPlannedTransfer() {
-    shard.runFor(2000);
-    shard.getReplica(0).log.transferPrimary(1);
-
-    shard.waitUntil(
-        "the successor's lease",
-        () -> {
-          assertThat(shard.replicas.stream().filter(replica -> !replica.log.hasPrimaryContact()))
-              .hasSizeLessThan(3);
-          return shard.getReplica(1).log.hasLease();
-        });
-  }
-
-  @Test
   void burstIsPipelinedAndSharesFsyncs() {
     SimulatedReplica primary = shard.getReplica(0);
     long syncCount = primary.getCounter("replication_log_syncs_total");

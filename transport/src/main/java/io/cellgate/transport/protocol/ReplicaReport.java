@@ -8,8 +8,6 @@ import io.cellgate.core.codec.ByteWriter;
  *
  * @param readable whether the replica is verified and recently proved its freshness
  * @param primaryNumber the primary of {@code term} by {@code Topology#getReplicaNumber}, or -1
- * @param hasPrimaryContact whether it holds a lease, or is connected to a primary that it has heard
- *     from within a lease length
  * @param receivedPosition the highest position that a primary has sent it, applied or not
  * @param closedPosition every entry at or below it is applied
  * @param resolvedPosition at most {@code closedPosition}, and below every in-doubt PREPARE
@@ -20,17 +18,16 @@ public record ReplicaReport(
     boolean readable,
     long term,
     int primaryNumber,
-    boolean hasPrimaryContact,
     long receivedPosition,
     long closedPosition,
     long resolvedPosition,
     long recoveryEpoch) {
   /** Stands for a replica whose connection closed. */
-  public static final ReplicaReport DOWN = new ReplicaReport(false, -1, -1, false, 0, 0, 0, 0);
+  public static final ReplicaReport DOWN = new ReplicaReport(false, -1, -1, 0, 0, 0, 0);
 
   public void writeTo(ByteWriter writer) {
     writer.writeBoolean(readable).writeVarLong(term + 1).writeVarInt(primaryNumber + 1);
-    writer.writeBoolean(hasPrimaryContact).writeLong(receivedPosition);
+    writer.writeLong(receivedPosition);
     writer.writeLong(closedPosition).writeLong(resolvedPosition).writeVarLong(recoveryEpoch);
   }
 
@@ -39,7 +36,6 @@ public record ReplicaReport(
         reader.readBoolean(),
         reader.readVarLong() - 1,
         reader.readVarInt() - 1,
-        reader.readBoolean(),
         reader.readLong(),
         reader.readLong(),
         reader.readLong(),

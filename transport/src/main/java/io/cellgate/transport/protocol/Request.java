@@ -88,16 +88,20 @@ public sealed interface Request extends Message {
   }
 
   /**
-   * Returns this request if {@code topology} has every shard and replica that it names. A logged
+   * Returns this request if every shard and replica that it names fits {@code topology}. A logged
    * PREPARE with another participant would stop each later primary of its shard.
    *
-   * @throws IndexOutOfBoundsException if it has not
+   * @throws IndexOutOfBoundsException if one does not
    */
   default Request checkIndexes(Topology topology) {
-    participants().forEach(shard -> Objects.checkIndex(shard, topology.getShardCount()));
+    int shardCount = topology.getShardCount();
+    participants().forEach(shard -> Objects.checkIndex(shard, shardCount));
+    if (this instanceof GetChanges request) {
+      request.cursors().forEach(cursor -> Objects.checkIndex(cursor.shard(), shardCount));
+    }
     if (this instanceof InDoubt inDoubt
-        && topology.getReplicas(inDoubt.shard()).stream()
-            .noneMatch(replica -> replica.id().equals(inDoubt.nodeId()))) {
+        && !topology.isReplicaId(
+            Objects.checkIndex(inDoubt.shard(), shardCount), inDoubt.nodeId())) {
       throw new IndexOutOfBoundsException(
           "shard " + inDoubt.shard() + " has no replica " + inDoubt.nodeId());
     }
@@ -110,8 +114,8 @@ public sealed interface Request extends Message {
         switch (this) {
           case Commit _, ExecuteAndPrepare _ -> participants().contains(receiver.shard());
           case OfferSnapshot offer ->
-              topology.getReplicas(receiver.shard()).stream()
-                  .anyMatch(peer -> !peer.equals(receiver) && peer.id().equals(offer.sourceId()));
+              !offer.sourceId().equals(receiver.id())
+                  && topology.isReplicaId(receiver.shard(), offer.sourceId());
           default -> true;
         };
     if (!isValid) {

@@ -193,6 +193,23 @@ class NettyNetworkTest {
   }
 
   @Test
+  void addedNodeSeparatesNoPeersUntilTheyBindItsIdToDifferentHosts() throws Exception {
+    peers.put("copy", new Peer("copy", "a", "127.0.0.1", 0, true, 0));
+    Map<String, Peer> otherPeers = new ConcurrentHashMap<>(peers);
+    NettyNetwork client =
+        new NettyNetwork(loop, new Credentials(1, "copy", otherPeers, SECRET, null, links));
+    peers.put("added", new Peer("added", "a", "127.0.0.7", 0, true, 0));
+    openConnection(client, "node");
+    assertThat(clientEvents.take()).isEqualTo("node");
+
+    otherPeers.put("added", new Peer("added", "a", "127.0.0.8", 0, true, 0));
+    loop.execute(client::closeOutdatedConnections);
+
+    assertThat(clientEvents.take()).isEqualTo(CLOSED);
+    assertRefused(client, "disagree on a replaced node");
+  }
+
+  @Test
   void malformedHandshakeClosesOnlyItsConnection() throws Exception {
     for (byte[] bytes : List.of("GET / HTTP/1.1\r\n".getBytes(UTF_8), new byte[] {0, 0, 0, 1, 7})) {
       try (Socket socket =
