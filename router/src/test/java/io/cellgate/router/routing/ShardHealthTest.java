@@ -53,7 +53,7 @@ class ShardHealthTest {
 
   @Test
   void replicasThatMissedAForcedRecoveryAreNotUsed() {
-    ShardHealth health = new ShardHealth(REPLICAS, "b", 0);
+    ShardHealth health = new ShardHealth(new Topology(1, 1, REPLICAS, List.of()), 0, "b", 0);
     health.record(0, new ReplicaReport(true, 1 << 20, 0, 1, 1, 1, 1), true, 0);
     assertThat(health.computeRoute(0).primaryIndex()).isZero();
 
@@ -67,7 +67,7 @@ class ShardHealthTest {
 
   @Test
   void candidateThatIsCutOffDoesNotHideThePrimary() {
-    ShardHealth health = new ShardHealth(REPLICAS, "a", 0);
+    ShardHealth health = new ShardHealth(new Topology(1, 1, REPLICAS, List.of()), 0, "a", 0);
     recordReport(health, 0, 1000, 1000, 1000, 1000);
     health.record(4, new ReplicaReport(true, 2, -1, 1, 1, 1, 0), true, 0);
 

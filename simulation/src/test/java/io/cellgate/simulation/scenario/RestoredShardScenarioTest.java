@@ -141,9 +141,7 @@ final class RestoredShardScenarioTest extends Scenario {
   }
 
   private Reply.Changes fetchChanges(HostedReplica replica, long knownPosition) {
-    ReadOptions options =
-        new ReadOptions(replica.findStatus().closedPosition(), ReadOptions.UNCHECKED, 0);
-    return (Reply.Changes) callDirectly(replica, new Request.GetChanges(options, knownPosition));
+    return fetchChanges(replica, replica.findStatus().closedPosition(), knownPosition);
   }
 
   private List<Reply> readAllReplicas(long position, long maxStalenessNanos) {

@@ -45,7 +45,7 @@ public final class ScriptedSql implements RowSink {
         new DdlExecutor(gateway.cluster(), gateway.process(), new CatalogCache());
     DdlStatement statement = (DdlStatement) Parser.parse(sql).statement();
     return this.<Long>startOperation(
-        callback -> executor.execute(statement, "app", "root", callback));
+        callback -> executor.execute(statement, "app", "root", Callback.of(result -> callback.onSuccess(result.position()), callback::onFailure)));
   }
 
   public void beginTransaction(IsolationLevel level) {
