@@ -34,8 +34,8 @@ final class MediaErrorTest {
   void openEngine() {
     Path stateDirectory = directory.resolve(EIO_MESSAGE);
     engineDirectory = NodeEngines.getDirectory(stateDirectory, SPEC);
-    engines = new NodeEngines(stateDirectory, 1, List.of(SPEC), 8 << 20);
-    assertThat(engines.openAll()).isEmpty();
+    engines = new NodeEngines(stateDirectory, 1, 1, 8 << 20, new SlowDiskFault());
+    assertThat(engines.openAll(List.of(SPEC))).isEmpty();
   }
 
   @Test

@@ -24,7 +24,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
@@ -195,7 +194,7 @@ class StoredInstancesTest {
             return new Link();
           });
       int port = network.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
-      peers.put(id, new Peer(id, "a", "127.0.0.1", port, Set.of(0), 0));
+      peers.put(id, new Peer(id, "a", "127.0.0.1", port, true, 0));
     }
 
     void dialUntilAccepted(String peerId) {
