@@ -44,8 +44,8 @@ final class SingleShardOutcomes {
     commits.set(row, ID_NONCE, id.nonce());
     if (outputs.isEmpty() || !Arrays.equals(outputs.getLast().output(), output)) {
       outputs.addLast(new OutputRun(position, output));
-      outputBytes += output.length;
     }
+    outputBytes += output.length;
   }
 
   @Nullable Outcome find(TransactionId id) {
@@ -68,6 +68,7 @@ final class SingleShardOutcomes {
     }
   }
 
+  /** Returns an upper bound, in which a shared output counts for each of its commits. */
   long getMemoryBytes() {
     return (long) commits.getSize() * OVERHEAD_BYTES + outputBytes;
   }
@@ -87,9 +88,8 @@ final class SingleShardOutcomes {
         && (outputs.isEmpty()
             || outputs.getFirst().firstPosition() > commits.get(0, COMMIT_POSITION))) {
       outputs.addFirst(first);
-    } else {
-      outputBytes -= first.output().length;
     }
+    outputBytes -= first.output().length;
   }
 
   private byte[] getOutput(long position) {
