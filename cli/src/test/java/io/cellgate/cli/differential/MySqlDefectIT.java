@@ -7,15 +7,17 @@ import io.cellgate.cli.harness.ProtocolClient;
 import io.cellgate.cli.harness.TestCluster;
 import java.util.List;
 import org.assertj.core.api.SoftAssertions;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The forms that the generated comparison leaves out, because MySQL contradicts itself in them. For
- * each, cellgate must give what MySQL gives for an equivalent statement.
+ * The forms in which MySQL contradicts itself, or has a result that depends on its plan. For each,
+ * cellgate must give what MySQL gives for an equivalent statement.
  */
 class MySqlDefectIT {
-  @Test
-  void cellgateGivesTheResultOfTheEquivalentStatement() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql-defects.txt", "mysql-plans.txt"})
+  void cellgateGivesTheResultOfTheEquivalentStatement(String scriptName) throws Exception {
     TestCluster cluster = TestCluster.getShared();
     String database = cluster.createDatabase();
     try (ProtocolClient mysql = new ProtocolClient(MySqlServer.getShared().getPort(), "");
@@ -24,7 +26,7 @@ class MySqlDefectIT {
       List<ProtocolClient> clients = List.of(mysql, cellgate);
       clients.forEach(client -> client.requireSuccess("USE " + database));
       SoftAssertions assertions = new SoftAssertions();
-      for (String[] statements : ValuesIT.readScript("mysql-defects.txt", " <==> ")) {
+      for (String[] statements : ValuesIT.readScript(scriptName, " <==> ")) {
         String statement = statements[0];
         if (statements.length == 1) {
           clients.forEach(client -> client.requireSuccess(statement));

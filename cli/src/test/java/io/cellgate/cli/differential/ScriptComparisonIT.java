@@ -20,7 +20,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ScriptComparisonIT {
   @ParameterizedTest
   @ValueSource(
-      strings = {"definitions", "queries", "global_indexes", "views", "functions", "joined_writes"})
+      strings = {
+        "definitions",
+        "queries",
+        "global_indexes",
+        "views",
+        "functions",
+        "joined_writes",
+        "nested_values"
+      })
   void scriptAgreesWithMySql(String name) throws IOException {
     MySqlServer server = MySqlServer.getShared();
     TestCluster cluster = TestCluster.getShared();

@@ -15,6 +15,7 @@ import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -102,12 +103,16 @@ public final class Accumulator {
       combined = null;
       distinctValues.values().forEach(value -> combineValue(value, 1));
     }
-    return switch (aggregate.function()) {
-      case COUNT -> count;
-      case MIN, MAX -> combined;
-      case GROUP_CONCAT, JSON_ARRAYAGG, JSON_OBJECTAGG -> requireNonNull(valueList).getResult();
-      case SUM, AVG -> combined == null ? null : getSumOrAverage((BigDecimal) combined);
-    };
+    Object result =
+        switch (aggregate.function()) {
+          case COUNT -> count;
+          case MIN, MAX -> combined;
+          case GROUP_CONCAT, JSON_ARRAYAGG, JSON_OBJECTAGG -> requireNonNull(valueList).getResult();
+          case SUM, AVG -> combined == null ? null : getSumOrAverage((BigDecimal) combined);
+        };
+    return aggregate.roundsResult() && result instanceof BigDecimal decimal
+        ? decimal.setScale(aggregate.getType().scale(), RoundingMode.HALF_UP)
+        : result;
   }
 
   /** Returns an estimate of the heap that this holds, for query memory limits. */

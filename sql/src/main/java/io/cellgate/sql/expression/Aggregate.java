@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ordersByIndex whether MIN and MAX order an ENUM as an index does, not as strings
  * @param concatenation null except for GROUP_CONCAT and the JSON aggregates
+ * @param roundsResult whether a DECIMAL result loses the digits beyond its scale
  */
 public record Aggregate(
     AggregateFunction function,
     boolean distinct,
     BoundExpression argument,
     boolean ordersByIndex,
-    @Nullable Concatenation concatenation) {
+    @Nullable Concatenation concatenation,
+    boolean roundsResult) {
   /** MySQL gives a sum this many more digits than its argument. */
   private static final int SUM_DIGIT_INCREMENT = 22;
 
@@ -35,7 +37,7 @@ public record Aggregate(
   private static final SqlType COUNT_TYPE = IntegerDigits.createType(20);
 
   Aggregate(AggregateFunction function, boolean distinct, BoundExpression argument) {
-    this(function, distinct, argument, false, null);
+    this(function, distinct, argument, false, null, false);
   }
 
   /** Binds {@code node}, whose argument is in the scope of {@code argumentBinder}. */
@@ -56,7 +58,11 @@ public record Aggregate(
   }
 
   public Aggregate withIndexOrder() {
-    return new Aggregate(function, distinct, argument, true, concatenation);
+    return new Aggregate(function, distinct, argument, true, concatenation, roundsResult);
+  }
+
+  public Aggregate withRoundedResult() {
+    return new Aggregate(function, distinct, argument, ordersByIndex, concatenation, true);
   }
 
   /** Returns this aggregate of values without the digits that a quotient has beyond its scale. */
@@ -67,7 +73,8 @@ public record Aggregate(
             distinct,
             Call.of(Operator.ROUND_TO_SCALE, argument.type(), argument),
             ordersByIndex,
-            concatenation)
+            concatenation,
+            roundsResult)
         : this;
   }
 
@@ -123,7 +130,8 @@ public record Aggregate(
         distinct,
         mapping.apply(argument),
         ordersByIndex,
-        concatenation == null ? null : concatenation.mapExpressions(mapping));
+        concatenation == null ? null : concatenation.mapExpressions(mapping),
+        roundsResult);
   }
 
   /** Returns whether {@link Accumulator#remove} can undo a row. */
@@ -144,6 +152,7 @@ public record Aggregate(
     if (concatenation != null) {
       concatenation.writeTo(writer);
     }
+    writer.writeBoolean(roundsResult);
   }
 
   public static Aggregate readFrom(ByteReader reader) {
@@ -152,6 +161,7 @@ public record Aggregate(
         reader.readBoolean(),
         BoundExpression.readFrom(reader),
         reader.readBoolean(),
-        reader.readBoolean() ? Concatenation.readFrom(reader) : null);
+        reader.readBoolean() ? Concatenation.readFrom(reader) : null,
+        reader.readBoolean());
   }
 }

@@ -60,7 +60,8 @@ public final class ListAggregates {
             Concatenation.createSortKey(order, descending),
             node.distinct() ? Concatenation.createDistinctKey(distinctValues) : NO_KEY,
             isText ? node.separator() : ", ",
-            isText ? maxLength.get() : Constant.of(Long.MAX_VALUE)));
+            isText ? maxLength.get() : Constant.of(Long.MAX_VALUE)),
+        false);
   }
 
   private static Expression resolvePosition(Expression key, List<Expression> arguments) {

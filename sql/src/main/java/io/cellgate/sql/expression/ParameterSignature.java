@@ -281,8 +281,7 @@ public final class ParameterSignature {
   private BoundExpression bindValue(int index, Object value, boolean usesDerivedTypes) {
     SqlType derived = slots.get(index).type();
     Mode mode = modes.get(index);
-    boolean hasTime = value instanceof LocalDateTime || value instanceof Duration;
-    if (mode == Mode.ACTUAL && !(hasTime && !usesDerivedTypes && isAssignedToString(index))) {
+    if (mode == Mode.ACTUAL) {
       return new ParameterSlot(index, SqlType.ofValue(toValue(value)));
     }
     if (mode == Mode.NEGATED && value instanceof BigInteger unsigned) {

@@ -13,17 +13,46 @@ import java.util.stream.Stream;
 final class AggregateRules {
   private AggregateRules() {}
 
-  /**
-   * The arguments whose quotients MySQL's temporary table rounds, unless an index orders the
-   * groups.
-   */
-  enum Rounding {
+  /** The arguments whose quotients a temporary table rounds. */
+  private enum RoundedArguments {
     NONE,
     NON_CONSTANT,
     ALL
   }
 
-  /** {@code isSorted} is whether an index returns the rows in the order of their groups. */
+  /**
+   * Where MySQL's temporary tables round the quotients of one query's aggregates.
+   *
+   * @param arguments applies unless an index orders the groups, and else {@code sortedArguments}
+   * @param sortsGroups whether the groups are stored for a later sort or DISTINCT
+   */
+  record Rounding(
+      RoundedArguments arguments,
+      RoundedArguments sortedArguments,
+      boolean sortsGroups,
+      boolean hasWindows) {
+    static final Rounding NONE =
+        new Rounding(RoundedArguments.NONE, RoundedArguments.NONE, false, false);
+
+    /** {@code isSorted} is whether an index returns the rows in the order of their groups. */
+    List<Aggregate> adjustAggregates(List<Aggregate> aggregates, boolean isSorted) {
+      RoundedArguments rounded = isSorted ? sortedArguments : arguments;
+      // A table that computes the groups is sorted itself, and holds the sum and count of an
+      // average.
+      boolean roundsResults = hasWindows || (sortsGroups && rounded != RoundedArguments.ALL);
+      return aggregates.stream()
+          .map(aggregate ->
+              switch (rounded) {
+                case NONE -> aggregate;
+                case NON_CONSTANT ->
+                    aggregate.argument().isConstant() ? aggregate : aggregate.withRoundedArgument();
+                case ALL -> aggregate.withRoundedArgument();
+              })
+          .map(aggregate -> roundsResults ? aggregate.withRoundedResult() : aggregate)
+          .toList();
+    }
+  }
+
   static List<Aggregate> adjustAggregates(ShardQuery query, FromClause from, boolean isSorted) {
     if (query.groupKeys().isEmpty()) {
       return query.aggregates().stream()
@@ -31,7 +60,7 @@ final class AggregateRules {
               isReadFromIndex(aggregate, from) ? aggregate.withIndexOrder() : aggregate)
           .toList();
     }
-    return isSorted ? query.aggregates() : roundArguments(query.aggregates(), query.rounding());
+    return query.rounding().adjustAggregates(query.aggregates(), isSorted);
   }
 
   /**
@@ -39,29 +68,34 @@ final class AggregateRules {
    * sorts the first table if it can, and else a temporary one that omits constants.
    */
   static Rounding findRounding(QueryBlock block) {
-    if (block.groupKeys.isEmpty() || SingleRowJoin.hasOnlyConstantTables(block.group)) {
+    boolean hasWindows = !block.windows.isEmpty();
+    boolean hasSingleGroup = block.hasSingleGroup();
+    if (block.groupKeys.isEmpty()
+        || (hasSingleGroup && (hasWindows || SingleRowJoin.hasOnlyConstantTables(block.group)))) {
       return Rounding.NONE;
     }
     boolean sortsRows =
         block.rollup != null
             || block.aggregates.stream()
                 .anyMatch(aggregate -> aggregate.distinct() || aggregate.concatenation() != null);
-    if (!sortsRows) {
-      return Rounding.ALL;
-    }
-    return needsJoinedRows(block.groupKeys, block.group) ? Rounding.NON_CONSTANT : Rounding.NONE;
-  }
-
-  static List<Aggregate> roundArguments(List<Aggregate> aggregates, Rounding rounding) {
-    return aggregates.stream()
-        .map(aggregate ->
-            switch (rounding) {
-              case NONE -> aggregate;
-              case NON_CONSTANT ->
-                  aggregate.argument().isConstant() ? aggregate : aggregate.withRoundedArgument();
-              case ALL -> aggregate.withRoundedArgument();
-            })
-        .toList();
+    RoundedArguments arguments =
+        !sortsRows
+            ? RoundedArguments.ALL
+            : hasWindows
+                    || (block.rollup != null && block.group.getTables().size() > 1)
+                    || needsJoinedRows(block.groupKeys, block.group)
+                ? RoundedArguments.NON_CONSTANT
+                : RoundedArguments.NONE;
+    boolean sortsGroups =
+        block.distinct
+            || (block.rollup == null
+                ? !block.groupKeys.containsAll(block.getSortExpressions())
+                : !block.sortKeys.isEmpty());
+    return new Rounding(
+        arguments,
+        hasWindows ? arguments : RoundedArguments.NONE,
+        sortsGroups && !hasSingleGroup,
+        hasWindows);
   }
 
   /**

@@ -215,7 +215,7 @@ final class BlockPlanner {
         new Aggregation(
             TreePlanner.toKeys(keys),
             Arrays.stream(rows.findLiveSlots(keptSlots)).boxed().toList(),
-            AggregateRules.roundArguments(block.aggregates, AggregateRules.findRounding(block)),
+            AggregateRules.findRounding(block).adjustAggregates(block.aggregates, false),
             0,
             false,
             false);

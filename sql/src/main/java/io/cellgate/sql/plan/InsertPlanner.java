@@ -142,7 +142,8 @@ final class InsertPlanner {
     boolean readsTarget =
         block.group.getTables().stream().anyMatch(source -> source.getDefinition().id() == targetId)
             || slots.getSubqueryTables().stream().anyMatch(source -> source.tableId() == targetId);
-    return (!block.windows.isEmpty() || (!block.isGrouped() && (block.distinct || readsTarget)))
+    return (!block.windows.isEmpty()
+            || (!block.isGrouped() && (!block.isStreamed() || readsTarget)))
         && !SingleRowJoin.hasOnlyConstantTables(block.group);
   }
 

@@ -15,6 +15,7 @@ import io.cellgate.sql.type.TypeKind;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,20 +67,23 @@ final class QueryBlock implements BoundQuery {
               "ORDER BY contains an aggregate function and applies to the result of a non-aggregated query");
     }
     aggregateSlots = aggregateBinder.getSlots();
-    windows = selectList.getWindows();
     RollupBinder rollupBinder = new RollupBinder(hasRollup ? groupKeys : List.of(), slots);
-    rollup = rollupBinder.createRollup(aggregateBinder.getGroupingCalls(), !windows.isEmpty());
-    WindowRounding rounding = createWindowRounding();
-    outputs =
-        selectList.getOutputs().stream()
-            .map(rollupBinder::replaceKeys)
-            .map(rounding::roundOperands)
+    rollup =
+        rollupBinder.createRollup(
+            aggregateBinder.getGroupingCalls(), !selectList.getWindows().isEmpty());
+    boolean storesWindows = !selectList.getWindows().isEmpty() && !hasSingleGroup();
+    windows =
+        selectList.getWindows().stream()
+            .map(window -> storesWindows ? window.withRoundedArgument() : window)
             .toList();
+    UnaryOperator<BoundExpression> roundOperands =
+        storesWindows ? createWindowRounding()::roundOperands : UnaryOperator.identity();
+    outputs =
+        selectList.getOutputs().stream().map(rollupBinder::replaceKeys).map(roundOperands).toList();
     having = boundHaving == null ? null : rollupBinder.replaceKeys(boundHaving);
     sortKeys =
         boundKeys.stream()
-            .map(key ->
-                key.mapExpression(rollupBinder::replaceKeys).mapExpression(rounding::roundOperands))
+            .map(key -> key.mapExpression(rollupBinder::replaceKeys).mapExpression(roundOperands))
             .toList();
     columns = selectList.describeColumns(isGrouped() && (groupKeys.isEmpty() || hasRollup));
     // Tables of information_schema declare no keys, from which other columns could follow.
@@ -112,9 +116,9 @@ final class QueryBlock implements BoundQuery {
   }
 
   private WindowRounding createWindowRounding() {
-    BitSet resultSlots = windows.isEmpty() ? new BitSet() : SlotSets.of(aggregateSlots);
-    windows.forEach(window -> resultSlots.set(window.slot()));
-    return new WindowRounding(resultSlots);
+    return new WindowRounding(
+        SlotSets.of(windows.stream().mapToInt(WindowBinder.BoundWindow::slot).toArray()),
+        SlotSets.of(aggregateSlots));
   }
 
   /** MySQL does not evaluate a constant grouping key, which therefore cannot fail. */
@@ -137,6 +141,25 @@ final class QueryBlock implements BoundQuery {
 
   boolean isGrouped() {
     return !groupKeys.isEmpty() || !aggregates.isEmpty();
+  }
+
+  /** Returns whether MySQL knows that there is at most one group, which it then does not store. */
+  boolean hasSingleGroup() {
+    return isGrouped()
+        && rollup == null
+        && (groupKeys.isEmpty() || SingleRowJoin.areFixed(groupKeys, group));
+  }
+
+  /** Returns whether MySQL needs no temporary table for the outputs. */
+  boolean isStreamed() {
+    BitSet sortSlots = slots.findSlots(getSortExpressions());
+    return groupKeys.isEmpty()
+        && !distinct
+        && windows.isEmpty()
+        && group.getTables().stream()
+                .filter(table -> sortSlots.intersects(table.getSlots()))
+                .count()
+            <= 1;
   }
 
   /** Returns whether this only filters and projects a join, as a merged view does. */

@@ -48,18 +48,10 @@ final class SelectPlanner {
   }
 
   Plan createTreePlan() {
-    boolean isStreamed =
-        block.groupKeys.isEmpty()
-            && !block.distinct
-            && block.windows.isEmpty()
-            && block.group.getTables().stream()
-                    .filter(table ->
-                        slots.findSlots(block.getSortExpressions()).intersects(table.getSlots()))
-                    .count()
-                <= 1;
+
     Operation.Tree tree =
         createTree(
-            isStreamed
+            block.isStreamed()
                 ? block.outputs().stream().map(Binder::toResultText).toList()
                 : block.outputs());
     Plan.Access access =

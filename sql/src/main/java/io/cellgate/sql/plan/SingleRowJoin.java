@@ -17,17 +17,25 @@ final class SingleRowJoin {
   /** The columns of the tables that have a constant unique key. */
   private final BitSet constantSlots = new BitSet();
 
-  private SingleRowJoin() {}
+  /** The tables without a constant unique key. */
+  private final List<JoinGroup.JoinedTable> remaining;
 
-  static boolean hasOnlyConstantTables(JoinGroup group) {
-    SingleRowJoin join = new SingleRowJoin();
+  private SingleRowJoin(JoinGroup group) {
     List<BoundExpression> equalities = selectEqualities(group.filters);
-    List<JoinGroup.JoinedTable> remaining = new ArrayList<>(group.getJoinedTables());
+    remaining = new ArrayList<>(group.getJoinedTables());
     boolean hasChanged = true;
     while (hasChanged) {
-      hasChanged = join.addFixedSlots(equalities) || remaining.removeIf(join::addIfConstant);
+      hasChanged = addFixedSlots(equalities) || remaining.removeIf(this::addIfConstant);
     }
-    return remaining.isEmpty();
+  }
+
+  static boolean hasOnlyConstantTables(JoinGroup group) {
+    return new SingleRowJoin(group).remaining.isEmpty();
+  }
+
+  /** Returns whether the equalities of {@code group} give each of {@code values} one value. */
+  static boolean areFixed(List<BoundExpression> values, JoinGroup group) {
+    return values.stream().allMatch(new SingleRowJoin(group)::isConstant);
   }
 
   private boolean isConstant(BoundExpression expression) {

@@ -40,6 +40,23 @@ final class WindowBinder {
 
   record BoundWindow(
       List<SortKey> partitionKeys, List<SortKey> orderKeys, WindowFunction function, int slot) {
+    BoundWindow withRoundedArgument() {
+      Aggregate aggregate = function.aggregate();
+      return aggregate == null
+          ? this
+          : new BoundWindow(
+              partitionKeys,
+              orderKeys,
+              new WindowFunction(
+                  function.kind(),
+                  function.type(),
+                  function.arguments(),
+                  aggregate.withRoundedArgument(),
+                  function.start(),
+                  function.end()),
+              slot);
+    }
+
     List<SortKey> getSortKeys() {
       return Stream.concat(partitionKeys.stream(), orderKeys.stream()).toList();
     }
@@ -247,12 +264,7 @@ final class WindowBinder {
             "DISTINCT and GROUP_CONCAT in window functions, as MySQL does not");
       }
       return new WindowFunction(
-          WindowFunction.Kind.AGGREGATE,
-          aggregate.getType(),
-          List.of(),
-          aggregate.withRoundedArgument(),
-          start,
-          end);
+          WindowFunction.Kind.AGGREGATE, aggregate.getType(), List.of(), aggregate, start, end);
     }
     WindowFunction.Kind kind =
         Arrays.stream(WindowFunction.Kind.values())

@@ -2,18 +2,17 @@ package io.cellgate.sql.plan;
 
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
+import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.expression.UnionTypes;
 import java.util.BitSet;
 import java.util.stream.Stream;
 
 /**
- * In a query with window functions, MySQL passes the results of those and of aggregates, and each
- * operand beside them, through a temporary table. That rounds quotients to their scale.
- *
- * @param resultSlots those of the window functions and aggregates
+ * MySQL passes the result of a window function, and each operand beside it, through a temporary
+ * table, which rounds quotients to their scale. {@link AggregateRules} decides that for aggregates.
  */
-record WindowRounding(BitSet resultSlots) {
+record WindowRounding(BitSet windowSlots, BitSet aggregateSlots) {
   BoundExpression roundOperands(BoundExpression expression) {
     return expression instanceof Call && readsResult(expression)
         ? roundOperand(expression)
@@ -21,7 +20,8 @@ record WindowRounding(BitSet resultSlots) {
   }
 
   private BoundExpression roundOperand(BoundExpression operand) {
-    if (operand.isConstant()) {
+    if (operand.isConstant()
+        || (operand instanceof ColumnSlot slot && aggregateSlots.get(slot.slot()))) {
       return operand;
     }
     // An implicit conversion is no expression of its own in MySQL.
@@ -36,7 +36,7 @@ record WindowRounding(BitSet resultSlots) {
   }
 
   private boolean readsResult(BoundExpression expression) {
-    return !resultSlots.isEmpty()
-        && Expressions.findColumnSlots(Stream.of(expression)).anyMatch(resultSlots::get);
+    return Expressions.findColumnSlots(Stream.of(expression))
+        .anyMatch(slot -> windowSlots.get(slot) || aggregateSlots.get(slot));
   }
 }
