@@ -15,7 +15,8 @@ final class ForeignEngineTest {
     SimulatedReplica replica = shard.getReplica(4);
     replica.kill();
     EntryId own = replica.storedState.last();
-    replica.storedState = new State(new EntryId(own.term(), own.index(), own.position() + 1), 0, null);
+    replica.storedState =
+        new State(new EntryId(own.term(), own.index(), own.position() + 1), 0, null);
 
     assertThatThrownBy(replica::start)
         .isInstanceOf(IllegalStateException.class)

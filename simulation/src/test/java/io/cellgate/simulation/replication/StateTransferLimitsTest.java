@@ -12,6 +12,7 @@ import io.cellgate.replication.EntryId;
 import io.cellgate.replication.ReplicationEnvironment;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.SnapshotStore;
+import io.cellgate.replication.health.BulkPacer;
 import io.cellgate.replication.peer.SnapshotSender;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.transport.Connection;
@@ -29,6 +30,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class StateTransferLimitsTest {
   private static final byte[] LARGE_CHUNK = new byte[4 << 20];
 
+  /** Long enough for two large chunks at the initial rate of a {@link BulkPacer}. */
+  private static final long SEND_MILLIS = 40_000;
+
   private final SimulatedShard shard = SimulatedShard.create();
   private final SharedLink link = new SharedLink();
 
@@ -38,10 +42,10 @@ final class StateTransferLimitsTest {
     acknowledgeAll();
     link.drain();
     link.drain();
-    assertThat(link.chunkCount).isOne();
+    assertThat(link.chunkBytes).isEqualTo(LARGE_CHUNK.length);
 
     acknowledgeAll();
-    assertThat(link.chunkCount).isEqualTo(2);
+    assertThat(link.chunkBytes).isEqualTo(2 * LARGE_CHUNK.length);
   }
 
   @Test
@@ -51,7 +55,7 @@ final class StateTransferLimitsTest {
     }
     acknowledgeAll();
     for (int expectedCount = 1; expectedCount <= 8; expectedCount++) {
-      assertThat(link.chunkCount).isEqualTo(expectedCount);
+      assertThat(link.chunkBytes).isEqualTo(expectedCount * LARGE_CHUNK.length);
       link.drain();
     }
   }
@@ -91,19 +95,26 @@ final class StateTransferLimitsTest {
     SimulatedProcess process = requireNonNull(shard.getReplica(0).machine.getProcess());
     var environment =
         new ReplicationEnvironment(
-            shard.topology,
             shard.topology.getReplicas().getFirst(),
+            shard.topology.getReplicas(),
             process,
             link,
             null,
             null,
             new Counters());
-    var _ = new SnapshotSender(environment, new LargeSource(process), "b-0", 1, Long.MAX_VALUE);
+    var _ =
+        new SnapshotSender(
+            environment,
+            new LargeSource(process),
+            "b-0",
+            1,
+            Long.MAX_VALUE,
+            new BulkPacer(process.nanoTime()));
   }
 
   private void acknowledgeAll() {
     link.handlers.forEach(handler -> handler.onMessage(new ByteReader(new byte[] {1})));
-    shard.runFor(500);
+    shard.runFor(SEND_MILLIS);
   }
 
   private record LargeSource(SimulatedProcess process) implements SnapshotStore.Source {
@@ -124,12 +135,12 @@ final class StateTransferLimitsTest {
   /** One connection for all channels, which a large chunk fills until it is drained. */
   private final class SharedLink implements Network, Connection {
     final List<Connection.Handler> handlers = new ArrayList<>();
-    int chunkCount;
+    int chunkBytes;
     private boolean full;
 
     void drain() {
       full = false;
-      shard.runFor(500);
+      shard.runFor(SEND_MILLIS);
     }
 
     @Override
@@ -150,9 +161,9 @@ final class StateTransferLimitsTest {
     public void send(Message message) {
       ByteWriter writer = new ByteWriter();
       message.writeTo(writer);
-      if (writer.getSize() >= LARGE_CHUNK.length) {
-        chunkCount++;
-        full = true;
+      if (writer.getSize() >= BulkPacer.MAX_MESSAGE_BYTES) {
+        chunkBytes += BulkPacer.MAX_MESSAGE_BYTES;
+        full |= chunkBytes % LARGE_CHUNK.length == 0;
       }
     }
 
