@@ -7,41 +7,15 @@ import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
-<<<<<<< HEAD
-import java.util.Arrays;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-||||||| 8202c94b
-import java.util.Arrays;
-import org.junit.jupiter.api.Test;
-=======
-import org.junit.jupiter.api.Test;
->>>>>>> patch
 
 /** A router forgets what a forced recovery discards. */
 class DiscardedWriteIT {
-<<<<<<< HEAD
-  private static final String SURVIVOR = "shard-0-c-0";
-  private static final String[] LOST_REPLICAS = {
-    "shard-0-a-0", "shard-0-a-1", "shard-0-b-0", "shard-0-b-1"
-  };
-
   /** Site a reads from rebuilt replicas. Site c reads from the survivor, which starts verified. */
   @ParameterizedTest
   @ValueSource(strings = {"a", "c"})
   void cachedPointReadDoesNotOutliveAForcedRecovery(String site) throws Exception {
-||||||| 8202c94b
-  private static final String SURVIVOR = "shard-0-c-0";
-  private static final String[] LOST_REPLICAS = {
-    "shard-0-a-0", "shard-0-a-1", "shard-0-b-0", "shard-0-b-1"
-  };
-
-  @Test
-  void cachedPointReadDoesNotOutliveAForcedRecovery() throws Exception {
-=======
-  @Test
-  void cachedPointReadDoesNotOutliveAForcedRecovery() throws Exception {
->>>>>>> patch
     try (TestCluster cluster = TestCluster.start(1);
         Connection connection = cluster.connect(site, cluster.createDatabase())) {
       Queries.execute(connection, "CREATE TABLE items (id INT PRIMARY KEY, state VARCHAR(10))");

@@ -41,7 +41,7 @@ final class NodeProgram {
       if (!conflict.isLossAccepted()) {
         throw conflict;
       }
-      stopCorrupted(spec, conflict);
+      stopAndRebuild(spec);
     });
   }
 
@@ -111,10 +111,14 @@ final class NodeProgram {
             cluster.getDurabilityCheck().recordFragmented(spec.shard(), position, command));
   }
 
-  private void stopCorrupted(ReplicaSpec spec, RuntimeException error) {
+  private void stopCorrupted(ReplicaSpec spec, EngineCorruptedException error) {
     if (host.isRebuiltAsAWhole()) {
       throw error;
     }
+    stopAndRebuild(spec);
+  }
+
+  private void stopAndRebuild(ReplicaSpec spec) {
     HostedReplica replica = host.getReplica(spec);
     replica.recordDataLoss();
     long delayNanos = process.getRandom().nextLong(SECONDS.toNanos(1));

@@ -15,9 +15,6 @@ final class RouterPauseScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F94: a primary drops a transaction without locks when its connection times out",
-      withExceptions = AssertionError.class)
   void readerContinuesAfterAPauseBeyondTheLivenessTimeout() {
     assertThat(readAfterPause(3000)).isEqualTo("0");
   }
