@@ -143,9 +143,7 @@ public final class ShardLinks {
   /** Returns false if reports are only late, as after a pause of this router. */
   public boolean hasLostPrimary() {
     ShardRoute route = getRoute();
-    return route.primaryIndex() < 0
-        && (monitor.isStalled(shard)
-            || !route.isReadable());
+    return route.primaryIndex() < 0 && (monitor.isStalled(shard) || !route.isReadable());
   }
 
   Rank getRank(int replicaIndex, long position) {

@@ -160,7 +160,8 @@ final class SnapshotLease implements SnapshotRead.Holders {
           if (reply instanceof Reply.Reached && !released) {
             onRetained.run();
           } else if (isRetryable
-              && client.getMonitor().getClock().getPosition() - target.position() < MAX_RETRY_AGE_NANOS) {
+              && client.getMonitor().getClock().getPosition() - target.position()
+                  < MAX_RETRY_AGE_NANOS) {
             client
                 .getLoop()
                 .schedule(

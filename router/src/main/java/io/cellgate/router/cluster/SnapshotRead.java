@@ -108,7 +108,9 @@ final class SnapshotRead {
             request,
             reply -> {
               boolean isTemporary =
-                  reply instanceof Reply.Unavailable || hasError(reply, ClusterError.OVERLOADED) || hasError(reply, ClusterError.NOT_FRESH);
+                  reply instanceof Reply.Unavailable
+                      || hasError(reply, ClusterError.OVERLOADED)
+                      || hasError(reply, ClusterError.NOT_FRESH);
               if (isTemporary || hasError(reply, ClusterError.SNAPSHOT_UNAVAILABLE)) {
                 hasUnreachableHolder |= isTemporary;
                 holders.demoteHolder(shard, holder);

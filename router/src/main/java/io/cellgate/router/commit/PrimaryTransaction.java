@@ -125,7 +125,9 @@ public final class PrimaryTransaction implements Transaction {
                     && participants.containsKey(requests.getFirst().shard())));
     if (singleShard) {
       startBatch(
-          requests, mayStatementWrite || hasWrites() ? Ending.COMMIT : Ending.RELEASE, CommitWait.delaySuccess(client, this, callback));
+          requests,
+          mayStatementWrite || hasWrites() ? Ending.COMMIT : Ending.RELEASE,
+          CommitWait.delaySuccess(client, this, callback));
       return;
     }
     execute(

@@ -116,11 +116,6 @@ final class SnapshotState {
   StatementOptions getOptions(boolean locksRanges) {
     boolean repeatsSnapshot = !locksRows && snapshotBatch < statementBatch;
     return new StatementOptions(
-        isolation,
-        statementBatch,
-        snapshotBatch,
-        isStrongCut,
-        repeatsSnapshot,
-        locksRanges);
+        isolation, statementBatch, snapshotBatch, isStrongCut, repeatsSnapshot, locksRanges);
   }
 }

@@ -10,7 +10,6 @@ import io.cellgate.core.topology.RouterSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.router.routing.ShardRoute.Rank;
 import io.cellgate.transport.Network;
-import io.cellgate.transport.protocol.ReplicaReport;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

@@ -99,7 +99,8 @@ final class SiteTracker {
       reports.add(decodeMessage(batch, reader -> NumberedReport.readFrom(reader, shardCount)));
     }
     clock.observe(position);
-    reports.forEach(entry -> listener.onReport(entry.shard(), entry.replicaNumber(), entry.report()));
+    reports.forEach(
+        entry -> listener.onReport(entry.shard(), entry.replicaNumber(), entry.report()));
   }
 
   void publish() {

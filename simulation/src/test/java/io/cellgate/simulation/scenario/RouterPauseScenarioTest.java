@@ -5,7 +5,6 @@ import static io.cellgate.simulation.workload.CounterProgram.Action.SUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transaction that has only read, while its router is paused. */
 final class RouterPauseScenarioTest extends Scenario {

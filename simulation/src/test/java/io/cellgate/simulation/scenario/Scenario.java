@@ -1,12 +1,12 @@
 package io.cellgate.simulation.scenario;
 
-import io.cellgate.core.shard.Cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.Cluster;
 import io.cellgate.node.NodeLimits;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.simulation.Simulation;
@@ -224,14 +224,17 @@ abstract class Scenario {
             options, ListProgram.createFullScan(replica.getShard(), Integer.MAX_VALUE)));
   }
 
-  /** Returns the changes above {@code knownPosition} of a replica that has closed {@code position}. */
+  /**
+   * Returns the changes above {@code knownPosition} of a replica that has closed {@code position}.
+   */
   Reply.Changes fetchChanges(HostedReplica replica, long position, long knownPosition) {
     Request request =
         new Request.GetChanges(
             position,
             Cluster.MAX_STALENESS_NANOS,
             List.of(new Request.GetChanges.Cursor(replica.getShard(), knownPosition)));
-    Reply.Changes changes = ((Reply.ChangeBatch) callDirectly(replica, request)).shards().getFirst();
+    Reply.Changes changes =
+        ((Reply.ChangeBatch) callDirectly(replica, request)).shards().getFirst();
     assertThat(changes.isAvailable()).isTrue();
     return changes;
   }

@@ -106,7 +106,8 @@ final class HistoryInvariantTest {
     commit(0, 10, X);
     isolation = IsolationLevel.READ_COMMITTED;
     SessionRecord reader = start(Mode.ROLLBACK, 1, 0, 10);
-    reader.observations.add(new Observation(X, new int[0], Operation.Kind.SCAN_FOR_UPDATE, 0, reader.getStartTime()));
+    reader.observations.add(
+        new Observation(X, new int[0], Operation.Kind.SCAN_FOR_UPDATE, 0, reader.getStartTime()));
     assertViolates("PrimaryReadRecency");
   }
 

@@ -44,8 +44,12 @@ public final class ScriptedSql implements RowSink {
     DdlExecutor executor =
         new DdlExecutor(gateway.cluster(), gateway.process(), new CatalogCache());
     DdlStatement statement = (DdlStatement) Parser.parse(sql).statement();
-    return this.<Long>startOperation(
-        callback -> executor.execute(statement, "app", "root", Callback.of(result -> callback.onSuccess(result.position()), callback::onFailure)));
+    return this.<Long>startOperation(callback ->
+        executor.execute(
+            statement,
+            "app",
+            "root",
+            Callback.of(result -> callback.onSuccess(result.position()), callback::onFailure)));
   }
 
   public void beginTransaction(IsolationLevel level) {
