@@ -67,10 +67,13 @@ public final class StatisticsScan {
     byte[] nextStart = null;
     try (Cursor cursor =
         view.scan(continuation == null ? range : new KeyRange(continuation, range.end()), false)) {
+      cursor.stopAtTombstones();
       for (PageBudget budget = new PageBudget(PageLimits.ON_REPLICAS);
           nextStart == null && cursor.advance(); ) {
         if (budget.isExhausted()) {
           nextStart = cursor.getKey();
+        } else if (cursor.isTombstone()) {
+          budget.chargeKeys(Cursor.TOMBSTONE_COST);
         } else {
           byte[] rowBytes = cursor.getValue();
           budget.chargeKeys(2);

@@ -121,9 +121,7 @@ final class InsertExecution extends WriteExecution {
   StatementResult finishStatement() {
     InsertResult.Failure failure = outcome.getFailure();
     warnings.sortByRowNumber(failure == null ? Long.MAX_VALUE : failure.rowNumber());
-    if (ids != null && failure == null && program.update() != null) {
-      ids.checkUpdatedIds(outcome);
-    }
+
     if (ids != null) {
       ids.releaseUnusedIds(outcome);
     }

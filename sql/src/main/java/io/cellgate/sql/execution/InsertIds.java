@@ -42,6 +42,9 @@ final class InsertIds {
    */
   private final boolean keepsLocks;
 
+  /** Whether the update of one row can store the value that a later row generates. */
+  private final boolean changesIds;
+
   private final SequentialIds sequentialIds;
 
   /** By row index. */
@@ -86,6 +89,10 @@ final class InsertIds {
 
     this.ids = ids;
     this.keepsLocks = keepsLocks;
+    changesIds =
+        program.update() != null
+            && program.update().canChangeAny(List.of(column))
+            && rows.size() > 1;
   }
 
   /** Returns true once all rows have values. Otherwise it has started an operation. */
@@ -137,7 +144,7 @@ final class InsertIds {
     boolean precedesGeneratedIds =
         program.canSkipRows() && repetitionCount == 0 && generatedRows.nextSetBit(index + 1) >= 0;
     if (generatedRows.get(index)) {
-      return sharedIds.contains(getId(index))
+      return changesIds || sharedIds.contains(getId(index))
           ? IdSource.GENERATED_AND_SHARED
           : precedesGeneratedIds ? IdSource.GENERATED_BEFORE_OTHERS : IdSource.GENERATED;
     }
@@ -201,15 +208,6 @@ final class InsertIds {
     return repetitionCount > 0 && dependsOnIds();
   }
 
-  /** Refuses the attempt if an update has stored the value of an inserted row. */
-  void checkUpdatedIds(InsertOutcome outcome) {
-    for (int index : generatedRows.stream().toArray()) {
-      if (outcome.isInserted(index) && outcome.hasAssignedId(getId(index))) {
-        throw StatementIds.createRefusal(getId(index));
-      }
-    }
-  }
-
   /**
    * Gives back what MySQL would not have used: the values of rows that it would not have reached or
    * inserted. Of values that stay locked, it gives back only those near the column's maximum.
@@ -266,7 +264,7 @@ final class InsertIds {
               && (dependsOnIds
                   ? index <= outcome.getLastReachedIndex()
                   : outcome.getFailure() == null && outcome.isInserted(index));
-      if (dependsOnIds && (id == lastId || outcome.hasAssignedId(id))) {
+      if (dependsOnIds && id == lastId) {
         sharedIds.add(id);
       }
       setGeneratedId(index, id);

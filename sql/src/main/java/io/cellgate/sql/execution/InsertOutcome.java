@@ -49,11 +49,6 @@ final class InsertOutcome {
         && (conflict == null || conflict.action() == Action.REPLACED);
   }
 
-  /** Returns whether the statement has given {@code id} to a row other than by generating it. */
-  boolean hasAssignedId(long id) {
-    return assignedIds.contains(id);
-  }
-
   /** Returns whether the row ran before any failure, and was not inserted. */
   boolean isSkipped(int index) {
     return (failure == null || index < getLastReachedIndex()) && !isInserted(index);
@@ -70,7 +65,9 @@ final class InsertOutcome {
   /** Returns the new value that the row's update has stored, or 0. */
   long getAssignedId(int index) {
     Conflict conflict = conflictsByIndex.get(index);
-    return conflict != null && conflict.action() == Action.UPDATED && hasAssignedId(conflict.id())
+    return conflict != null
+            && conflict.action() == Action.UPDATED
+            && assignedIds.contains(conflict.id())
         ? conflict.id()
         : 0;
   }

@@ -13,6 +13,9 @@ import io.cellgate.core.shard.ValueChange;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.Keys;
+import io.cellgate.sql.schema.OrphanedEntries;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.schema.TextRows;
@@ -163,6 +166,7 @@ public record ExportProgram(
 
     /** Returns the key at which the page is full, or null at the end of {@code range}. */
     byte @Nullable [] scanRange(KeyRange range) {
+      IndexDefinition index = findIndexWithOrphans(range);
       try (Cursor cursor = view.scan(range, false)) {
         cursor.stopAtTombstones();
         while (cursor.advance()) {
@@ -171,7 +175,8 @@ public record ExportProgram(
               || hasProducedTooMuch.getAsBoolean()) {
             return cursor.getKey();
           }
-          if (cursor.isTombstone()) {
+          if (cursor.isTombstone()
+              || (index != null && OrphanedEntries.isOrphaned(table, index, cursor.getKey()))) {
             scannedBytes += BYTES_PER_TOMBSTONE;
           } else if (source == Source.CHANGES) {
             writeChange(ValueChange.decode(cursor.getValue()));
@@ -183,6 +188,17 @@ public record ExportProgram(
         }
         return null;
       }
+    }
+
+    /** Returns the index of {@code range} if it can have {@link OrphanedEntries}. */
+    private @Nullable IndexDefinition findIndexWithOrphans(KeyRange range) {
+      return table.indexes().stream()
+          .filter(index ->
+              KeyRange.ofPrefix(Keys.getIndexPrefix(table.id(), index.id()))
+                  .contains(range.start()))
+          .filter(index -> OrphanedEntries.canOccurIn(table, index))
+          .findFirst()
+          .orElse(null);
     }
 
     private StoredRow readRow(Cursor cursor) {

@@ -6,6 +6,8 @@ import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.CandidateIndex;
 import io.cellgate.sql.expression.ConstantFolding;
+import io.cellgate.sql.type.ValueBudget;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,8 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class FoldingProgram implements ShardProgram {
   private final Function<UnaryOperator<BoundExpression>, ShardProgram> mapExpressions;
-  private @Nullable Object[] foldedParameters = {};
-  private @Nullable ShardProgram folded;
+
+  /**
+   * Several threads can run one program. No budget counts the value, so the collector may drop it.
+   */
+  private volatile SoftReference<Folded> lastFolded = new SoftReference<>(null);
+
+  private record Folded(@Nullable Object[] parameters, ShardProgram program) {}
 
   private FoldingProgram(Function<UnaryOperator<BoundExpression>, ShardProgram> mapExpressions) {
     this.mapExpressions = mapExpressions;
@@ -47,10 +54,17 @@ final class FoldingProgram implements ShardProgram {
   public byte @Nullable [] execute(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     @Nullable Object[] parameters = ScanArguments.decode(arguments).parameters();
-    if (folded == null || !Arrays.deepEquals(parameters, foldedParameters)) {
-      folded = mapExpressions.apply(expression -> ConstantFolding.fold(expression, parameters));
-      foldedParameters = parameters;
+    Folded folded = lastFolded.get();
+    if (folded == null || !Arrays.deepEquals(parameters, folded.parameters)) {
+      // With the page's own budget, folding a long list would end the page after one row.
+      folded =
+          new Folded(
+              parameters,
+              ValueBudget.callLimited(() ->
+                  mapExpressions.apply(
+                      expression -> ConstantFolding.fold(expression, parameters))));
+      lastFolded = new SoftReference<>(folded);
     }
-    return folded.execute(view, arguments, continuation, output);
+    return folded.program.execute(view, arguments, continuation, output);
   }
 }

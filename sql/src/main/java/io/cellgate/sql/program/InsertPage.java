@@ -84,7 +84,7 @@ final class InsertPage {
         duplicate = writer.findDuplicate(row, changesDuplicate)) {
       StoredRow existingRow = readRow(duplicate.rowBytes());
       isIdNew &= readId(existingRow) != readId(row);
-      if (isGenerated && !isIdNew) {
+      if (isGenerated && !isIdNew && newRow.idSource() != IdSource.GENERATED_AND_SHARED) {
         throw StatementIds.createRefusal(readId(row));
       }
       if (program.update() != null) {
@@ -151,6 +151,7 @@ final class InsertPage {
     conflicts.add(new InsertResult.Conflict(newRow.number(), action, 0, readId(finalRow)));
     hasUnusedId |=
         newRow.idSource() == IdSource.GENERATED_BEFORE_OTHERS
+            || newRow.idSource() == IdSource.GENERATED_AND_SHARED
             || newRow.idSource() == IdSource.CLAIMED_BEFORE_GENERATED;
   }
 

@@ -115,8 +115,12 @@ class IdCounterTest {
         "INSERT INTO u (buyer) VALUES (1), (3), (4) ON DUPLICATE KEY UPDATE id = " + newId);
   }
 
-  @Test
-  void failedUpdateMovesTheNextIdPastWhatItAssigned() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedUpdateMovesTheNextIdPastWhatItAssigned(boolean hasGlobalIndex) {
+    if (hasGlobalIndex) {
+      database.run("CREATE UNIQUE INDEX i ON t (v)");
+    }
     database.run("INSERT INTO t (buyer) VALUES (1), (1)");
     assertThatThrownBy(() -> database.run("UPDATE t SET id = 50"))
         .hasMessageContaining("Duplicate entry");
@@ -125,22 +129,12 @@ class IdCounterTest {
     assertThat(database.run("SELECT id FROM t ORDER BY id")).containsExactly("1", "2", "51");
   }
 
-  @Test
-  void failedUpdateOfGloballyIndexedRowsMovesTheNextId() {
-    database.run("CREATE UNIQUE INDEX i ON t (v)");
-    failedUpdateMovesTheNextIdPastWhatItAssigned();
-    database.assertStorageIsConsistent();
-  }
-
-  @Test
-  void restartedPrimaryRefusesIdsOfGloballyIndexedRows() {
-    database.run("CREATE UNIQUE INDEX i ON t (v)");
-    idsThatARestartedPrimaryRefusedAreNotReused();
-    database.assertStorageIsConsistent();
-  }
-
-  @Test
-  void idsThatARestartedPrimaryRefusedAreNotReused() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idsThatARestartedPrimaryRefusedAreNotReused(boolean hasGlobalIndex) {
+    if (hasGlobalIndex) {
+      database.run("CREATE UNIQUE INDEX i ON t (v)");
+    }
     assertRefusedIdsAreNotReused(
         table -> database.cluster.restartPrimary(Math.floorMod(table.id() + 1, SHARD_COUNT)));
   }

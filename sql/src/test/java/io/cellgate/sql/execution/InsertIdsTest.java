@@ -94,6 +94,27 @@ class InsertIdsTest {
     assertThat(allocateId(database.getAllocator())).isEqualTo(expectedId);
   }
 
+  /** The expected rows, as id:buyer, are those of MySQL 8.4.2. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "(NULL, 4), (5, 4), (NULL, 2); VALUES(id); 1:1 2:2 3:3 5:4",
+        "(NULL, 5), (5, 3), (NULL, 5), (3, 7), (NULL, 3), (11, 2); VALUES(id); 1:1 3:7 4:5 6:3 11:2",
+        "(NULL, 5), (NULL, 5), (4, 3), (11, 2), (2, 6), (NULL, 8); VALUES(id); 1:1 2:6 4:3 5:5 6:8 11:2",
+        "(NULL, 2), (9, 6), (2, 1), (NULL, 8), (NULL, 7); id + 10; 3:3 9:6 10:8 12:2 21:1",
+        "(8, 2), (10, 2), (3, 4), (3, 7), (12, 8), (NULL, 6); id + 10; 1:1 3:7 12:8 13:3 22:2 23:6"
+      })
+  void generatedIdsDecideWhichRowsAreDuplicates(String rows, String newId, String expectedRows) {
+    recreateTableWithTenantKey();
+
+    database.run(
+        "INSERT INTO t (id, buyer) VALUES " + rows + " ON DUPLICATE KEY UPDATE id = " + newId);
+
+    assertThat(database.run("SELECT CONCAT(id, ':', buyer) FROM t ORDER BY id"))
+        .containsExactly(expectedRows.split(" "));
+  }
+
   @Test
   void ignoredIdNearColumnMaximumIsNotClaimed() {
     database.run("INSERT IGNORE INTO t VALUES (2147483000, 1)", database.beginTransaction());

@@ -2,12 +2,23 @@ package io.cellgate.sql.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.CutOptions;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.sql.program.ExportProgram;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.schema.TextRows;
 import io.cellgate.sql.type.Row;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,7 +57,28 @@ class OrphanedEntryTest {
     String select = "SELECT id, state FROM t FORCE INDEX (i) WHERE k = -1";
     assertThat(database.run(select)).containsExactly("3 | NULL", "-1 | new", "127 | void");
     assertThat(database.run("SELECT COUNT(*) FROM t WHERE k = -1")).containsExactly("3");
+    assertThat(exportIdsByIndex(database, table)).containsExactly(3L, -1L, 127L);
     assertThat(database.run("DELETE FROM t WHERE k = -1")).containsExactly("affected 3, matched 3");
     assertThat(database.run(select)).isEmpty();
+  }
+
+  private static List<Object> exportIdsByIndex(TestDatabase database, TableDefinition table) {
+    KeyRange range =
+        KeyRange.ofPrefix(Keys.getIndexPrefix(table.id(), table.indexes().getLast().id()));
+    ShardRequest request =
+        new ExportProgram(table, List.of(0), null, ExportProgram.Source.PRIMARY_KEYS)
+            .createRequest(0, 1 << 20, List.of(range), null);
+    CompletableFuture<List<Page>> pages = new CompletableFuture<>();
+    database
+        .cluster
+        .openCut(new CutOptions(0, 0))
+        .execute(List.of(request), Callback.of(pages::complete, pages::completeExceptionally));
+    database.loop.runUntil(pages::isDone);
+    ByteReader rows = ExportProgram.Output.decode(pages.join().getFirst().output()).rows();
+    List<Object> ids = new ArrayList<>();
+    while (rows.getRemaining() > 0) {
+      ids.add(TextRows.readValue(rows, table.getColumnType(0)));
+    }
+    return ids;
   }
 }
