@@ -73,7 +73,6 @@ public final class Replica {
   private final ChangeService changeService;
   private final SnapshotReads snapshotReads;
   private final EngineWriter engineWriter;
-  private final CommitNotifier commitNotifier;
   private final DecodingPermit decodingPermit;
   private final NodeReporter reporter;
   private final RequestMemory requestMemory;
@@ -148,7 +147,6 @@ public final class Replica {
     changeService.addReplica(spec.shard(), reads);
     this.snapshotReads = new SnapshotReads(context, retainedSnapshots, reads, engine, network);
     this.engineWriter = new EngineWriter(context, engine, transfer, applyQueue, retainedSnapshots);
-    this.commitNotifier = new CommitNotifier(context);
     this.decodingPermit = new DecodingPermit(scope, this::scheduleApply);
     this.reporter = node.reporter();
     this.primaryQueue = node.primaryQueue();
@@ -364,7 +362,6 @@ public final class Replica {
         .expireSingleShardBelow(entry.position() - context.limits().outcomeRetentionNanos());
     state.getOutcomes().limitSingleShardMemory(outcomeMemory);
     engineWriter.recordApplied(entry);
-    commitNotifier.onApplied(state.getDecoder().pollLastCommand());
     if (primary != null) {
       primary.onApplied();
     } else if (index >= firstIndexOfTerm) {
@@ -505,8 +502,7 @@ public final class Replica {
         case Request.RetainHistory retain -> engineWriter.retainHistory(retain.snapshot());
         case Request.Committed committed ->
             state.recordCommit(committed.commitId(), committed.commitPosition());
-        case Request.SubscribeToCommits request -> commitNotifier.subscribe(connection, request);
-        case Request.InDoubt _, Request.CommitApplied _ ->
+        case Request.InDoubt _ ->
             call.fail(ClusterError.INTERNAL, "The request is for a router, not for a node");
         case Request.ForPrimary request ->
             primaryQueue.submit(loop.guardTask(() -> handleAsPrimary(call, request)));
@@ -523,7 +519,6 @@ public final class Replica {
 
     @Override
     public void onClose() {
-      commitNotifier.unsubscribe(connection);
       // Behind the connection's queued requests, whose transactions it must end too.
       primaryQueue.submit(
           loop.guardTask(() -> {

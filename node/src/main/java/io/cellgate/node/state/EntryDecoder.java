@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * the commands that it has encoded itself. See journal/large-transactions.md.
  */
 public final class EntryDecoder {
-  /** Runs {@code work} on another thread, and then {@code callback} on the event loop. */
+  /** Runs {@code work} on another thread, and then {@code onDecoded} on the event loop. */
   @FunctionalInterface
   public interface BackgroundExecutor {
-    void execute(Supplier<Decoded> work, Consumer<Decoded> callback);
+    void execute(Supplier<Decoded> work, Consumer<Decoded> onDecoded);
   }
 
   /**
@@ -39,7 +39,6 @@ public final class EntryDecoder {
   private final BackgroundExecutor executor;
   private final Deque<AppendedCommand> appendedCommands = new ArrayDeque<>(0);
   private Fragments fragments = new Fragments();
-  private @Nullable Command lastCommand;
   private long decodingBytes;
 
   public EntryDecoder(long maxInlineBytes, BackgroundExecutor executor) {
@@ -50,13 +49,6 @@ public final class EntryDecoder {
   /** Notes that this replica has appended {@code command}, whose last entry is {@code entry}. */
   public void recordAppend(EntryId entry, Command command) {
     appendedCommands.addLast(new AppendedCommand(entry, command));
-  }
-
-  /** Returns the command that was decoded last, and null until there is another. */
-  public @Nullable Command pollLastCommand() {
-    Command command = lastCommand;
-    lastCommand = null;
-    return command;
   }
 
   /** Frees the commands of {@link #recordAppend}, which no budget counts after their term. */
@@ -83,7 +75,6 @@ public final class EntryDecoder {
    * otherwise runs {@code onDecoded}, now or later.
    */
   boolean decodeEntry(LogEntry entry, Consumer<Decoded> onDecoded) {
-    Consumer<Decoded> callback = onDecoded.andThen(decoded -> lastCommand = decoded.command());
     Command knownCommand = removeAppendedCommand(entry);
     List<byte[]> payloads = fragments.add(entry.payload());
     if (payloads == null) {
@@ -91,16 +82,16 @@ public final class EntryDecoder {
     }
     long byteCount = (long) payloads.size() * payloads.getFirst().length;
     if (entry.payload().length == 0 || ShardConfiguration.isEntry(entry.payload())) {
-      callback.accept(EMPTY);
+      onDecoded.accept(EMPTY);
     } else if (knownCommand != null && !(knownCommand instanceof Command.Prepare)) {
-      callback.accept(new Decoded(knownCommand, null));
+      onDecoded.accept(new Decoded(knownCommand, null));
     } else if (byteCount <= maxInlineBytes) {
-      callback.accept(decodePayloads(entry.position(), payloads, knownCommand));
+      onDecoded.accept(decodePayloads(entry.position(), payloads, knownCommand));
     } else {
       decodingBytes += byteCount;
       executor.execute(
           () -> decodePayloads(entry.position(), payloads, knownCommand),
-          callback.andThen(_ -> decodingBytes -= byteCount));
+          onDecoded.andThen(_ -> decodingBytes -= byteCount));
     }
     return true;
   }

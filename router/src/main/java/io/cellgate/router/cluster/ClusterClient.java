@@ -14,7 +14,6 @@ import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.router.cache.ReadCache;
 import io.cellgate.router.cache.ResultStore;
-import io.cellgate.router.commit.CommitSubscriptions;
 import io.cellgate.router.commit.DirectCommits;
 import io.cellgate.router.commit.OpenTransactions;
 import io.cellgate.router.commit.OutcomeLookup;
@@ -75,7 +74,6 @@ public final class ClusterClient implements Cluster {
   private final RetryBudget retryBudget = new RetryBudget();
   private final SlowCallDetector slowCalls;
   private final DirectCommits directCommits;
-  private final CommitSubscriptions commitSubscriptions;
   private final ReadCache readCache;
   private final StrongCuts strongCuts;
   private final ProgressWaiters progressWaiters;
@@ -96,7 +94,6 @@ public final class ClusterClient implements Cluster {
             .toList();
     this.readCache = new ReadCache(this, results);
     this.transactions = new OpenTransactions(this);
-    this.commitSubscriptions = new CommitSubscriptions(this);
     this.directCommits = new DirectCommits(this, loop.nanoTime());
     this.slowCalls = new SlowCallDetector(loop);
     this.strongCuts = new StrongCuts(this);
@@ -227,10 +224,7 @@ public final class ClusterClient implements Cluster {
   }
 
   public TransactionId createId() {
-    return TransactionId.create(
-        monitor.getClock().getPosition(),
-        commitSubscriptions.getClientId(),
-        loop.getRandom().nextInt());
+    return new TransactionId(monitor.getClock().getPosition(), loop.getRandom().nextLong());
   }
 
   public OpenTransactions getOpenTransactions() {
@@ -296,10 +290,6 @@ public final class ClusterClient implements Cluster {
     return loop;
   }
 
-  public CommitSubscriptions getCommitSubscriptions() {
-    return commitSubscriptions;
-  }
-
   public DirectCommits getDirectCommits() {
     return directCommits;
   }
@@ -335,8 +325,6 @@ public final class ClusterClient implements Cluster {
   private void onNotification(Request request) {
     if (request instanceof Request.DeadlockProbe probe) {
       transactions.onProbe(probe);
-    } else if (request instanceof Request.CommitApplied applied) {
-      commitSubscriptions.onNotification(applied);
     } else if (request instanceof Request.InDoubt inDoubt) {
       MalformedMessageException.decodeMessage(
           inDoubt, message -> message.checkIndexes(monitor.getTopology()));

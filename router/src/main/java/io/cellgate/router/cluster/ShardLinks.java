@@ -150,31 +150,6 @@ public final class ShardLinks {
     return getRoute().getRank(replicaIndex, position);
   }
 
-  /**
-   * Returns a local follower that learns of commits before this router hears from the primary, or
-   * -1. It prefers {@code currentIndex}, which can be -1.
-   */
-  public int chooseCommitObserver(int currentIndex) {
-    int primaryIndex = getRoute().primaryIndex();
-    if (primaryIndex < 0 || isLocal(primaryIndex)) {
-      return -1;
-    }
-    long now = loop.nanoTime();
-    if (currentIndex >= 0
-        && isCurrent(currentIndex, Long.MAX_VALUE)
-        && getLatency(currentIndex).isHealthy(now)) {
-      return currentIndex;
-    }
-    int slowMask = 0;
-    int remoteMask = 0;
-    for (int index = 0; index < specs.size(); index++) {
-      slowMask |= getLatency(index).isHealthy(now) ? 0 : 1 << index;
-      remoteMask |= isLocal(index) ? 0 : 1 << index;
-    }
-    int healthyIndex = findBestRanked(Long.MAX_VALUE, remoteMask | slowMask);
-    return healthyIndex >= 0 ? healthyIndex : findBestRanked(Long.MAX_VALUE, remoteMask);
-  }
-
   NodeLatency getLatency(int replicaIndex) {
     return getMember(replicaIndex).latency();
   }

@@ -60,7 +60,6 @@ final class CommitDriver {
   }
 
   void commit(TransactionId owner, List<Participant> participants, List<Guard> guards) {
-    subscribeToRecords();
     for (Participant participant : participants) {
       callShard(
           participant.shard,
@@ -73,7 +72,6 @@ final class CommitDriver {
   /** Has each shard's primary run its requests and prepare. Both maps have a key for each shard. */
   void executeAndPrepare(
       long snapshot, Map<Integer, List<ShardRequest>> requests, Map<Integer, NodeLink> primaries) {
-    subscribeToRecords();
     requests.forEach((shard, works) ->
         callShard(
             shard,
@@ -115,11 +113,6 @@ final class CommitDriver {
         });
   }
 
-  private void subscribeToRecords() {
-    shards.forEach(
-        shard -> client.getCommitSubscriptions().addListener(commitId, shard, this::recordVote));
-  }
-
   private void recordVote(int shard, Outcome outcome) {
     votes.record(shard, outcome);
     keyHashesByShard.put(shard, outcome.keyHashes());
@@ -136,7 +129,6 @@ final class CommitDriver {
     }
     callback = null;
     timer.cancel();
-    client.getCommitSubscriptions().removeListener(commitId);
     switch (decision.state()) {
       case COMMITTED -> {
         scheduleResolve(decision.position());

@@ -52,7 +52,6 @@ final class PrimaryCall {
   private @Nullable Long deadlineNanoTime;
   private boolean isDeadlineExtended;
   private long backoffNanos = MIN_BACKOFF_NANOS;
-  private boolean isAnsweredByFollower;
 
   PrimaryCall(
       ClusterClient client,
@@ -94,28 +93,10 @@ final class PrimaryCall {
       return;
     }
     long sendNanoTime = client.getLoop().nanoTime();
-    if (commitId != null) {
-      client
-          .getCommitSubscriptions()
-          .addListener(commitId, participant.shard, (_, outcome) -> onCommitApplied(outcome));
-    }
     link.call(request, reply -> onReply(reply, commitId, sendNanoTime));
   }
 
-  private void onCommitApplied(Outcome outcome) {
-    if (!isAnsweredByFollower) {
-      isAnsweredByFollower = true;
-      callback.accept(outcome);
-    }
-  }
-
   private void onReply(Reply reply, @Nullable TransactionId commitId, long sendNanoTime) {
-    if (commitId != null) {
-      client.getCommitSubscriptions().removeListener(commitId);
-    }
-    if (isAnsweredByFollower) {
-      return;
-    }
     if (!(reply instanceof Reply.Unavailable(boolean mayHaveEffect))) {
       callback.accept(reply);
       return;

@@ -21,7 +21,6 @@ public final class Workload {
   private final long meanIntervalNanos;
   private final boolean raisesWhenClosed;
   private final boolean usesCommitWait;
-  private final boolean usesFollowerAcknowledgements;
   private Cancellable nextSession = Cancellable.NONE;
   private long lastToken;
   private long highestToken;
@@ -42,7 +41,6 @@ public final class Workload {
     int writePolicy = random.nextInt(8);
     this.raisesWhenClosed = writePolicy == 0;
     this.usesCommitWait = writePolicy == 1;
-    this.usesFollowerAcknowledgements = random.nextBoolean();
     this.meanIntervalNanos = SECONDS.toNanos(1) / sessionsPerSecond;
   }
 
@@ -73,7 +71,6 @@ public final class Workload {
     if (usesCommitWait) {
       gateway.cluster().getMonitor().getRecentWrites().enableCommitWait();
     }
-    gateway.cluster().getCommitSubscriptions().setEnabled(usesFollowerAcknowledgements);
     long token =
         switch (random.nextInt(4)) {
           case 0 -> lastToken;

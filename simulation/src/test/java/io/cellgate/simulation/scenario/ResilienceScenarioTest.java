@@ -75,30 +75,6 @@ class ResilienceScenarioTest extends Scenario {
   @ParameterizedTest
   @CsvSource({"a, false", "b, false", "a, true", "b, true"})
   void noReadWaitsThroughASiteLossAndWritesResume(String lostSite, boolean isKilled) {
-    // The first write of X after the loss is 200 ms later, so it waits in place of these reads.
-    assertThat(readOwnWritesThroughSiteLoss(lostSite, isKilled))
-        .allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
-  }
-
-  /** A follower acknowledges a round trip earlier, which the other shard needs to close the cut. */
-  @ParameterizedTest
-  @CsvSource({"a, false", "b, false", "a, true", "b, true"})
-  void followerAcknowledgementsDelayReadsByAtMostARoundTrip(String lostSite, boolean isKilled) {
-    getRouter("c").findGateway().cluster().getCommitSubscriptions().setEnabled(true);
-    List<SessionRecord> reads = readOwnWritesThroughSiteLoss(lostSite, isKilled);
-
-    assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 45);
-    // Long before and after the failover, only reads that follow a write of X take longer.
-    for (List<SessionRecord> steadyReads : List.of(reads.subList(0, 40), reads.subList(120, 240))) {
-      assertThat(steadyReads)
-          .allMatch(read -> getDurationMillis(read) <= 20)
-          .filteredOn(read -> getDurationMillis(read) > 10)
-          .hasSizeLessThanOrEqualTo(steadyReads.size() / 4);
-    }
-  }
-
-  /** Returns the reads of written rows, and checks the writes and the other reads. */
-  private List<SessionRecord> readOwnWritesThroughSiteLoss(String lostSite, boolean isKilled) {
     List<SessionRecord> writes = new ArrayList<>();
     List<SessionRecord> otherReads = new ArrayList<>();
     String otherSite = lostSite.equals("a") ? "b" : "a";
@@ -118,9 +94,10 @@ class ResilienceScenarioTest extends Scenario {
             });
 
     assertThat(otherReads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
+    // The first write of X after the loss is 200 ms later, so it waits in place of these reads.
+    assertThat(reads).allMatch(read -> read.isSuccessful() && getDurationMillis(read) <= 10);
     // Below the timeout of a connection to the silent primary.
     assertThat(writes).allMatch(write -> write.isSuccessful() && getDurationMillis(write) < 1800);
-    return reads;
   }
 
   @Test

@@ -49,7 +49,6 @@ public final class NodeLink implements Connection.Handler {
   private @Nullable Connection connection;
   private long reconnectNanoTime;
   private long lastRequestId;
-  private int closeCount;
 
   public NodeLink(
       String nodeId,
@@ -95,11 +94,6 @@ public final class NodeLink implements Connection.Handler {
     return connection == null || connection.isWritable();
   }
 
-  /** Returns how many connections have ended, and with them their state on the node. */
-  public int getCloseCount() {
-    return closeCount;
-  }
-
   public int getPendingCount() {
     return callbacks.size();
   }
@@ -137,7 +131,6 @@ public final class NodeLink implements Connection.Handler {
   @Override
   public void onClose() {
     connection = null;
-    closeCount++;
     reconnectNanoTime = loop.nanoTime() + RECONNECT_DELAY_NANOS;
     Collection<Consumer<Reply>> unanswered = callbacks.values();
     callbacks = new LinkedHashMap<>();

@@ -46,12 +46,6 @@ public sealed interface Request extends Message {
           new GetOutcome(ReadOptions.readFrom(reader), TransactionId.readFrom(reader));
       case GetLastPosition.TAG -> new GetLastPosition();
       case InDoubt.TAG -> InDoubt.readFields(reader);
-      case SubscribeToCommits.TAG -> new SubscribeToCommits(reader.readInt(), reader.readBoolean());
-      case CommitApplied.TAG ->
-          new CommitApplied(
-              TransactionId.readFrom(reader),
-              reader.readVarInt(),
-              (Reply.Outcome) Reply.readFrom(reader));
       case Committed.TAG -> new Committed(TransactionId.readFrom(reader), reader.readLong());
       case Execute.TAG -> Execute.readFields(reader);
       case Commit.TAG ->
@@ -419,31 +413,6 @@ public sealed interface Request extends Message {
           reader.readVarInt(),
           reader.readLong(),
           reader.readLong());
-    }
-  }
-
-  /**
-   * Starts or ends {@link CommitApplied} messages on this connection, for the commits whose ids
-   * have {@code clientId}. Not answered.
-   */
-  record SubscribeToCommits(int clientId, boolean isEnabled) implements Request {
-    static final int TAG = 16;
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeInt(clientId).writeBoolean(isEnabled);
-    }
-  }
-
-  /** Tells a router that a follower has applied a commit or a PREPARE. Not answered. */
-  record CommitApplied(TransactionId commitId, int shard, Reply.Outcome outcome)
-      implements Request {
-    static final int TAG = 17;
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      commitId.writeTo(writer.writeByte(TAG));
-      outcome.writeTo(writer.writeVarInt(shard));
     }
   }
 

@@ -9,16 +9,6 @@ import io.cellgate.core.codec.ByteWriter;
  * @param position the router's clock when it chose the id; every log entry for the id is above it
  */
 public record TransactionId(long position, long nonce) implements Comparable<TransactionId> {
-  /** Returns an id that names the router's event loop {@code clientId} in its nonce. */
-  public static TransactionId create(long position, int clientId, int randomBits) {
-    return new TransactionId(
-        position, (long) clientId << Integer.SIZE | Integer.toUnsignedLong(randomBits));
-  }
-
-  public int getClientId() {
-    return (int) (nonce >>> Integer.SIZE);
-  }
-
   @Override
   public int compareTo(TransactionId other) {
     int order = Long.compare(position, other.position);

@@ -1,68 +1,19 @@
 package io.cellgate.simulation.scenario;
 
-import static io.cellgate.simulation.scenario.ScriptedTransaction.COMMITTED;
-import static io.cellgate.simulation.workload.CounterProgram.Action.INCREMENT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
-import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Commits that a router learns of from a follower in its site. A round trip takes 40 ms. */
-final class FollowerAcknowledgementScenarioTest extends Scenario {
-  private static final int ONE_ROUND_TRIP_MILLIS = 52;
-
-  @BeforeEach
-  void enableFollowerAcknowledgements() {
-    cluster
-        .getGateways()
-        .forEach(gateway -> gateway.cluster().getCommitSubscriptions().setEnabled(true));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"a", "b", "c"})
-  void singleShardWriteTakesOneRoundTrip(String site) {
-    for (int round = 0; round < 20; round++) {
-      SessionRecord write = run(site, planWrite(round % 2 == 0 ? X : Y));
-
-      assertThat(write.getError()).isNull();
-      assertThat(getDurationMillis(write)).isLessThanOrEqualTo(ONE_ROUND_TRIP_MILLIS);
-    }
-  }
-
-  @Test
-  void crossShardCommitTakesOneRoundTrip() {
-    ScriptedTransaction transaction =
-        new ScriptedTransaction(
-            simulation, getRouter("c").findGateway(), IsolationLevel.REPEATABLE_READ);
-    assertThat(transaction.run(INCREMENT, 0, 0, 1)).isEqualTo("0");
-    transaction.startCommit();
-    runForMillis(ONE_ROUND_TRIP_MILLIS);
-
-    assertThat(transaction.findResult()).isEqualTo(COMMITTED);
-  }
-
-  @Test
-  void subscriptionIsRenewedAfterTheFollowersRestart() {
-    run("c", planWrite(X));
-    getNode(0, 4).crash();
-    assertThat(run("c", planWrite(X)).getError()).isNull();
-    heal();
-    runForMillis(5000);
-
-    assertThat(getDurationMillis(run("c", planWrite(X))))
-        .isLessThanOrEqualTo(ONE_ROUND_TRIP_MILLIS);
-  }
-
+/** Reads beside entries that a replica does not know to be committed. A round trip takes 40 ms. */
+final class UncommittedEntryScenarioTest extends Scenario {
   /**
    * The reader's router has not heard of the write's position, and the primary not of its commit.
    */
@@ -80,7 +31,12 @@ final class FollowerAcknowledgementScenarioTest extends Scenario {
                 to.equals(primary) && !from.getSite().equals("a") && !isRouter(from)));
     Cancellable readerPartition = cluster.getNetwork().partition((_, to) -> to.equals(reader));
     getNode(0, 0).advanceClock(MILLISECONDS.toNanos(300));
-    assertThat(run("c", planWrite(X)).getError()).isNull();
+    SessionRecord write = start("c", planWrite(X));
+    runForMillis(50);
+    long token = getReplica(0, 4).findStatus().closedPosition();
+    assertThat(countSeenWrites(run("c", planRead(Mode.CUT, X).withToken(token))))
+        .containsExactly(2);
+    assertThat(write.isFinished()).isFalse();
     SessionRecord read = start("b", planRead(mode, X));
     runForMillis(1);
     readerPartition.cancel();
