@@ -11,6 +11,7 @@ recovery takes a vote back. One participant then heard "expired" and aborted, wh
 | Votes carry the recovery epoch | The holder of an old vote does not know that a newer epoch exists |
 | **Participants withdraw their votes before an abort (chosen)** | One more entry and round trip, only after an "expired" answer |
 
+The code calls a withdrawal a *seal*, and ends the change window at the seal instead of at its RESOLVE ([merge-node.md](merge-node.md)).
 A withdrawal is a fence after the PREPARE, so no stored format changed. A shard that has withdrawn ignores routers' decisions and
 answers to its earlier requests, and commits only if another shard reports a commit. The first shard to commit has therefore not withdrawn,
 and an abort needs all to have. The vote lifetime stays, because it avoids some partial commits; safety no longer depends on it.

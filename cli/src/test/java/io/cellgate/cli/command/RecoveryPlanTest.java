@@ -5,13 +5,18 @@ import static io.cellgate.replication.HistoryComparison.DIVERGES;
 import static io.cellgate.replication.HistoryComparison.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.replication.HistoryComparison;
 import io.cellgate.replication.ReplicationStatus;
+import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.ClusterStatus.Replica;
 import io.cellgate.server.admin.ClusterStatus.Role;
+import io.cellgate.server.config.PlacementMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +68,29 @@ class RecoveryPlanTest {
             createPlan(lagging, RECOVERED_TERM, true, Map.of("a-1", CONTAINS))
                 .findUnconfirmedReplicas())
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void incomingReplicaCompletesNoQuorumOfTheOldVoters(boolean isJoint) {
+    List<ReplicaSpec> specs =
+        IntStream.range(0, 6)
+            .mapToObj(index -> new ReplicaSpec("r" + index, "a", 0, "n" + index))
+            .toList();
+    PlacementMap.Shard configuration =
+        new PlacementMap.Shard(
+            0, 1, specs.subList(0, 5), new ShardConfiguration.Move(specs.get(5), "r0", isJoint));
+    List<Replica> running =
+        specs.subList(3, 6).stream()
+            .map(spec -> createReplica(spec.id(), 1, 1, true, Map.of()))
+            .toList();
+
+    RecoveryPlan plan =
+        RecoveryPlan.fromStatus(
+            configuration, new ClusterStatus("", List.of(), List.of(), running));
+
+    assertThat(plan.runningVoterCount()).isEqualTo(2);
+    assertThat(plan.running()).hasSize(isJoint ? 3 : 2);
   }
 
   private RecoveryPlan createPlan(

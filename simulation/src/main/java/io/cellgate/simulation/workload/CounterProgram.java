@@ -35,6 +35,7 @@ public final class CounterProgram implements ShardProgram {
     GET_FOR_SHARE,
     INCREMENT,
     SUM_SEMI_CONSISTENT,
+    SUM_SKIP_LOCKED,
 
     /** Counts the counters in a locking scan whose condition matches none of them. */
     SCAN_WITHOUT_MATCH,
@@ -95,6 +96,8 @@ public final class CounterProgram implements ShardProgram {
           case SUM_SEMI_CONSISTENT ->
               sumCounters(
                   view, new Locking(LockMode.EXCLUSIVE, Locking.WaitPolicy.WAIT_IF_MATCHING));
+          case SUM_SKIP_LOCKED ->
+              sumCounters(view, new Locking(LockMode.EXCLUSIVE, Locking.WaitPolicy.SKIP_LOCKED));
           case SCAN_WITHOUT_MATCH -> scanCounters(view).size();
           case SCAN_FIRST_PAGE -> scanCounters(view).stream().mapToInt(Integer::intValue).sum();
           case GET_WITHOUT_MATCH -> countCountersBelow(view, counter);

@@ -1,0 +1,29 @@
+package io.cellgate.simulation.scenario;
+
+import static io.cellgate.core.shard.IsolationLevel.READ_COMMITTED;
+import static io.cellgate.simulation.workload.CounterProgram.Action.INCREMENT;
+import static io.cellgate.simulation.workload.CounterProgram.Action.SUM_SKIP_LOCKED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.TransactionId;
+import org.junit.jupiter.api.Test;
+
+final class RowReservationScenarioTest extends Scenario {
+  private static final byte[] COUNTER_KEY = {100, 0, 0, 0, 0};
+
+  @Test
+  void skipLockedReturnsARowThatIsOnlyReserved() {
+    assertThat(beginTransaction().startAutocommit(INCREMENT, 0, 0).await()).isEqualTo("0");
+    Request reservation = new Request.ReserveRow(new TransactionId(1, 1), COUNTER_KEY);
+    assertThat(callDirectly(cluster.findPrimary(0), reservation))
+        .isInstanceOf(Reply.Reserved.class);
+
+    assertThat(beginTransaction().startAutocommit(SUM_SKIP_LOCKED, 0, 0).await()).isEqualTo("1");
+  }
+
+  private ScriptedTransaction beginTransaction() {
+    return new ScriptedTransaction(simulation, getRouter("a").findGateway(), READ_COMMITTED);
+  }
+}
