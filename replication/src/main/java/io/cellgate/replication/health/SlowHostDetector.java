@@ -23,7 +23,16 @@ final class SlowHostDetector {
   /** A slow node recovers only if it is fast for three quarters of the time. */
   private static final int RELAPSE_WEIGHT = 3;
 
+  /** {@link #peerPeakNanos} halves in about 4 s. */
+  private static final int PEAK_DECAY_DIVISOR = 32;
+
   private final long warmUpEnd;
+
+  /**
+   * The recent peak of the peers' delay. Under packet loss on all links, the delays of a few peers
+   * can be low together for seconds.
+   */
+  private long peerPeakNanos;
 
   /** The time above the threshold less the time below it, or while slow, the reverse. */
   private long evidenceNanos;
@@ -52,10 +61,12 @@ final class SlowHostDetector {
     }
     long[] peerDelays = reports.stream().mapToLong(HealthReport::delayNanos).sorted().toArray();
     long upperQuartileNanos = peerDelays[(peerDelays.length - 1) * 3 / 4];
+    peerPeakNanos =
+        Math.max(upperQuartileNanos, peerPeakNanos - peerPeakNanos / PEAK_DECAY_DIVISOR);
     boolean isEvidence =
         slow
             ? delayNanos < upperQuartileNanos * 3 / 2 + MARGIN_NANOS / 2
-            : delayNanos > upperQuartileNanos * 2 + MARGIN_NANOS;
+            : delayNanos > peerPeakNanos * 2 + MARGIN_NANOS;
     if (!slow && isEvidence && maxSampleNanos < delayNanos / 4) {
       // The average still shows a pause that has ended.
       return;

@@ -135,7 +135,7 @@ final class ReadRoutingScenarioTest extends Scenario {
   private void assertGetsAllReads(String site, HostedReplica replica) {
     RouterStatus status = getRouter(site).findGateway().cluster().getMonitor().getStatus();
     assertThat(status.nodesById().get(replica.getMachine().getId()).readShare()).isEqualTo(1);
-    assertThat(measureShare(site, replica, 500)).isGreaterThan(0.9);
+    assertThat(measureShare(site, replica, 5000)).isGreaterThan(0.9);
   }
 
   private double measureShare(String site, HostedReplica replica, int millis) {
