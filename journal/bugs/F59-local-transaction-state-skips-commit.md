@@ -1,8 +1,6 @@
 # F59: With useLocalTransactionState=true, Connector/J skips COMMIT and ROLLBACK
 
-Verdict: open. Test: `StoredResultTest.commitFailsAfterDisconnectInClosedStream`, `StoredResultTest.retryWritesOnceAfterErrorInSecondStatement`
-
-Known issue: with Connector/J's `useLocalTransactionState=true`, `commit()` and `rollback()` send nothing after a disconnect during a result, or an error in a later statement of a multi-statement command, so a write can be lost or applied twice. Leave that option off, which is the default.
+Verdict: breaks no promise. Test: `ClientDefectIT.localTransactionStateHidesDisconnectInClosedStream`, `ClientDefectIT.localTransactionStateSkipsRollbackAfterErrorInSecondStatement`
 
 Found by a model tester of clients. After a primary moved during a streamed `SELECT` whose statement was closed early, `commit()` returned and the order was not stored.
 After 1205 in a locking read of several pages, a retry loop debited twice, as it does with MySQL 8.4.
@@ -45,3 +43,6 @@ A result of 256 KiB or more uses a file, and can get 1114. One over about 16 KiB
 Two tests of `DiscardedRollbackTest` need an error after rows, and now connect with `connectionAttributes=none`.
 
 Two cases of `DiscardedRollbackTest` now connect without attributes, so that their error still follows rows. A second model read that: their assertions are unchanged.
+
+**Closed.** The tests run the first two remaining cases against cellgate and MySQL 8.4. With the option, both servers lose or repeat the write; without it, neither does.
+They replace two expected failures of `StoredResultTest`. The partial fix stays, and the advice is in `docs/clients.md`.

@@ -1,8 +1,6 @@
 # N11: `mysqldump --set-gtid-purged=ON` exits with 0 and has no table
 
-Verdict: open. Test: `DumpExitCodeIT.dumpWithGtidsFailsOrHasTables`
-
-Known issue: with `--set-gtid-purged=ON` or `COMMENTED`, `mysqldump` prints "Server has GTIDs disabled", writes no table and exits with 0, as it does against a MySQL without GTIDs. Leave the option out, or set it to `OFF`.
+Verdict: breaks no promise. Test: `ClientDefectIT.dumpThatRequiresGtidsExitsWithZeroAndHasNoTable`
 
 The manual already had it, and a model tester of backups added `COMMENTED`.
 
@@ -53,3 +51,7 @@ The proxy then reported GTIDs, with no row for `gtid_executed`, and the default 
 |---|---|---|---|
 | `OFF` | Exits with 0 | Exits with 0 | Has the table |
 | `ON` | Error 1227 | Exits with 0 | Lacks the table, with no error |
+
+## Closed
+
+The test runs `mysqldump` 8.4 against cellgate and MySQL 8.4. With `ON` and `COMMENTED`, both give status 0, the same message and no table. The advice is in `docs/clients.md`.

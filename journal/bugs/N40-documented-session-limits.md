@@ -12,3 +12,5 @@ A model tester of clients confirmed three behaviours that the manual describes. 
 
 A cut-off router cannot learn of a `REVOKE`. It cannot write, and its reads end with the staleness bound. A long snapshot that is already open continues, with data
 that the account was allowed to read.
+
+The first and last rows have since changed: `REVOKE` waits for every router, and `LOCK TABLES` locks in the catalog. See [merge-sessions.md](../merge-sessions.md).

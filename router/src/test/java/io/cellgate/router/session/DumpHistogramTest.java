@@ -15,7 +15,8 @@ class DumpHistogramTest extends SessionFixture {
         connection,
         "/*!80002 ANALYZE TABLE `stock` UPDATE HISTOGRAM ON `quantity` WITH 100 BUCKETS */");
     assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
-    assertFails(connection, "ANALYZE TABLE stock", 1235);
+    assertThat(queryRow(connection, "ANALYZE TABLE stock"))
+        .isEqualTo("app.stock|analyze|status|OK");
     assertFails(connection, "ANALYZE TABLE stock DROP HISTOGRAM ON quantity", 1235);
   }
 }
