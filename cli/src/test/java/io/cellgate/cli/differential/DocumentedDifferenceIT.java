@@ -1,7 +1,6 @@
 package io.cellgate.cli.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import io.cellgate.cli.harness.MySqlServer;
 import io.cellgate.cli.harness.ProtocolClient;
@@ -48,7 +47,7 @@ class DocumentedDifferenceIT {
       double expected = Double.parseDouble(ValuesIT.runStatement(mysql, "SELECT EXP(1)"));
       assertThat(Double.parseDouble(ValuesIT.runStatement(cellgate, "SELECT EXP(1)")))
           .isEqualTo(2.7182818284590455)
-          .isCloseTo(expected, within(Math.ulp(expected)));
+          .isBetween(Math.nextDown(expected), Math.nextUp(expected));
     }
   }
 }

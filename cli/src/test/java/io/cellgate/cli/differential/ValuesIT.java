@@ -132,6 +132,8 @@ class ValuesIT {
         "id FROM posts WHERE id <=> ?",
         "id FROM posts WHERE id >= ? ORDER BY id LIMIT 1",
         "MAX(id) FROM posts WHERE id = ?",
+        "(SELECT id FROM posts WHERE author = ? AND id < 100)",
+        "b.id FROM posts a LEFT JOIN posts b ON b.tenant = a.tenant AND b.author = ? WHERE a.id = 1",
         "b.id FROM posts a LEFT JOIN posts b ON b.id = a.id AND b.author = ? WHERE a.id = 1"
       })
   void malformedIntegerIsRefusedIfRowsDependOnIndexChoice(String query) throws Exception {

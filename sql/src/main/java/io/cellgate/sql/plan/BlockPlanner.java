@@ -6,9 +6,12 @@ import io.cellgate.sql.expression.Aggregate;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.operator.BufferedRows;
+import io.cellgate.sql.operator.ConstantRows;
 import io.cellgate.sql.operator.Distinct;
 import io.cellgate.sql.operator.Exchange;
+import io.cellgate.sql.operator.Filter;
 import io.cellgate.sql.operator.GroupBy;
+import io.cellgate.sql.operator.LateralJoin;
 import io.cellgate.sql.operator.Limit;
 import io.cellgate.sql.operator.OuterJoin;
 import io.cellgate.sql.operator.PlanNode;
@@ -20,6 +23,7 @@ import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -133,8 +137,27 @@ final class BlockPlanner {
       throw SqlError.unsupported(
           "SKIP LOCKED with LIMIT, in a query that joins or filters rows in the router");
     }
-    return new JoinTreePlanner(block.group, start, requiredSlots, tree)
-        .planJoin(stopsEarly ? sortKeys : List.of());
+    PlannedRows rows =
+        new JoinTreePlanner(block.group, start, requiredSlots, tree)
+            .planJoin(stopsEarly ? sortKeys : List.of());
+    BoundExpression constantCondition =
+        ConstantConditions.findImplied(this::isNeverNull, block.group.filters);
+    if (constantCondition == null) {
+      return rows;
+    }
+    // The join runs once if the condition holds, and else reads no table.
+    PlanNode oneRow =
+        new ConstantRows(new int[0], Collections.<@Nullable Object[]>singletonList(new Object[0]));
+    return rows.withNode(
+        new LateralJoin(new Filter(oneRow, List.of(constantCondition)), rows.node()));
+  }
+
+  private boolean isNeverNull(BoundExpression expression) {
+    BoundColumn column = slots.findColumn(expression);
+    return column != null
+        && column.table().isStored()
+        && block.group.getSlots().get(column.getSlot())
+        && !slots.isNullable(column);
   }
 
   private boolean skipsLockedRows() {

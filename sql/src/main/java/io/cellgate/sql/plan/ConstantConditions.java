@@ -9,6 +9,7 @@ import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.Values;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +22,19 @@ final class ConstantConditions {
 
   private ConstantConditions() {}
 
+  static @Nullable BoundExpression findImplied(FromClause from) {
+    return findImplied(expression -> isNeverNull(from, expression), from.getFilters());
+  }
+
   /** Returns a condition without columns that {@code conjuncts} imply, or null if there is none. */
-  static @Nullable BoundExpression findImplied(FromClause from, List<BoundExpression> conjuncts) {
-    List<BoundExpression> implied = findEachImplied(from, conjuncts);
+  static @Nullable BoundExpression findImplied(
+      Predicate<BoundExpression> isNeverNull, List<BoundExpression> conjuncts) {
+    List<BoundExpression> implied = findEachImplied(isNeverNull, conjuncts);
     return implied.isEmpty() ? null : new Call(Operator.AND, SqlType.TRUTH_VALUE, implied);
   }
 
-  private static @Nullable BoundExpression findImplied(FromClause from, BoundExpression condition) {
+  private static @Nullable BoundExpression findImplied(
+      Predicate<BoundExpression> isNeverNull, BoundExpression condition) {
     if (condition.isConstant()) {
       return condition;
     }
@@ -35,22 +42,22 @@ final class ConstantConditions {
       return null;
     }
     return switch (call.operator()) {
-      case AND -> findImplied(from, call.operands());
+      case AND -> findImplied(isNeverNull, call.operands());
       case OR -> {
-        List<BoundExpression> implied = findEachImplied(from, call.operands());
+        List<BoundExpression> implied = findEachImplied(isNeverNull, call.operands());
         yield implied.size() < call.operands().size()
             ? null
             : new Call(Operator.OR, SqlType.TRUTH_VALUE, implied);
       }
-      case IS_NULL -> isNeverNull(from, call.operands().getFirst()) ? FALSE : null;
+      case IS_NULL -> isNeverNull.test(call.operands().getFirst()) ? FALSE : null;
       default -> null;
     };
   }
 
   private static List<BoundExpression> findEachImplied(
-      FromClause from, List<BoundExpression> conditions) {
+      Predicate<BoundExpression> isNeverNull, List<BoundExpression> conditions) {
     return conditions.stream()
-        .map(condition -> findImplied(from, condition))
+        .map(condition -> findImplied(isNeverNull, condition))
         .filter(Objects::nonNull)
         .toList();
   }

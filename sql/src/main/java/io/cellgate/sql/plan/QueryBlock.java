@@ -174,6 +174,16 @@ final class QueryBlock implements BoundQuery {
         && outputs.stream().allMatch(output -> slots.findSubqueries(output).isEmpty());
   }
 
+  /** Returns whether this has no clause but a select list of constants. */
+  boolean isConstantRow() {
+    return !hasTables
+        && group.filters.isEmpty()
+        && !isGrouped()
+        && having == null
+        && limit == null
+        && outputs.stream().allMatch(BoundExpression::isConstant);
+  }
+
   /** Returns whether one execution can serve many rows of an enclosing query. */
   boolean isBatchable() {
     return hasTables && limit == null && windows.isEmpty() && rollup == null;

@@ -25,7 +25,7 @@ final class ShardRouting {
         table,
         firstScan.path(),
         isRoutedByPath ? null : findShardKeyValues(from),
-        ConstantConditions.findImplied(from, from.getFilters()),
+        ConstantConditions.findImplied(from),
         null);
   }
 

@@ -76,6 +76,10 @@ final class SubqueryBinder {
     if (query.outputs().size() != 1) {
       throw createColumnCountError(1);
     }
+    if (query instanceof QueryBlock block && block.isConstantRow()) {
+      // MySQL replaces such a subquery by its value, which then keeps its own digits.
+      return block.outputs().getFirst();
+    }
     SqlType type = query.columns().getFirst().type();
     context.binder().recordColumnOrder(query.columns());
     int[] outputSlots = context.slots().allocateSlots(1);

@@ -264,7 +264,14 @@ final class WindowBinder {
             "DISTINCT and GROUP_CONCAT in window functions, as MySQL does not");
       }
       return new WindowFunction(
-          WindowFunction.Kind.AGGREGATE, aggregate.getType(), List.of(), aggregate, start, end);
+          WindowFunction.Kind.AGGREGATE,
+          aggregate.getType(),
+          List.of(),
+          aggregate.function() == Expression.AggregateFunction.AVG
+              ? aggregate.withRoundedResult()
+              : aggregate,
+          start,
+          end);
     }
     WindowFunction.Kind kind =
         Arrays.stream(WindowFunction.Kind.values())

@@ -35,6 +35,10 @@ class QueryFootprintTest {
         "SELECT * FROM job WHERE (state = 1 AND 1 = 0) OR id IS NULL",
         "SELECT * FROM job JOIN result ON result.id = job.id AND 0",
         "SELECT * FROM job WHERE 1 = 0 FOR UPDATE",
+        "SELECT * FROM job JOIN result ON result.id = job.state WHERE 1 = 0",
+        "SELECT * FROM (SELECT state FROM job GROUP BY state) states WHERE 1 = 0",
+        "SELECT * FROM job WHERE id IN (SELECT id FROM result) AND 1 = 0",
+        "SELECT id FROM job WHERE 1 = 0 UNION SELECT id FROM result WHERE 1 = 0",
         "UPDATE job SET state = 2 WHERE 1 = 0",
         "DELETE FROM job WHERE 1 = 0 ORDER BY state LIMIT 1"
       })
