@@ -24,6 +24,18 @@ weakened a check, and asked whether the test still fails for the faults that it 
 | `SlowHostScenarioTest` runs packet loss and starvation on shared nodes only | **Less strict, and the system was not fixed.** With one replica per node, uniform loss gives a false verdict in CI's seed. The other four cases pass in it | Open. See [slow-hosts.md](slow-hosts.md) |
 | Refusals removed from `ParserTest`, `unsupported.txt`, `ExecutionTest` and `TransactionTest` | Those statements now run | Kept |
 
+### After the merge with b02c3719
+
+| Test | Now |
+|---|---|
+| `ResilienceScenarioTest` | Every read within 10 ms, after a silent loss and after a kill of either site. The cases of follower acknowledgements left with that setting |
+| `RouterWritesScenarioTest` | Pauses the primary again. The case of a token above the failover limit is deleted with the exception that it tested |
+| `SlowHostPlacementScenarioTest`, formerly `SlowHostScenarioTest` | Loss and starvation run in both layouts |
+| Absences in locking scans, and reads in a failover | No exemption |
+| `ForcedRecoveryScenarioTest` | The four cases of withdrawn votes have equivalents for sealed votes, which stay |
+| `AvailabilityDetectorTest` | Expects the 5 s of B5 instead of 0.5 s, from both sides |
+| `ReadRoutingScenarioTest` | Measures a recovered node's share over 5 s instead of 0.5 s, with the same limit of 90%. Successive windows of 0.5 s gave 88 to 100%, and 94% on average, since each holds only 25 route updates |
+
 ## Exclusions of the differential test
 
 Each was reproduced on MySQL 8.4.2, beside a form that must give the same result.

@@ -72,3 +72,15 @@ sysbench `oltp_update_non_index`, 3,000/s on 8 shards, one profile of 10 s each 
 | `node/primary` and `node/state` | 8.8% | 7.0% | A guard's lookup searches a few unapplied writes instead of indexing them; one continuation per commit instead of three |
 
 The first version searched up to 16 *commits* in place. Under a bulk load each had thousands of rows, and that search became the second-largest cost of long tasks, so the limit now counts writes.
+
+## Removed
+
+The fix of [N23](bugs/N23-read-misses-repeated-write.md) makes a router remember the keys whose values a statement found already stored. Only the primary knows those: the log has the written keys alone.
+
+| Option | Result |
+|---|---|
+| The follower's notification stands for every key of the shard | Correct. But reads of keys that nobody wrote then wait too: in `ResilienceScenarioTest` they took 15 to 30 ms, against a limit of 10 ms, in all 8 cases |
+| Log the hashes of the keys that were read | Not built. It changes the log's format for a setting that is off by default |
+| **Remove the setting (chosen)** | [alternatives/follower-acknowledgements.patch](alternatives/follower-acknowledgements.patch) has the first option |
+
+`PendingEntries` and the last appended position in strong cuts stay, since a follower still serves a write before its primary knows of the commit.

@@ -30,5 +30,6 @@ The code has both, with 256 probes to limit memory. That raises the load at whic
 - Of 96,666 seeds above 100,000, before the probe fix, two failed by probes. In seed 149442 a lock queue was still draining after 30 s.
   All three pass after the fix, but it changes their schedules.
 - Seed 679 lost three replicas of a shard. The fault injector did not count a checksum error that was still on its way from a slow flush.
-- Seed 49451 still fails: a move to a slow node waits 30 s for readiness and 5 s for the handover. A readiness timeout of 20 s broke
-  `MembershipTest.learnerThatStopsAnsweringIsNotPromoted`, and was dropped.
+- Seed 49451 failed: a move to a slow node waited 30 s for readiness and 5 s for the handover. A readiness timeout of 20 s broke
+  `MembershipTest.learnerThatStopsAnsweringIsNotPromoted`, and was dropped. The wait gained nothing, since the learner was promoted after it anyway. Promotion now waits only for
+  the learner to apply its log. The seed no longer replays, so `ReplicaMoveScenarioTest.moveDoesNotWaitUntilASlowNodeRecovers` has the case.

@@ -38,13 +38,16 @@ counts only if it has a high sample of its own. A real node that shared one core
 only after 7.8 s, because each late check counted for two intervals at most. Late checks in a row now count in full.
 
 Nodes with one replica at first reported every 400 ms, to save idle work, and failed a scenario in five of eight seeds. All nodes now use 200 ms. Shared nodes pass
-every scenario in ten seeds of ten. With one replica per node, disk and delay pass in all ten too, but three kinds of failure remain, so CI runs loss and starvation on shared nodes only:
+every scenario in ten seeds of ten. With one replica per node, disk and delay pass in all ten too, but three kinds of failure remained, and CI at first ran loss and starvation on shared nodes only:
 
 | Failure with one replica per node | Seeds of ten |
 |---|---|
 | A host with 20% loss still had its primary after 4.5 s | 1 |
 | One node was declared slow while all had 20% loss | 1 |
 | One further move after a starved host lost its role. In the seed that I traced, the successor lacked three entries, so the handover became an election, and failback followed | 5 |
+
+The false verdict arose when three of a node's four peers had a low average at the same time. A node now compares itself with the recent peak of their upper quartile, which halves in about 4 s.
+CI runs every case in both layouts. In ten seeds, no uniformly slow cluster had a verdict. Outside CI's seed, the first failure of the table remains in one seed of ten, and the third in two.
 
 ## Catch-up
 

@@ -11,6 +11,6 @@ Found by a model tester of the fix of [F141](F141-cut-spans-restore.md). A `REPE
 
 **Rejected by argument.** Also refusing the statement that takes the snapshot: one that waits for a starting cluster would fail, although it has read nothing.
 
-**What that cannot cover.** The cases that F141 lists, and a single statement that runs from before the restore until after it, which was not tested. Both need the trigger of L2, and routers that keep running.
+**What that cannot cover.** The cases that F141 lists. [M602](M602-statement-spans-restore.md) covers the statement that takes the snapshot.
 
 **Cost.** Such a transaction also gets 1213 from a primary that was rebooted or rebuilt after its snapshot. That can include one whose first statement waited for the primary to start.

@@ -259,6 +259,12 @@ final class BatchRun {
                   + " try restarting transaction"));
       return false;
     }
+    long startFloor = context.getStartFloor();
+    if (!request.works().isEmpty() && snapshot < startFloor) {
+      // The statement may have read other shards before a restore. They must confirm a later cut.
+      snapshot = Math.max(startFloor, context.state().getClosedPosition());
+      return true;
+    }
     TransactionView view = new TransactionView(context, term, transaction);
     List<Page> pages = new ArrayList<>(request.works().size());
     DatabaseException error = null;

@@ -8,6 +8,7 @@ import io.cellgate.core.topology.Topology;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.RequestMemory;
+import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.Reply;
@@ -130,7 +131,7 @@ public final class PrimaryTerm {
   private void executeBatch(Call call, Request.Execute request) {
     OpenTransaction transaction = findTransaction(call, request.owner());
     if (transaction == null) {
-      if (!request.opens()) {
+      if (!request.opens() || mayHaveReadAnotherHistory(request)) {
         failAsLost(call, request.owner());
         return;
       }
@@ -154,7 +155,8 @@ public final class PrimaryTerm {
               request.owner(),
               request.snapshot(),
               commits.getAcknowledgedLimit());
-      if (request.earlierReads() instanceof Request.EarlierReads(int firstBatch, long position)) {
+      if (request.earlierReads()
+          instanceof Request.EarlierReads(int firstBatch, long position, _)) {
         // Their keys are unknown here, so the snapshot can move only past an unchanged shard.
         transaction.snapshot = position;
         transaction.setStatement(request.statement(), transaction.uncertaintyLimit);
@@ -164,6 +166,18 @@ public final class PrimaryTerm {
       context.transactionGrowth().recordGrowth(EMPTY_TRANSACTION_BYTES);
     }
     new BatchRun(context, this, transaction, call, request).start();
+  }
+
+  /**
+   * Returns whether a restore or a forced recovery may have discarded rows that earlier batches
+   * read. No version shows that, so validation would pass.
+   */
+  private boolean mayHaveReadAnotherHistory(Request.Execute request) {
+    Request.EarlierReads reads = request.earlierReads();
+    return reads != null
+        && reads.firstBatch() < request.batch()
+        && (reads.position() < context.getStartFloor()
+            || reads.recoveryEpoch() < RecoveryEpoch.fromTerm(context.log().getTerm()));
   }
 
   private void commit(Call call, Request.Commit request) {

@@ -178,7 +178,7 @@ public final class SnapshotReads {
     RetainedSnapshot cut = findServableCut(request.snapshotId(), call);
     if (cut != null && cut.view instanceof HistoryView history) {
       try {
-        reads.sendRows(call, loader.run(request.work(), new ReadOnlyView(history)));
+        sendPage(call, cut, loader.run(request.work(), new ReadOnlyView(history)));
       } catch (Suspension.OnDisk miss) {
         loader.load(
             List.of(request.work()),
@@ -190,13 +190,22 @@ public final class SnapshotReads {
     } else if (cut != null) {
       try {
         ReadOnlyView view = new ReadOnlyView(cut.view.getMemoryTier());
-        reads.sendRows(call, context.programs().run(request.work(), view));
+        sendPage(call, cut, context.programs().run(request.work(), view));
       } catch (Suspension.OnDisk _) {
         readPageFromDisk(call, cut, request.work());
       } catch (EngineCorruptedException e) {
         failCorruptedCut(call, cut);
       }
     }
+  }
+
+  /** The router compares the page's recovery epoch with the newest that any replica reports. */
+  private void sendPage(Call call, RetainedSnapshot cut, Reply reply) {
+    reads.sendRows(
+        call,
+        reply instanceof Reply.Rows rows
+            ? new Reply.Rows(rows.page(), new Reply.ReadSet(new int[0], cut.recoveryEpoch))
+            : reply);
   }
 
   /** A retained snapshot never changes, so the whole program runs off the event loop. */
@@ -212,7 +221,7 @@ public final class SnapshotReads {
         reply -> {
           releaseView.run();
           reply.ifPresentOrElse(
-              rows -> reads.sendRows(call, rows), () -> failCorruptedCut(call, cut));
+              rows -> sendPage(call, cut, rows), () -> failCorruptedCut(call, cut));
         },
         () -> {
           releaseView.run();

@@ -269,10 +269,11 @@ public final class LocalReplica {
 
   /**
    * Returns whether this replica is willing to be primary, and could serve soon after an election.
+   * For a learner this decides its promotion, which does not wait until a slow host recovers.
    */
   boolean isEligible() {
     return !draining
-        && !host.isSlow()
+        && !(host.isSlow() && getMembership().isVoter(index))
         && committed.position() - appliedPosition <= MAX_ELIGIBLE_APPLY_LAG_NANOS;
   }
 

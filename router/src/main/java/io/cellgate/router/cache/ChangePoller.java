@@ -203,7 +203,7 @@ final class ChangePoller {
         continue;
       }
       Reply.Changes fetched =
-          reply instanceof Reply.ChangeBatch batch
+          reply instanceof Reply.ChangeBatch batch && batch.shards().size() == cursors.size()
               ? batch.shards().get(index)
               : Reply.Changes.UNAVAILABLE;
       if (!fetched.isAvailable()) {

@@ -3,6 +3,7 @@ package io.cellgate.router.cluster;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.router.routing.ClusterMonitor;
+import io.cellgate.router.routing.RecentWrites;
 
 /**
  * With {@code commit_wait}, holds a commit's acknowledgement until the site cut covers it. No token
@@ -17,10 +18,14 @@ public final class CommitWait {
       ClusterClient client, Transaction transaction, Callback<T> callback) {
     return Callback.of(
         result -> {
-          if (client.getMonitor().getRecentWrites().isCommitWaitEnabled()
-              && !transaction.isActive()) {
+          RecentWrites writes = client.getMonitor().getRecentWrites();
+          if (transaction.isActive()) {
+            callback.onSuccess(result);
+          } else if (writes.isCommitWaitEnabled()) {
             waitForSiteCut(client, transaction.getPosition(), () -> callback.onSuccess(result));
           } else {
+            // Another thread can be enabling the wait, and have missed this commit.
+            writes.recordAcknowledgement(transaction.getPosition());
             callback.onSuccess(result);
           }
         },

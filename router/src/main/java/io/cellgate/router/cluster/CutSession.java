@@ -106,30 +106,16 @@ final class CutSession implements ShardSession {
   @Override
   public void execute(List<ShardRequest> requests, Callback<List<Page>> callback) {
     new Batch<>(requests, callback) {
-      private long meteredBytes;
-
-      private Reply meterReply(Reply reply) {
-        if (reply instanceof Reply.Rows rows) {
-          int byteCount = rows.page().output().length;
-          DatabaseException error = pageMeter.addBytes(byteCount);
-          if (error != null) {
-            return new Reply.Failed(error);
-          }
-          meteredBytes += byteCount;
-        }
-        return reply;
-      }
+      private final ReplyMeter meter = new ReplyMeter(pageMeter);
 
       @Override
       void send(ReplicaCall.Target target, Consumer<List<Reply>> onReplies) {
-        // The pages of an earlier attempt are discarded.
-        pageMeter.addBytes(-meteredBytes);
-        meteredBytes = 0;
+        meter.discardPages();
         ReplyCollector.collect(
             requests.size(),
             (index, onReply) ->
                 sendRequest(
-                    requests.get(index), target, reply -> onReply.accept(meterReply(reply))),
+                    requests.get(index), target, reply -> onReply.accept(meter.meterReply(reply))),
             onReplies);
       }
 

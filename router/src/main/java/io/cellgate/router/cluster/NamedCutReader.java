@@ -7,6 +7,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.NamedCut;
 import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.router.cluster.SnapshotRead.Holder;
@@ -173,17 +174,19 @@ final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
         (index, onReply) -> members.get(index).link().call(new Request.ListSnapshots(), onReply),
         replies ->
             callback.accept(
-                new CutDirectory(
+                CutDirectory.createForShard(
                     replies.stream()
                         .filter(Reply.SnapshotList.class::isInstance)
                         .map(Reply.SnapshotList.class::cast)
-                        .toList())));
+                        .toList(),
+                    client.getMonitor().getRoute(shard).recoveryEpoch())));
   }
 
   private final class Session implements ShardSession {
     private boolean closed;
     private @Nullable Callback<?> running;
     private @Nullable ReadListener readListener;
+    private PageMeter pageMeter = PageMeter.NONE;
 
     @Override
     public void execute(List<ShardRequest> requests, Callback<List<Page>> callback) {
@@ -192,9 +195,11 @@ final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
         return;
       }
       running = callback;
+      ReplyMeter meter = new ReplyMeter(pageMeter);
       ReplyCollector.collect(
           requests.size(),
-          (index, onReply) -> readShard(requests.get(index), onReply),
+          (index, onReply) ->
+              readShard(requests.get(index), reply -> onReply.accept(meter.meterReply(reply))),
           replies -> {
             if (closed) {
               return;
@@ -232,6 +237,11 @@ final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
     @Override
     public long getPosition() {
       return cut.position();
+    }
+
+    @Override
+    public void setPageMeter(PageMeter meter) {
+      pageMeter = meter;
     }
 
     @Override

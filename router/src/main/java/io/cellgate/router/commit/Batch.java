@@ -246,6 +246,7 @@ final class Batch {
         ending == Ending.COMMIT && reply instanceof Reply.Executed kept && kept.hasWrites();
     if (reply instanceof Reply.Executed executed) {
       participant.update(executed, snapshot.getFirstValidatedBatch());
+      transaction.addGuards(executed.guards());
       snapshot.raiseCut(executed.snapshot());
       Reply.CurrentReads reads = executed.currentReads();
       if (!reads.isEmpty()) {

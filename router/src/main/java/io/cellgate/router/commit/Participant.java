@@ -1,10 +1,8 @@
 package io.cellgate.router.commit;
 
-import io.cellgate.transport.protocol.Guard;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a router knows about its transaction on one shard. */
@@ -12,6 +10,9 @@ final class Participant {
   static final int NO_BATCH = Integer.MAX_VALUE;
 
   final int shard;
+
+  /** The highest that the router knew before its first request. */
+  private final long recoveryEpoch;
 
   /**
    * The link that carried the last request. While it {@link #hasLocks}, it is tied to that link.
@@ -35,13 +36,12 @@ final class Participant {
   /** Whether READ COMMITTED has locked ranges, which do not outlast the statement. */
   boolean hasStatementRanges;
 
-  List<Guard> guards = List.of();
-
   /** A rollback to a savepoint that travels with the next request. */
   int firstDiscardedBatch = NO_BATCH;
 
-  Participant(int shard) {
+  Participant(int shard, long recoveryEpoch) {
     this.shard = shard;
+    this.recoveryEpoch = recoveryEpoch;
   }
 
   boolean isOpened() {
@@ -58,7 +58,7 @@ final class Participant {
     return earlierReads == null || hasLocks || lastAnsweredBatch < firstValidatedBatch
         ? null
         : new Request.EarlierReads(
-            earlierReads.firstBatch(), Math.min(cut, earlierReads.position()));
+            earlierReads.firstBatch(), Math.min(cut, earlierReads.position()), recoveryEpoch);
   }
 
   void update(Reply.Executed reply, int firstValidatedBatch) {
@@ -67,12 +67,12 @@ final class Participant {
             ? lastBatch
             : earlierReads.firstBatch();
     earlierReads =
-        new Request.EarlierReads(firstBatch, Math.max(reply.snapshot(), reply.validPosition()));
+        new Request.EarlierReads(
+            firstBatch, Math.max(reply.snapshot(), reply.validPosition()), recoveryEpoch);
     lastAnsweredBatch = lastBatch;
     validPosition = reply.validPosition();
     hasLocks = reply.hasLocks();
     hasWrites = reply.hasWrites();
-    guards = reply.guards();
     firstDiscardedBatch = NO_BATCH;
   }
 

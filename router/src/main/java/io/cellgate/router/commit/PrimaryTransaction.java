@@ -46,6 +46,10 @@ public final class PrimaryTransaction implements Transaction {
   private final ClusterClient client;
   private final long minPosition;
   private final Map<Integer, Participant> participants = new TreeMap<>();
+
+  /** The first guard of each key, on any shard. A primary that reopens a participant lacks them. */
+  private final Map<ByteKey, Guard> guardsByKey = new LinkedHashMap<>();
+
   private final LockRelease lockRelease;
   private final @Nullable RetryState previousAttempt;
   private RetryState.@Nullable ChangedRow changedRow;
@@ -218,7 +222,6 @@ public final class PrimaryTransaction implements Transaction {
         return;
       }
     }
-    List<Guard> guards = collectGuards();
     voters.forEach(voter -> participants.remove(voter.shard));
     close();
     client.getMetrics().getCommits(voters.size() > 1).increment();
@@ -234,16 +237,11 @@ public final class PrimaryTransaction implements Transaction {
             client.createId(),
             voters.stream().map(voter -> voter.shard).toList(),
             onOutcome)
-        .commit(id, voters, guards);
+        .commit(id, voters, List.copyOf(guardsByKey.values()));
   }
 
-  /** Returns one guard for each key that the transaction has guarded on any shard. */
-  private List<Guard> collectGuards() {
-    Map<ByteKey, Guard> guards = new LinkedHashMap<>();
-    for (Participant participant : participants.values()) {
-      participant.guards.forEach(guard -> guards.putIfAbsent(new ByteKey(guard.key()), guard));
-    }
-    return List.copyOf(guards.values());
+  void addGuards(List<Guard> guards) {
+    guards.forEach(guard -> guardsByKey.putIfAbsent(new ByteKey(guard.key()), guard));
   }
 
   @Override
@@ -409,7 +407,8 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   Participant getParticipant(int shard) {
-    return participants.computeIfAbsent(shard, Participant::new);
+    return participants.computeIfAbsent(
+        shard, _ -> new Participant(shard, client.getMonitor().getRoute(shard).recoveryEpoch()));
   }
 
   List<Participant> getLockHolders() {

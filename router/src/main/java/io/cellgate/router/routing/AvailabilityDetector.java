@@ -1,6 +1,5 @@
 package io.cellgate.router.routing;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
@@ -10,13 +9,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 final class AvailabilityDetector {
   static final String STARTING = "it is starting, and has not reached every shard yet";
 
-  /** Longer than a tracker's reconnection. */
-  private static final long LOSS_DELAY_NANOS = MILLISECONDS.toNanos(500);
+  /** Replicas also stay readable for 5 s without a primary, so a failover has 10 s. */
+  private static final long LOSS_DELAY_NANOS = SECONDS.toNanos(5);
 
   /** How long a returning router waits for the last shards, which may be down for every router. */
   private static final long PARTIAL_RETURN_DELAY_NANOS = SECONDS.toNanos(3);
 
   private volatile String problem = STARTING;
+  private volatile boolean isCutOff;
   private boolean hasReadableShard;
   private long changeNanoTime;
 
@@ -29,6 +29,11 @@ final class AvailabilityDetector {
     return problem;
   }
 
+  /** Returns whether no shard has been readable for some time. Any thread may call it. */
+  boolean isCutOff() {
+    return isCutOff;
+  }
+
   /**
    * @param hasAllReports false after a pause of the router, when missing reports mean nothing
    */
@@ -38,10 +43,11 @@ final class AvailabilityDetector {
       changeNanoTime = now;
     }
     long stableNanos = now - changeNanoTime;
+    isCutOff = !hasReadableShard && stableNanos >= LOSS_DELAY_NANOS;
     if (readableShardCount == shardCount
         || (hasReadableShard && stableNanos >= PARTIAL_RETURN_DELAY_NANOS)) {
       problem = "";
-    } else if (!hasReadableShard && stableNanos >= LOSS_DELAY_NANOS) {
+    } else if (isCutOff) {
       problem = "it reaches no readable replica";
     }
   }

@@ -32,9 +32,6 @@ public final class ClusterMonitor {
 
   private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(1000);
 
-  /** Replicas also stay readable for 5 s without a primary, so a failover has 10 s. */
-  private static final long CUT_OFF_DELAY_NANOS = MILLISECONDS.toNanos(5000);
-
   private static final int UPDATES_PER_BROADCAST = 25;
 
   /** Runs on the monitor's loop when a silent primary has a successor. */
@@ -63,8 +60,6 @@ public final class ClusterMonitor {
   private long updateCount;
   private long lastUpdateNanoTime;
   private long firstReportNanoTime;
-  private long lastReadableNanoTime;
-  private volatile boolean isCutOff;
   private volatile boolean reachesNodes = true;
   private volatile Topology topology;
   private volatile List<ShardRoute> routes;
@@ -102,7 +97,6 @@ public final class ClusterMonitor {
             .toList();
 
     this.routes = computeRoutes();
-    this.lastReadableNanoTime = loop.nanoTime();
     this.readMetrics = new ReadMetrics(shards.size());
     this.recentWrites = new RecentWrites(shards.size());
     this.availability = new AvailabilityDetector(loop.nanoTime());
@@ -239,7 +233,7 @@ public final class ClusterMonitor {
 
   /** See {@link io.cellgate.core.shard.Cluster#isCutOff}. */
   public boolean isCutOff() {
-    return isCutOff || !reachesNodes;
+    return availability.isCutOff() || !reachesNodes;
   }
 
   /** Records whether the router's own connections reach any node, which routes cannot show. */
@@ -290,7 +284,6 @@ public final class ClusterMonitor {
 
   private void updateRoutes() {
     loop.schedule(UPDATE_INTERVAL_NANOS, this::updateRoutes);
-    updateIsCutOff();
     updateHasAllReports();
     List<ShardRoute> previousRoutes = routes;
     routes = computeRoutes();
@@ -324,16 +317,6 @@ public final class ClusterMonitor {
     }
     lastUpdateNanoTime = now;
     hasAllReports = now - firstReportNanoTime >= FIRST_REPORTS_NANOS;
-  }
-
-  /** A pause of this process says nothing about the replicas, so the delay starts again. */
-  private void updateIsCutOff() {
-    long now = loop.nanoTime();
-    boolean hasReadableReplica = routes.stream().anyMatch(ShardRoute::isReadable);
-    if (hasReadableReplica || now - lastUpdateNanoTime > MIN_PAUSE_NANOS) {
-      lastReadableNanoTime = now;
-    }
-    isCutOff = now - lastReadableNanoTime >= CUT_OFF_DELAY_NANOS;
   }
 
   private void updateWriteLimits() {

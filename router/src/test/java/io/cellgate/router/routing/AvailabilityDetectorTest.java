@@ -14,7 +14,8 @@ class AvailabilityDetectorTest {
     assertThat(runFor(2000, 3, true)).contains("starting");
     assertThat(runFor(20, 4, true)).isEmpty();
     assertThat(runFor(10_000, 1, true)).isEmpty();
-    assertThat(runFor(600, 0, true)).contains("no readable replica");
+    assertThat(runFor(4900, 0, true)).isEmpty();
+    assertThat(runFor(200, 0, true)).contains("no readable replica");
     assertThat(runFor(2000, 3, true)).contains("no readable replica");
     assertThat(runFor(1100, 3, true)).isEmpty();
   }
@@ -23,7 +24,7 @@ class AvailabilityDetectorTest {
   void pauseOfTheRouterOrBriefLossOfReportsEvictsNoClient() {
     runFor(20, 4, true);
     assertThat(runFor(1000, 0, false)).isEmpty();
-    assertThat(runFor(400, 0, true)).isEmpty();
+    assertThat(runFor(4900, 0, true)).isEmpty();
   }
 
   private String runFor(long millis, int readableShardCount, boolean hasAllReports) {

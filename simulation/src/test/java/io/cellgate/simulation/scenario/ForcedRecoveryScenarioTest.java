@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.IsolationLevel;
+import io.cellgate.core.shard.PageMeter;
 import io.cellgate.replication.EntryId;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.cluster.DataDirectory;
@@ -16,12 +18,15 @@ import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.fault.CommitStep;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedProcess;
+import io.cellgate.simulation.workload.CounterProgram.Action;
+import io.cellgate.simulation.workload.Gateway;
 import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.simulation.workload.Operation;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionPlan;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
+import io.cellgate.transport.protocol.CutDirectory;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
@@ -182,6 +187,58 @@ final class ForcedRecoveryScenarioTest extends Scenario {
     assertFailedWith(snapshot, ClusterError.SNAPSHOT_UNAVAILABLE);
   }
 
+  @Test
+  void routerReadsNoNamedCutFromAHolderThatMissedTheRecovery() {
+    ScriptedNamedCut cut =
+        new ScriptedNamedCut(this, runUntilSuccessful("a", planWrite(Y)).getPosition());
+    HostedReplica holder = getReplica(1, 4);
+    assertThat(cut.scanShard(1, PageMeter.NONE)).isCompleted();
+    isolateFromPeers(holder);
+    for (int index = 0; index < 4; index++) {
+      getNode(1, index).losePower();
+    }
+    startFromBackups();
+    runForMillis(5000);
+
+    assertThat(cut.scanShard(1, PageMeter.NONE).exceptionNow())
+        .hasMessageContaining("forced recovery");
+    Reply.SnapshotList list = listSnapshots(holder);
+    Reply.SnapshotList recoveredList = listSnapshots(cluster.findPrimary(1));
+    assertThat(CutDirectory.createForShard(List.of(list), 0).getLiveCuts()).hasSize(1);
+    assertThat(CutDirectory.createForShard(List.of(list, recoveredList), 0).getLiveCuts())
+        .isEmpty();
+  }
+
+  /** The first request can meet a connection to the replica's previous process. */
+  private Reply.SnapshotList listSnapshots(HostedReplica replica) {
+    callDirectly(replica, new Request.ListSnapshots());
+    return (Reply.SnapshotList) callDirectly(replica, new Request.ListSnapshots());
+  }
+
+  /** The survivor never restarts, so only the recovery epoch shows that the history has changed. */
+  @Test
+  void readerOfADiscardedWriteDoesNotContinueOnTheRecoveredPrimary() {
+    Gateway gateway = getRouter("a").findGateway();
+    HostedReplica survivor = getReplica(1, 3);
+    isolateFromPeers(survivor);
+    new ScriptedTransaction(simulation, gateway, IsolationLevel.REPEATABLE_READ)
+        .startAutocommit(Action.INCREMENT, 0, 1)
+        .await();
+    ScriptedTransaction reader =
+        new ScriptedTransaction(simulation, gateway, IsolationLevel.REPEATABLE_READ);
+    assertThat(reader.run(Action.SUM, 0, 1)).isEqualTo("1");
+    runForMillis(2500);
+    List.of(0, 1, 2, 4).forEach(index -> getNode(1, index).losePower());
+    cancelFaults();
+    startFromBackups();
+    runForMillis(5000);
+    cluster.findPrimary(1).execute(replica -> replica.transferPrimary(3));
+    runForMillis(1000);
+
+    assertThat(cluster.findPrimary(1)).isEqualTo(survivor);
+    assertThat(reader.run(Action.SUM, 0, 1)).isEqualTo("error 1213");
+  }
+
   private void retainExportCut(HostedReplica holder) {
     retainCut(holder, SnapshotKind.EXPORT);
   }
@@ -205,6 +262,11 @@ final class ForcedRecoveryScenarioTest extends Scenario {
 
   private void forceRecoveryFromBackups() {
     cluster.getNodes(1).forEach(Member::losePower);
+    startFromBackups();
+  }
+
+  /** Restores the first three replicas, and makes all running ones accept the loss. */
+  private void startFromBackups() {
     for (int index = 0; index < 3; index++) {
       SimulatedNode node = getNode(1, index);
       node.replaceData(backups.get(index));

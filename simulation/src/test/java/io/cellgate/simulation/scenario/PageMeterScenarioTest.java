@@ -16,6 +16,7 @@ import io.cellgate.simulation.workload.ListProgram;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +43,15 @@ final class PageMeterScenarioTest extends Scenario {
     PageMeter meter =
         byteCount -> byteCount > 0 ? ClusterError.OVERLOADED.toException("no memory") : null;
     assertThat(scanShards(isOnPrimaries, meter).exceptionNow()).hasMessage("no memory");
+  }
+
+  @Test
+  void refusalFailsBatchOfANamedCut() {
+    ScriptedNamedCut cut = new ScriptedNamedCut(this, run("a", planWrite(X)).getPosition());
+    assertThat(
+            cut.scanShard(0, _ -> ClusterError.OVERLOADED.toException("no memory")).exceptionNow())
+        .hasMessage("no memory");
+    cut.releaseCut();
   }
 
   private CompletableFuture<List<Page>> scanShards(boolean isOnPrimaries, PageMeter meter) {

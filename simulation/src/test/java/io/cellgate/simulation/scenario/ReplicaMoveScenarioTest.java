@@ -10,6 +10,7 @@ import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** Replicas move to new nodes while routers serve. */
@@ -39,6 +40,22 @@ final class ReplicaMoveScenarioTest extends Scenario {
 
     assertThat(sessions).allMatch(SessionRecord::isSuccessful);
     assertThat(countCommittedWrites(X, Y)).containsExactly(100, 100);
+  }
+
+  @Test
+  @SharedNodes
+  void moveDoesNotWaitUntilASlowNodeRecovers() {
+    HostedReplica outgoing = getReplica(0, 4);
+    SimulatedNode target =
+        cluster.getNodes(1).stream()
+            .filter(node -> !cluster.getNodes(0).contains(node))
+            .findFirst()
+            .orElseThrow();
+    target.getMachine().setDiskLatencyNanos(TimeUnit.MILLISECONDS.toNanos(80));
+    runForMillis(15_000);
+    assertThat(target.getReplicas().getFirst().findStatus().replication().slowness()).isNotEmpty();
+
+    moveReplica(outgoing, target, SimulatedCluster.SITES);
   }
 
   @Test

@@ -102,11 +102,42 @@ final class RestoredShardScenarioTest extends Scenario {
     assertThat(reader.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
   }
 
-  /** Increments a counter on both shards, and returns a transaction that has read it on shard 1. */
-  private ScriptedTransaction beginReaderAfterIncrement() {
+  @Test
+  void statementThatSpansARestoreOfAllShardsRunsAgain() {
+    List<DataDirectory> backups = createBackups(cluster.getNodes());
+    incrementOnBothShards();
+    cluster.getNodes(0).forEach(Member::crash);
+    ScriptedTransaction reader = beginTransaction().start(Action.SUM, 0, 0, 1);
+    runForMillis(200);
+    cluster.getPrimaryCheck(1).expireCommits();
+    restoreNodes(cluster.getNodes(), backups);
+
+    assertThat(reader.await()).isEqualTo("0");
+    reader.close();
+  }
+
+  /** The write on shard 1 moves the snapshot above the start of the restored primary. */
+  @Test
+  void restoredPrimaryConfirmsNoReadOfItsPredecessor() {
+    List<DataDirectory> backups = createBackups();
+    incrementOnBothShards();
+    ScriptedTransaction reader = beginTransaction();
+    assertThat(reader.run(Action.SUM, 0, 0)).isEqualTo("1");
+    restoreNodes(backups);
+    assertThat(beginTransaction().startAutocommit(Action.INCREMENT, 0, 1).await()).isEqualTo("1");
+
+    assertThat(reader.run(Action.INCREMENT, 0, 1)).isEqualTo("error 1213");
+  }
+
+  private void incrementOnBothShards() {
     ScriptedTransaction writer = beginTransaction();
     assertThat(writer.run(Action.INCREMENT, 0, 0, 1)).isEqualTo("0");
     assertThat(writer.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
+  }
+
+  /** Increments a counter on both shards, and returns a transaction that has read it on shard 1. */
+  private ScriptedTransaction beginReaderAfterIncrement() {
+    incrementOnBothShards();
     ScriptedTransaction reader = beginTransaction();
     assertThat(reader.run(Action.SUM, 0, 1)).isEqualTo("1");
     return reader;
@@ -118,11 +149,18 @@ final class RestoredShardScenarioTest extends Scenario {
   }
 
   private List<DataDirectory> createBackups() {
-    return cluster.getNodes(0).stream().map(node -> node.getData().createBackup()).toList();
+    return createBackups(cluster.getNodes(0));
+  }
+
+  private static List<DataDirectory> createBackups(List<SimulatedNode> nodes) {
+    return nodes.stream().map(node -> node.getData().createBackup()).toList();
   }
 
   private void restoreNodes(List<DataDirectory> backups) {
-    List<SimulatedNode> nodes = cluster.getNodes(0);
+    restoreNodes(cluster.getNodes(0), backups);
+  }
+
+  private void restoreNodes(List<SimulatedNode> nodes, List<DataDirectory> backups) {
     runForMillis(100);
     nodes.forEach(Member::crash);
     for (int index = 0; index < nodes.size(); index++) {

@@ -130,9 +130,13 @@ abstract class Scenario {
     faults.add(fault);
   }
 
-  void heal() {
+  void cancelFaults() {
     faults.forEach(Cancellable::cancel);
     faults.clear();
+  }
+
+  void heal() {
+    cancelFaults();
     cluster.getMembers().forEach(Member::start);
   }
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction on router c uses {@code orders} on shard 0, while router a changes that table. */
 final class SchemaChangeScenarioTest extends Scenario {
@@ -108,6 +109,20 @@ final class SchemaChangeScenarioTest extends Scenario {
   @EnumSource
   void transactionWithOnlyLocksDoesNotCommitAfterAChange(IsolationLevel level) {
     beginWith(level, LOCK_ORDER);
+    runDdl(TRUNCATE);
+
+    assertThat(client.startCommit().await()).isEqualTo(CONFLICT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tableThatWasReadOnAnEarlierPrimaryStillGuardsTheCommit(boolean changesPrimary) {
+    beginWith(IsolationLevel.READ_COMMITTED, "SELECT total FROM orders WHERE id = " + findId(0));
+    if (changesPrimary) {
+      getNode(0, 0).crash();
+      runForMillis(2000);
+    }
+    assertThat(client.runStatement(formatLedgerInsert(0))).isEqualTo(OK);
     runDdl(TRUNCATE);
 
     assertThat(client.startCommit().await()).isEqualTo(CONFLICT);

@@ -13,10 +13,27 @@ import java.util.stream.Stream;
 /**
  * Resolves the names of cuts from what some replicas have listed. A replica that was unreachable
  * can still hold a cut that has ended, or an earlier one with the same name.
+ *
+ * @param minRecoveryEpoch a cut of a lower epoch has ended, since it can hold discarded writes
  */
-public record CutDirectory(Collection<Reply.SnapshotList> lists) {
+public record CutDirectory(Collection<Reply.SnapshotList> lists, long minRecoveryEpoch) {
   public static final String NAME_RULE = "1 to 64 letters, digits, '_', '.', ':' or '-'";
   private static final Pattern NAME = Pattern.compile("[\\w.:-]{1,64}");
+
+  /** Takes the lists of any shards, whose recovery epochs are not comparable. */
+  public CutDirectory(Collection<Reply.SnapshotList> lists) {
+    this(lists, 0);
+  }
+
+  /** Takes the lists of one shard, which has at least {@code knownRecoveryEpoch}. */
+  public static CutDirectory createForShard(
+      Collection<Reply.SnapshotList> lists, long knownRecoveryEpoch) {
+    return new CutDirectory(
+        lists,
+        lists.stream()
+            .mapToLong(Reply.SnapshotList::recoveryEpoch)
+            .reduce(knownRecoveryEpoch, Math::max));
+  }
 
   public static boolean isValidName(String name) {
     return NAME.matcher(name).matches();
@@ -64,6 +81,12 @@ public record CutDirectory(Collection<Reply.SnapshotList> lists) {
   }
 
   private Stream<EndedCut> getEndedCuts() {
-    return lists.stream().flatMap(list -> list.endedCuts().stream());
+    Stream<EndedCut> discardedCuts =
+        lists.stream()
+            .flatMap(list -> list.cuts().stream())
+            .filter(cut -> cut.recoveryEpoch() < minRecoveryEpoch)
+            .map(cut ->
+                new EndedCut(cut.id(), cut.owner(), "its shard had a forced recovery", true));
+    return Stream.concat(lists.stream().flatMap(list -> list.endedCuts().stream()), discardedCuts);
   }
 }

@@ -435,8 +435,10 @@ public sealed interface Request extends Message {
   /**
    * States that a transaction without locks has read the shard from batch {@code firstBatch} on,
    * and that those reads hold at {@code position}.
+   *
+   * @param recoveryEpoch at most that of the history in which they ran
    */
-  record EarlierReads(int firstBatch, long position) {}
+  record EarlierReads(int firstBatch, long position, long recoveryEpoch) {}
 
   /**
    * Runs one batch of a transaction on a primary. The transaction lives only as long as this
@@ -473,6 +475,7 @@ public sealed interface Request extends Message {
       writer.writeBoolean(opens).writeBoolean(earlierReads != null);
       if (earlierReads != null) {
         writer.writeVarInt(earlierReads.firstBatch()).writeLong(earlierReads.position());
+        writer.writeVarLong(earlierReads.recoveryEpoch());
       }
       writer.writeVarInt(batch).writeVarInt(firstDiscardedBatch);
       statement.writeTo(writer.writeLong(snapshot));
@@ -487,7 +490,9 @@ public sealed interface Request extends Message {
       return new Execute(
           TransactionId.readFrom(reader),
           reader.readBoolean(),
-          reader.readBoolean() ? new EarlierReads(reader.readVarInt(), reader.readLong()) : null,
+          reader.readBoolean()
+              ? new EarlierReads(reader.readVarInt(), reader.readLong(), reader.readVarLong())
+              : null,
           reader.readVarInt(),
           reader.readVarInt(),
           reader.readLong(),
