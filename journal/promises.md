@@ -164,16 +164,16 @@ The five promises held in every run. The stalest read missed a write by 4.7 s. O
 6. **The last holder of a named cut never copied it after a restart.** It became active only once a peer held the cut too. After a kill of every process with two lost disks,
    that replica was moved: 6 of 23 cuts stayed unreadable, and `remove-node` had not finished after three minutes. A holder now offers the cut once a majority has answered and none lists it as ended
    (35d9b376; `NamedCutScenarioTest` fails without it). The cost: a released cut can spread again until its lease ends, if a holder missed the release and all peers have restarted since.
-7. **Open: a named cut is refused with 9006 while its reachable holders are all replaced replicas.** Routers ask only present members, and a replica receives about one cut per 5 s round.
+7. ([Since addressed](cuts-during-moves.md).) **A named cut is refused with 9006 while its reachable holders are all replaced replicas.** Routers ask only present members, and a replica receives about one cut per 5 s round.
    The cause is from the code and the logs. An attempt to provoke it alone, with one cut and all six nodes removed, got 77 answers and no refusal.
-8. **Open: 5 of 27 named cuts were lost on one shard.** For four, site `c`'s holder had been replaced 5 s before a kill of every process, and the disks of the shard's followers in `a` and `b` were emptied 20 s later.
+8. ([Since addressed](cuts-during-moves.md).) **5 of 27 named cuts were lost on one shard.** For four, site `c`'s holder had been replaced 5 s before a kill of every process, and the disks of the shard's followers in `a` and `b` were emptied 20 s later.
    A node that starts deletes its replaced replicas (`HostedReplicas.deleteLeftovers`), whatever cuts they hold. The fifth followed a move and four lost disks in 45 s, and was not traced.
    The manual allowed a loss of all holders before a copy completes, but said that a replaced replica keeps its cuts; it now states the exception. The fix is to start such a replica again, and to keep it until
    every reachable site has a holder, not only two replicas.
 9. **Two default reads missed their router's write with no injected fault**, by 36 and 157 ms, at a load average of 79. The router counted them. At that moment two planned handovers took 250 ms
    instead of the usual 60. `hasNoPrimary` probably took that for a lost primary, which the manual's conditions allow, but a planned transfer should make reads wait. The voters of a transfer did report no contact until the successor's first append.
    They now report contact while their promised lease lasts, and `ReplicationTest` fails without that.
-10. **Open: `remove-node` stalled again**, so finding 6 was not its only cause. With 30 named cuts, nine replaced replicas were still kept for a retained snapshot 90 s after the last copy. Every cut was readable. The cause was not found.
+10. ([Since addressed](cuts-during-moves.md).) **`remove-node` stalled again**, so finding 6 was not its only cause. With 30 named cuts, nine replaced replicas were still kept for a retained snapshot 90 s after the last copy. Every cut was readable. The cause was not found.
 
 One mistake was the recorder's. In the f946650c run it read named cuts on pooled connections, whose tokens were newer, and got the documented 9006 78 times. Later runs use new connections,
 and the checker exempts only that message.

@@ -145,7 +145,8 @@ public final class Replica {
     this.reads = new ReadService(context, node.readQueue(), retainedSnapshots);
     this.changeService = node.changeService();
     changeService.addReplica(spec.shard(), reads);
-    this.snapshotReads = new SnapshotReads(context, retainedSnapshots, reads, engine, network);
+    this.snapshotReads =
+        new SnapshotReads(context, retainedSnapshots, reads, engine, network, topology);
     this.engineWriter = new EngineWriter(context, engine, transfer, applyQueue, retainedSnapshots);
     this.decodingPermit = new DecodingPermit(scope, this::scheduleApply);
     this.reporter = node.reporter();
@@ -453,6 +454,11 @@ public final class Replica {
     @Override
     public boolean prepareTransfer() {
       return primary == null || isApplyLagging() || primary.prepareTransfer();
+    }
+
+    @Override
+    public boolean permitsPromotion(long configurationVersion) {
+      return snapshotReads.permitsPromotion(configurationVersion);
     }
 
     @Override

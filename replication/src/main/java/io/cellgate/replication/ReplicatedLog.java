@@ -149,6 +149,11 @@ public interface ReplicatedLog {
       return true;
     }
 
+    /** Returns whether this primary may now make a voter of the learner of that configuration. */
+    default boolean permitsPromotion(long configurationVersion) {
+      return true;
+    }
+
     /**
      * The committed entry {@code index} was created after {@code proofTime}, a {@code
      * PositionClock#getProofTime}. Both values increase from call to call, and the call precedes

@@ -1,11 +1,14 @@
 package io.cellgate.node.read;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.core.topology.Topology;
 import io.cellgate.node.service.NodeContext;
+import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.HashMap;
@@ -17,14 +20,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps one holder of each replicated cut in every site. Each holder lists the cuts of its peers
  * every few seconds, and offers its cut to a site that lacks it. Holders do not coordinate: they
- * rank the candidates alike, and an offer is idempotent. See journal/lost-holders.md.
+ * rank the candidates alike, and an offer is idempotent. The same rounds drive a {@link
+ * CutHandover}. See journal/lost-holders.md.
  */
 final class HolderMonitor {
 
   /** A peer that has not answered by then counts as unreachable in this round. */
   private static final long ROUND_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
+  /** While copies run, or a move waits for them. A replica receives one cut in each round. */
+  private static final long ACTIVE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+  /** While a learner refuses the offers, as when its node is copying the cut of another shard. */
+  private static final long HANDOVER_INTERVAL_NANOS = SECONDS.toNanos(1);
+
   private final NodeContext context;
+  private final Supplier<Topology> topology;
   private final RetainedSnapshots cuts;
 
   private final PeerLinks links;
@@ -32,61 +43,122 @@ final class HolderMonitor {
   /** The replies of the running round, or null between rounds. */
   private @Nullable Map<ReplicaSpec, Reply> replies;
 
-  /**
-   * The voters that the round asks. A removed replica is none of them, so its cuts get a new
-   * holder.
-   */
-  private List<ReplicaSpec> replicas = List.of();
+  /** That of the latest round, which asks its members. */
+  private ShardConfiguration configuration = new ShardConfiguration(-1, List.of(), null);
 
+  private long configurationStartNanoTime;
   private long roundStartNanoTime;
+  private boolean hasAcceptedOffer;
+  private boolean isAwaitingPromotion;
 
-  HolderMonitor(NodeContext context, RetainedSnapshots cuts, PeerLinks links) {
+  /** The version of the configuration whose learner may vote, or -1. */
+  private long promotableVersion = -1;
+
+  HolderMonitor(
+      NodeContext context, Supplier<Topology> topology, RetainedSnapshots cuts, PeerLinks links) {
     this.context = context;
+    this.topology = topology;
     this.cuts = cuts;
-
     this.links = links;
     this.roundStartNanoTime = context.loop().nanoTime();
   }
 
+  boolean permitsPromotion(long configurationVersion) {
+    return promotableVersion == configurationVersion;
+  }
+
+  /** Returns whether no round is due until this replica gets a cut or leads a move. */
+  boolean isIdle() {
+    return !isAwaitingPromotion && cuts.getMonitoredCuts().isEmpty();
+  }
+
   /** {@code getOwnList} returns this replica's answer to {@link Request.ListSnapshots}. */
-  void runMaintenance(Supplier<Reply.SnapshotList> getOwnList) {
+  void runMaintenance(boolean primary, Supplier<Reply.SnapshotList> getOwnList) {
+    isAwaitingPromotion = primary && hasLearner(context.log().getCommittedConfiguration());
+    if (!isAwaitingPromotion) {
+      promotableVersion = -1;
+    }
     long elapsedNanos = context.loop().nanoTime() - roundStartNanoTime;
     Map<ReplicaSpec, Reply> current = replies;
-    if (current == null) {
-      List<RetainedSnapshot> monitored = cuts.getMonitoredCuts();
-      if (!monitored.isEmpty()
-          && elapsedNanos >= RetainedSnapshot.getCheckIntervalNanos(monitored)) {
-        startRound();
+    if (isIdle()) {
+      // The links are about to close, which would pass for unreachable peers.
+      replies = null;
+    } else if (current == null) {
+      ShardConfiguration next = findConfiguration();
+      boolean isActive = isAwaitingPromotion || hasAcceptedOffer || !next.equals(configuration);
+      if (elapsedNanos >= (isActive ? ACTIVE_INTERVAL_NANOS : getCheckIntervalNanos())) {
+        startRound(next);
       }
     } else if (hasAllReplies(current) || elapsedNanos >= ROUND_TIMEOUT_NANOS) {
       replies = null;
       current.put(context.spec(), getOwnList.get());
-      if (hasMajorityOfLists(current)) {
-        cuts.replicateNamedCuts();
-      }
-      for (RetainedSnapshot cut : cuts.getReplicatedCuts()) {
-        new HolderPlacement(cut.getId(), replicas, current)
-            .findCandidatesBySite(context.spec())
-            .forEach(candidates -> offerCut(cut, candidates));
-      }
+      finishRound(current);
+    }
+  }
+
+  private long getCheckIntervalNanos() {
+    return hasLearner(configuration)
+        ? HANDOVER_INTERVAL_NANOS
+        : RetainedSnapshot.getCheckIntervalNanos(cuts.getMonitoredCuts());
+  }
+
+  /**
+   * The log of a retired replica ends with its own removal at the latest, so it goes by the
+   * topology.
+   */
+  private ShardConfiguration findConfiguration() {
+    List<ReplicaSpec> members = topology.get().getReplicas(context.spec().shard());
+    return members.contains(context.spec())
+        ? context.log().getCommittedConfiguration()
+        : new ShardConfiguration(
+            -1, members.stream().limit(ShardConfiguration.VOTER_COUNT).toList(), null);
+  }
+
+  private static boolean hasLearner(ShardConfiguration configuration) {
+    return configuration.move() != null && !configuration.isJoint();
+  }
+
+  private void finishRound(Map<ReplicaSpec, Reply> current) {
+    if (hasMajorityOfLists(current)) {
+      cuts.replicateNamedCuts();
+    }
+    for (RetainedSnapshot cut : cuts.getReplicatedCuts()) {
+      new HolderPlacement(cut.getId(), configuration.voters(), current)
+          .findCandidatesBySite(context.spec())
+          .forEach(candidates -> offerCut(cut, candidates));
+    }
+    if (hasLearner(configuration)) {
+      CutHandover handover = new CutHandover(configuration, current);
+      cuts.getMonitoredCuts().stream()
+          .filter(cut -> handover.isCopyDue(cut.getId()))
+          .forEach(cut -> offerCut(cut, List.of(handover.getLearner())));
+      boolean isPermitted =
+          handover.permitsPromotion(context.loop().nanoTime() - configurationStartNanoTime);
+      promotableVersion = isPermitted ? configuration.version() : -1;
     }
   }
 
   private boolean hasAllReplies(Map<ReplicaSpec, Reply> current) {
-    return current.size() == replicas.size() - (replicas.contains(context.spec()) ? 1 : 0);
+    return configuration.getMembers().stream()
+        .allMatch(member -> member.equals(context.spec()) || current.containsKey(member));
   }
 
   private boolean hasMajorityOfLists(Map<ReplicaSpec, Reply> current) {
-    return replicas.stream().map(current::get).filter(Reply.SnapshotList.class::isInstance).count()
-        > replicas.size() / 2;
+    List<ReplicaSpec> voters = configuration.voters();
+    return voters.stream().map(current::get).filter(Reply.SnapshotList.class::isInstance).count()
+        > voters.size() / 2;
   }
 
-  private void startRound() {
-    replicas = context.log().getCommittedConfiguration().voters();
+  private void startRound(ShardConfiguration next) {
+    if (!next.equals(configuration)) {
+      configuration = next;
+      configurationStartNanoTime = context.loop().nanoTime();
+    }
+    hasAcceptedOffer = false;
     Map<ReplicaSpec, Reply> current = new HashMap<>();
     replies = current;
     roundStartNanoTime = context.loop().nanoTime();
-    for (ReplicaSpec replica : replicas) {
+    for (ReplicaSpec replica : configuration.getMembers()) {
       if (!replica.equals(context.spec())) {
         links.callPeer(
             replica.id(),
@@ -115,6 +187,8 @@ final class HolderMonitor {
             releaseCut(cut);
           } else if (reply instanceof Reply.Failed) {
             offerCut(cut, candidates.subList(1, candidates.size()));
+          } else {
+            hasAcceptedOffer |= reply instanceof Reply.Reached;
           }
         });
   }

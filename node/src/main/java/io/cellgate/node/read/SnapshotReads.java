@@ -8,6 +8,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.topology.Topology;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ProgramRunner;
@@ -67,14 +68,15 @@ public final class SnapshotReads {
       RetainedSnapshots cuts,
       ReadService reads,
       Engine engine,
-      Network network) {
+      Network network,
+      Supplier<Topology> topology) {
     this.context = context;
     this.cuts = cuts;
     this.reads = reads;
     this.scannedPages = context.counters().getCounter("node_export_pages_total");
     this.deferredPages = context.counters().getCounter("node_export_pages_yielded_total");
     this.links = new PeerLinks(context, network);
-    this.holders = new HolderMonitor(context, cuts, links);
+    this.holders = new HolderMonitor(context, topology, cuts, links);
     this.receiver = new RetainedSnapshotReceiver(context, engine, cuts, links, this::isBusy);
   }
 
@@ -87,10 +89,17 @@ public final class SnapshotReads {
     hasCaughtUp = hasCaughtUp || reads.isReadable();
     cuts.runMaintenance();
     receiver.runMaintenance();
-    holders.runMaintenance(() -> listCuts(primary));
-    if (receiver.findStatus().isEmpty() && cuts.getMonitoredCuts().isEmpty()) {
+    holders.runMaintenance(primary, () -> listCuts(primary));
+    if (receiver.findStatus().isEmpty() && holders.isIdle()) {
       links.closeConnections();
     }
+  }
+
+  /**
+   * Returns whether the learner of that configuration has the cuts of the replica that it replaces.
+   */
+  public boolean permitsPromotion(long configurationVersion) {
+    return holders.permitsPromotion(configurationVersion);
   }
 
   public void handle(Call call, Request.ForRetainedSnapshot request, boolean primary) {

@@ -27,12 +27,14 @@ final class MoveDriver {
    *
    * @param incoming the replica that the move adds, or null if it is this primary
    * @param isOutgoing whether the move removes this primary
+   * @param isPromotionPermitted whether the state machine lets the learner vote
    * @param requiredIndex a recently committed index
    */
   @Nullable ShardConfiguration findNextStep(
       ShardConfiguration current,
       @Nullable FollowerProgress incoming,
       boolean isOutgoing,
+      boolean isPromotionPermitted,
       long requiredIndex,
       long now) {
     if (current.version() != version) {
@@ -58,6 +60,8 @@ final class MoveDriver {
       return null;
     }
     promotionTime = Math.min(promotionTime, now + READINESS_TIMEOUT_NANOS);
-    return incoming.isEligible() || now >= promotionTime ? current.advanceMove() : null;
+    return isPromotionPermitted && (incoming.isEligible() || now >= promotionTime)
+        ? current.advanceMove()
+        : null;
   }
 }

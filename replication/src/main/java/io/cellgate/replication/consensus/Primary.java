@@ -145,6 +145,7 @@ final class Primary {
               membership.configuration,
               findFollower(replica.peers.register(move.incoming())),
               !membership.isLastingVoter(replica.index),
+              replica.listener.permitsPromotion(membership.configuration.version()),
               successorPolicy.getRequiredIndex(),
               now);
       if (next != null) {

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  * What a process tells the controller.
  *
  * @param map its map, or null if that has the digest of the request
- * @param isStored whether the map is on its disk
+ * @param isStored whether the map is on its disk, and a node has started its replicas
  * @param acceptsReplicas false for a router, and for a node that is drained or still lacks its map
  * @param isBusy whether the node is slow, or has just refused reads
+ * @param primaryShards the shards whose primary is here, and has at least the configuration of the
+ *     map
  * @param retiredReplicas those that have left their shards, and still have their data here
  */
 public record PlacementReport(

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * ROOT/ID/lock           locked while the process runs; holds its pid
- * ROOT/ID/listening      holds the same pid once all ports are open
+ * ROOT/ID/listening      holds the same pid once all ports are open and all replicas have started
  * ROOT/ID/identity.json  the cluster, placement and process that own the directory
  * ROOT/ID/placement.json see {@link PlacementFile}
  * ROOT/ID/addresses.json the addresses that this process has bound ids to

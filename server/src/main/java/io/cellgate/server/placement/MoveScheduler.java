@@ -3,10 +3,12 @@ package io.cellgate.server.placement;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.PlacementMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -45,14 +47,23 @@ final class MoveScheduler {
         .forEach(move -> recordTransfer(move.incoming()));
   }
 
-  /** Returns the next configurations of the shards that start a move. */
+  /** Returns the next configurations of the shards that start or abandon a move. */
   List<PlacementMap.Shard> chooseProposals() {
     MovePlanner planner = new MovePlanner(config, getHealth);
     List<PlacementMap.Shard> proposals = new ArrayList<>();
-    for (MovePlanner.Move move : planner.planMoves()) {
+    List<MovePlanner.Move> repairsFirst =
+        planner.planMoves().stream().sorted(Comparator.comparing(move -> !isRepair(move))).toList();
+    for (MovePlanner.Move move : repairsFirst) {
       int number = move.outgoing().shard();
       PlacementMap.Shard shard = config.getShard(number);
-      if (canStart(move) && planner.canReplace(shard.voters(), move.outgoing(), move.target())) {
+      if (!planner.canReplace(shard.voters(), move.outgoing(), move.target())) {
+        continue;
+      }
+      if (isRepair(move) && isCopyingCuts(shard) && primaryNodesByShard.containsKey(number)) {
+        proposals.add(
+            PlacementMap.Shard.create(
+                shard.recoveryEpoch(), shard.toConfiguration().withoutLearner()));
+      } else if (canStart(move)) {
         ReplicaSpec learner =
             ReplicaSpec.createAdded(
                 number, shard.computeSerialNumber() + 1, move.target().site(), move.target().id());
@@ -73,6 +84,21 @@ final class MoveScheduler {
   /** Returns the node that reported the primary of the shard that {@code proposal} is for. */
   String getPrimaryNodeId(PlacementMap.Shard proposal) {
     return requireNonNull(primaryNodesByShard.get(proposal.voters().getFirst().shard()));
+  }
+
+  private boolean isRepair(MovePlanner.Move move) {
+    return getHealth.apply(move.outgoing().nodeId()) == NodeHealth.FAILED;
+  }
+
+  /** Such a move can take hours, and a shard has one at a time, so it gives way to a repair. */
+  private boolean isCopyingCuts(PlacementMap.Shard shard) {
+    ShardConfiguration.Move move = shard.move();
+    return move != null
+        && !move.joint()
+        && reports.values().stream()
+            .flatMap(report -> report.snapshots().stream())
+            .anyMatch(snapshot ->
+                !snapshot.isBound() && snapshot.replica().id().equals(move.outgoingId()));
   }
 
   private boolean canStart(MovePlanner.Move move) {

@@ -26,11 +26,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class PlacementController {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlacementController.class);
-  private static final int MIN_SNAPSHOT_HOLDER_COUNT = 2;
 
   private final ClusterAdmin admin;
 
-  /** Since when each node has answered no round. A new controller starts these times again. */
+  /** Since when each process has answered no round. A new controller starts these times again. */
   private final Map<String, Long> downNanoTimes = new HashMap<>();
 
   private final Set<String> failedIds = new HashSet<>();
@@ -69,20 +68,20 @@ public final class PlacementController {
   }
 
   private void recordDowntime(PlacementExchange.Round round, boolean repairsNow) {
-    long now = System.nanoTime();
-    for (ProcessConfig node : round.sent().getNodes()) {
-      if (round.reports().containsKey(node.id())) {
-        downNanoTimes.remove(node.id());
-        failedIds.remove(node.id());
+    for (ProcessConfig process : round.sent().getProcesses()) {
+      if (round.reports().containsKey(process.id())) {
+        downNanoTimes.remove(process.id());
+        failedIds.remove(process.id());
         continue;
       }
-      Duration downtime =
-          Duration.ofNanos(now - downNanoTimes.computeIfAbsent(node.id(), _ -> now));
-      if ((repairsNow || downtime.compareTo(round.sent().getSettings().replaceAfter()) >= 0)
-          && failedIds.add(node.id())) {
+      downNanoTimes.putIfAbsent(process.id(), System.nanoTime());
+      Duration downtime = getDowntime(process.id());
+      if (!process.isRouter()
+          && (repairsNow || downtime.compareTo(round.sent().getSettings().replaceAfter()) >= 0)
+          && failedIds.add(process.id())) {
         LOGGER.warn(
             "Rebuilding the replicas of {} elsewhere; it has been down for {} s",
-            node.id(),
+            process.id(),
             downtime.toSeconds());
       }
     }
@@ -92,35 +91,16 @@ public final class PlacementController {
    * A node that later loses its disk asks a majority, so it cannot start a deleted replica again.
    */
   private void deleteRetiredReplicas(PlacementExchange.Round round) {
-    List<PlacementReport.Snapshot> snapshots =
-        round.reports().values().stream().flatMap(report -> report.snapshots().stream()).toList();
-    List<ReplicaSpec> deletable =
-        round.reports().values().stream()
-            .flatMap(report -> report.retiredReplicas().stream())
-            .filter(round.sent()::isRetired)
-            .filter(replica ->
-                snapshots.stream()
-                    .noneMatch(snapshot ->
-                        snapshot.replica().equals(replica)
-                            && isNeeded(snapshot, snapshots, round.sent())))
-            .toList();
+    List<ReplicaSpec> deletable = DeletionRules.selectReplicas(round);
     admin.sendRequest(
         deletable.stream().map(ReplicaSpec::nodeId).distinct().toList(),
         new AdminRequest.DeleteReplicas(
             deletable.stream().map(ReplicaSpec::id).collect(Collectors.toSet())));
   }
 
-  private static boolean isNeeded(
-      PlacementReport.Snapshot snapshot, List<PlacementReport.Snapshot> all, ClusterConfig config) {
-    List<ReplicaSpec> voters = config.getShard(snapshot.replica().shard()).voters();
-    return snapshot.isBound()
-        || all.stream()
-                .filter(other ->
-                    other.id() == snapshot.id()
-                        && other.isDurable()
-                        && voters.contains(other.replica()))
-                .count()
-            < MIN_SNAPSHOT_HOLDER_COUNT;
+  private Duration getDowntime(String id) {
+    long now = System.nanoTime();
+    return Duration.ofNanos(now - downNanoTimes.getOrDefault(id, now));
   }
 
   private void finishRemovals(PlacementExchange.Round round) {
@@ -132,11 +112,12 @@ public final class PlacementController {
                 Stream.of(round.sent(), config)
                     .allMatch(
                         known -> known.getTopology().getHostedReplicas(process.id()).isEmpty()))
-            .filter(process -> {
-              PlacementReport report = round.reports().get(process.id());
-              // A leaving router stops by itself. Until then, account changes must wait for it.
-              return report == null || (!process.isRouter() && report.retiredReplicas().isEmpty());
-            })
+            .filter(process ->
+                DeletionRules.isRemovable(
+                    process,
+                    round.reports().get(process.id()),
+                    getDowntime(process.id()),
+                    failedIds.contains(process.id())))
             .toList();
     if (!removed.isEmpty()) {
       List<String> ids = removed.stream().map(ProcessConfig::id).toList();

@@ -10,7 +10,9 @@ import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.transport.netty.NettyEventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -49,7 +51,8 @@ final class HostedReplicas {
   /** The retired replicas whose engines are no longer in use. */
   private final Queue<ReplicaSpec> stopped = new ConcurrentLinkedQueue<>();
 
-  private @Nullable ClusterConfig reconciledConfig;
+  private final Set<ReplicaSpec> keptSpecs = new HashSet<>();
+  private volatile @Nullable ClusterConfig reconciledConfig;
 
   HostedReplicas(
       ProcessContext context,
@@ -78,7 +81,7 @@ final class HostedReplicas {
     Map<Integer, ReplicaSpec> newestByShard = new TreeMap<>();
     Stream.concat(expected.stream(), storedSpecs.stream())
         .sorted(
-            Comparator.comparing((ReplicaSpec spec) -> !config.isRetired(spec))
+            Comparator.<ReplicaSpec, Boolean>comparing(Set.copyOf(storedSpecs)::contains)
                 .thenComparingLong(ReplicaSpec::getSerialNumber))
         .forEach(spec -> newestByShard.put(spec.shard(), spec));
     // A stored replica that is newer than config owns its shard's log, and waits for the placement.
@@ -105,9 +108,20 @@ final class HostedReplicas {
     return engines.listKnown(context.config(), nodeId);
   }
 
-  /** Returns the replicas that were started and not deleted, running or not. */
+  /**
+   * Returns the replicas that were started and have not stopped for their deletion, running or not.
+   */
   List<ReplicaSpec> listStarted() {
     return List.copyOf(startedByShard.values());
+  }
+
+  /** Like {@link #listStarted}, but has each replica until its deletion has ended. */
+  List<ReplicaSpec> listUndeleted() {
+    return engines.listSpecs();
+  }
+
+  boolean hasReconciled() {
+    return reconciledConfig != null;
   }
 
   @Nullable ReplicaSpec findStarted(int shard) {
@@ -132,43 +146,43 @@ final class HostedReplicas {
 
   /** Runs about once a second, and at each change of {@code config}. */
   void reconcile(ClusterConfig config) throws IOException {
-    List<ReplicaSpec> expected = config.getTopology().getHostedReplicas(nodeId);
-    Set<Integer> expectedShards =
-        expected.stream().map(ReplicaSpec::shard).collect(Collectors.toSet());
     for (ReplicaSpec spec : listStarted()) {
       Long deletionNanoTime = deletionNanoTimes.get(spec.id());
-      // The log has room for one replica of a shard.
-      if (config.isRetired(spec)
-          && (expectedShards.contains(spec.shard())
-              || (deletionNanoTime != null && System.nanoTime() - deletionNanoTime >= 0))
+      if (deletionNanoTime != null
+          && System.nanoTime() - deletionNanoTime >= 0
+          && config.isRetired(spec)
           && isDeletable(spec)) {
         stopRetired(spec);
       }
     }
+    boolean hasChanged = !config.equals(reconciledConfig);
     for (ReplicaSpec spec = stopped.poll(); spec != null; spec = stopped.poll()) {
       engines.deleteEngine(spec);
+      hasChanged = true;
     }
-    if (!config.equals(reconciledConfig)) {
-      List<ReplicaSpec> openSpecs = engines.listSpecs();
-      List<ReplicaSpec> closedSpecs =
-          listKnown().stream()
-              .filter(Predicate.not(Set.copyOf(openSpecs)::contains))
-              .filter(engines::isStored)
-              .toList();
-      List<ReplicaSpec> newSpecs =
-          selectRunnable(config, nodeId, closedSpecs).stream()
-              .filter(spec -> !startedByShard.containsKey(spec.shard()))
-              .toList();
-      closedSpecs.stream()
-          .filter(spec -> config.isRetired(spec) && !newSpecs.contains(spec) && isDeletable(spec))
-          .forEach(stopped::add);
-      if (!newSpecs.isEmpty()) {
-        if (reconciledConfig != null) {
-          newSpecs.forEach(this::discardPredecessorLog);
-        }
-        startReplicas(newSpecs, engines.openAll(newSpecs));
-      }
+    if (hasChanged) {
+      startAddedReplicas(config);
       reconciledConfig = config;
+    }
+  }
+
+  /**
+   * The log has room for one replica of a shard, so a new one waits for the deletion of a retired
+   * one.
+   */
+  private void startAddedReplicas(ClusterConfig config) throws IOException {
+    Set<Integer> usedShards =
+        listUndeleted().stream().map(ReplicaSpec::shard).collect(Collectors.toSet());
+    Predicate<ReplicaSpec> hasRoom = spec -> !usedShards.contains(spec.shard());
+    List<ReplicaSpec> storedSpecs =
+        listKnown().stream().filter(hasRoom).filter(engines::isStored).toList();
+    List<ReplicaSpec> newSpecs =
+        selectRunnable(config, nodeId, storedSpecs).stream().filter(hasRoom).toList();
+    if (hasReconciled()) {
+      newSpecs.forEach(this::discardPredecessorLog);
+    }
+    if (!newSpecs.isEmpty()) {
+      startReplicas(newSpecs, engines.openAll(newSpecs));
     }
   }
 
@@ -177,7 +191,15 @@ final class HostedReplicas {
    * marker.
    */
   private boolean isDeletable(ReplicaSpec spec) {
-    return Files.notExists(engines.getConflictMarker(spec));
+    Path marker = engines.getConflictMarker(spec);
+    boolean isDeletable = Files.notExists(marker);
+    if (!isDeletable && keptSpecs.add(spec)) {
+      LOGGER.error(
+          "Keeping the retired replica {} while {} exists; see docs/site-loss-runbook.md",
+          spec.id(),
+          marker);
+    }
+    return isDeletable;
   }
 
   private void stopRetired(ReplicaSpec spec) {

@@ -134,7 +134,7 @@ final class NodeEngines implements AutoCloseable {
     }
   }
 
-  /** Returns the replicas of {@link #openAll} that have not been deleted. */
+  /** Returns the replicas of {@link #openAll} that have not been deleted. Does not block. */
   List<ReplicaSpec> listSpecs() {
     return List.copyOf(damagedStates.keySet());
   }
@@ -197,6 +197,10 @@ final class NodeEngines implements AutoCloseable {
   /** Throws {@link java.io.UncheckedIOException} if the marker cannot be examined. */
   boolean hasConflictMarker(ReplicaSpec spec) {
     return CheckedFiles.isPresent(getConflictMarker(spec));
+  }
+
+  static boolean hasAnyEngine(Path stateDirectory) {
+    return !listEngineDirectories(stateDirectory).isEmpty();
   }
 
   static boolean hasAnyConflictMarker(Path stateDirectory) {

@@ -36,8 +36,14 @@ final class NodePlacement {
   private long lastRefusalCount;
   private long busyEndNanoTime = System.nanoTime();
 
-  /** What one pass over the running replicas finds. */
+  /**
+   * What one pass over the replicas {@code specs} finds.
+   *
+   * @param isComplete false until the node has started the replicas of its placement
+   */
   record Survey(
+      boolean isComplete,
+      List<ReplicaSpec> specs,
       Map<Integer, PlacementMap.Shard> primaryShards,
       List<PlacementReport.Snapshot> snapshots,
       boolean isSlow) {}
@@ -65,8 +71,9 @@ final class NodePlacement {
    * view.
    */
   Survey surveyReplicas() {
-    List<ReplicaSpec> specs = hosted.listStarted();
-    Survey survey = loop.callAndWait(() -> collectSurvey(specs));
+    boolean isComplete = hosted.hasReconciled();
+    List<ReplicaSpec> specs = hosted.listUndeleted();
+    Survey survey = loop.callAndWait(() -> collectSurvey(isComplete, specs));
     ClusterConfig config = view.getConfig();
     Map<Integer, PlacementMap.Shard> changed = new HashMap<>(survey.primaryShards());
     changed
@@ -86,13 +93,20 @@ final class NodePlacement {
       lastRefusalCount = refusalCount;
       busyEndNanoTime = now + BUSY_NANOS;
     }
+    ClusterConfig config = view.getConfig();
+    boolean isCurrent = isStored && survey.isComplete();
     return new PlacementReport(
         map,
-        isStored,
-        isStored && !isDraining,
+        isCurrent,
+        isCurrent && !isDraining,
         now - busyEndNanoTime < 0,
-        List.copyOf(survey.primaryShards().keySet()),
-        hosted.listStarted().stream().filter(view.getConfig()::isRetired).toList(),
+        survey.primaryShards().entrySet().stream()
+            .filter(shard ->
+                shard.getValue().computeSerialNumber()
+                    >= config.getShard(shard.getKey()).computeSerialNumber())
+            .map(Map.Entry::getKey)
+            .toList(),
+        survey.specs().stream().filter(config::isRetired).toList(),
         survey.snapshots());
   }
 
@@ -121,7 +135,7 @@ final class NodePlacement {
     }
   }
 
-  private Survey collectSurvey(List<ReplicaSpec> specs) {
+  private Survey collectSurvey(boolean isComplete, List<ReplicaSpec> specs) {
     Map<Integer, PlacementMap.Shard> primaryShards = new HashMap<>();
     List<PlacementReport.Snapshot> snapshots = new ArrayList<>();
     for (ReplicaSpec spec : specs) {
@@ -148,6 +162,6 @@ final class NodePlacement {
         node.getReplicas().values().stream()
             .limit(1)
             .anyMatch(replica -> !replica.getStatus().replication().slowness().isEmpty());
-    return new Survey(primaryShards, snapshots, isSlow);
+    return new Survey(isComplete, specs, primaryShards, snapshots, isSlow);
   }
 }

@@ -19,6 +19,7 @@ import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.disk.FileSystemDisk;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.Hosts;
 import io.cellgate.server.config.PlacementMap;
@@ -74,7 +75,7 @@ public final class NodeProcess {
 
   private NodeProcess(ProcessContext context) {
     this.context = context;
-    this.stateDirectory = context.directory().getPath().resolve("state");
+    this.stateDirectory = getStateDirectory(context.directory());
     this.expectedReplicaCount = context.config().estimateReplicaCount(context.process().id());
     this.creationMarker = context.directory().getCreationMarker();
     this.damagedState = new DamagedState(stateDirectory);
@@ -345,7 +346,13 @@ public final class NodeProcess {
       long checkCount = 0;
       while (corruption.isEmpty() && !isRemoved()) {
         if (context.placement().isComplete()) {
+          boolean isStarting = !hosted.hasReconciled();
           hosted.reconcile(context.placement().storeAndGetConfig());
+          if (isStarting) {
+            // The command that follows a start, such as force-recovery, expects the replicas to
+            // run.
+            context.directory().markListening();
+          }
         }
         if (System.nanoTime() - nextCheckNanoTime >= 0) {
           supervisor.runChecks();
@@ -371,19 +378,33 @@ public final class NodeProcess {
     }
   }
 
+  /**
+   * Returns whether a replica in {@code directory} has committed writes that its shard's primary
+   * lacks.
+   */
+  public static boolean hasConflictingReplica(DataDirectory directory) {
+    return NodeEngines.hasAnyConflictMarker(getStateDirectory(directory));
+  }
+
+  private static Path getStateDirectory(DataDirectory directory) {
+    return directory.getPath().resolve("state");
+  }
+
   private boolean isRemoved() {
     return context.getCurrentConfig().getState(context.process().id())
         == PlacementMap.State.REMOVED;
   }
 
-  /** Deletes the data of this removed node, unless it has writes that their shard lacks. */
+  /**
+   * Deletes the log of this removed node. Only the controller permits the deletion of a replica.
+   */
   private void deleteData() {
     LOGGER.info("Stopping, because this node was removed from the cluster");
     context.placement().tryStore();
     context.directory().deleteRollbackRecord();
-    if (NodeEngines.hasAnyConflictMarker(stateDirectory)) {
-      LOGGER.error(
-          "Keeping {}: a replica there has committed writes that its shard's primary lacks",
+    if (NodeEngines.hasAnyEngine(stateDirectory)) {
+      LOGGER.warn(
+          "Keeping {}, because the removal ended without this node; delete it if it is not needed",
           stateDirectory);
     } else {
       DurableFiles.deleteTree(stateDirectory);

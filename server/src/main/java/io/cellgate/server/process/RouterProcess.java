@@ -120,6 +120,7 @@ public final class RouterProcess {
     Map<String, Function<HttpHeaders, HttpPage>> pages = new HashMap<>(statusPage.getPages());
     pages.put("/accepting", _ -> checkAccepting(sqlServer.getGate()));
     supervisor.startListening(controlLoop, controlNetwork, pages);
+    context.directory().markListening();
     while (!isLeaving(context)) {
       supervisor.runChecks();
       Thread.sleep(Duration.ofSeconds(1));

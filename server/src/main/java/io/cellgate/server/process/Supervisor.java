@@ -69,7 +69,7 @@ final class Supervisor {
           .bind(loop, context.config().getListenAddress(process, process.httpPort()));
     }
     network.bind(context.config().getListenAddress(process, process.port()));
-    context.directory().markListening();
+
     LOGGER.info(
         "{} is listening on {}", process.id(), Hosts.formatAddress(process.host(), process.port()));
   }

@@ -1,5 +1,7 @@
 package io.cellgate.server.config;
 
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.ShardConfiguration;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -53,5 +55,26 @@ public final class TestConfigs {
         ClusterSettings.create("data", true, false, Duration.ZERO, 64, 0),
         new PlacementPlanner(hostsBySite, shardCount, layout)
             .createPlacement(routerHostsBySite, ports));
+  }
+
+  /**
+   * Returns {@code config} after {@code stepCount} steps of a move of the last voter of shard 0 to
+   * a new node: 1 gives a learner, 2 a joint configuration, and 3 the final one.
+   */
+  public static ClusterConfig moveLastVoter(ClusterConfig config, int stepCount) {
+    ReplicaSpec outgoing = config.getShard(0).voters().getLast();
+    ProcessConfig node = ProcessConfig.createNode("added", outgoing.site(), "added.example", 1, 0);
+    ShardConfiguration configuration =
+        config
+            .getShard(0)
+            .toConfiguration()
+            .withLearner(ReplicaSpec.createAdded(0, 1, node.site(), node.id()), outgoing.id());
+    for (int step = 1; step < stepCount; step++) {
+      configuration = configuration.advanceMove();
+    }
+    return config
+        .withPlacementMap(PlacementMap.create(List.of(node), PlacementMap.State.ACTIVE))
+        .withPlacementMap(
+            new PlacementMap(Map.of(), Map.of(0, PlacementMap.Shard.create(0, configuration))));
   }
 }

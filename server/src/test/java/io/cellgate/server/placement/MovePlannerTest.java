@@ -33,6 +33,7 @@ class MovePlannerTest {
 
   private final Map<String, NodeHealth> healthById = new HashMap<>();
   private ClusterConfig config;
+  private final List<PlacementReport.Snapshot> snapshots = new ArrayList<>();
   private boolean isBusy;
 
   @BeforeEach
@@ -139,6 +140,26 @@ class MovePlannerTest {
     assertThat(PlacementFile.readWithTopology(config.getFile()).getPlacementMap()).isEqualTo(newer);
   }
 
+  @Test
+  void moveThatCopiesCutsGivesWayToARepair() {
+    addNodes(2);
+    config = TestConfigs.moveLastVoter(config, 1);
+    PlacementMap.Shard moving = config.getShard(0);
+    PlacementMap.Shard abandoned =
+        PlacementMap.Shard.create(0, moving.toConfiguration().withoutLearner());
+    snapshots.add(new PlacementReport.Snapshot(moving.voters().getLast(), 1, true, false));
+    assertThat(chooseProposals()).doesNotContain(abandoned);
+
+    healthById.put(moving.voters().getFirst().nodeId(), NodeHealth.FAILED);
+    assertThat(chooseProposals()).contains(abandoned);
+
+    config = config.withPlacementMap(new PlacementMap(Map.of(), Map.of(0, abandoned)));
+    mergeState(
+        List.of(config.getNode(moving.voters().getLast().nodeId())), PlacementMap.State.LEAVING);
+    assertThat(chooseProposals().getFirst().move().outgoingId())
+        .isEqualTo(moving.voters().getFirst().id());
+  }
+
   private void addNodes(int... indexes) {
     for (String site : config.getTopology().getSites()) {
       for (int index : indexes) {
@@ -163,7 +184,15 @@ class MovePlannerTest {
             reports.put(
                 node.id(),
                 new PlacementReport(
-                    null, true, true, isBusy, new ArrayList<>(), List.of(), List.of())));
+                    null,
+                    true,
+                    true,
+                    isBusy,
+                    new ArrayList<>(),
+                    List.of(),
+                    snapshots.stream()
+                        .filter(snapshot -> snapshot.replica().nodeId().equals(node.id()))
+                        .toList())));
     for (int shard = 0; shard < config.getTopology().getShardCount(); shard++) {
       String primaryNodeId =
           config.getReplicas(shard).stream()

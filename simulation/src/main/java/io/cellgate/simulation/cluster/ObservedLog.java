@@ -207,6 +207,11 @@ final class ObservedLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean permitsPromotion(long configurationVersion) {
+      return listener.permitsPromotion(configurationVersion);
+    }
+
+    @Override
     public void onFreshnessProof(long nanoTime, long index) {
       listener.onFreshnessProof(nanoTime, index);
     }

@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.simulation.cluster.HostedReplica;
-import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,19 +17,14 @@ import org.junit.jupiter.api.Test;
 /** Nobody renews a named cut, so its holders decide by themselves whether to copy it. */
 final class NamedCutScenarioTest extends Scenario {
   private List<HostedReplica> holders;
+  private final List<Request> releases = new ArrayList<>();
   private long cutId;
 
   @BeforeEach
   void createCut() {
     holders = List.of(getReplica(0, 2), getReplica(0, 3), getReplica(0, 4));
     cutId = run("a", planWrite(X)).getPosition();
-    Request retain =
-        new Request.RetainSnapshot(
-            new Request.ReadOptions(cutId, Request.ReadOptions.UNCHECKED, SECONDS.toNanos(1)),
-            new RetentionOptions(
-                cutId, SnapshotKind.NAMED, "", "monday", HOURS.toNanos(1), Long.MAX_VALUE),
-            true);
-    holders.forEach(holder -> getRouter("c").call(holder, List.of(retain), _ -> {}));
+    retainCut(cutId, "monday", holders);
     runForMillis(3000);
     assertThat(listHolderSites()).containsExactlyInAnyOrder("a", "b", "c");
   }
@@ -56,17 +51,70 @@ final class NamedCutScenarioTest extends Scenario {
     assertThat(cluster.getCounters().getCounter("node_cuts_received_total").sum()).isZero();
   }
 
+  @Test
+  void everySiteKeepsEveryCutWhileAllHoldersMove() {
+    for (int index = 1; index < 30; index++) {
+      retainCut(cutId + index, "cut" + index, holders);
+    }
+    runForMillis(1000);
+
+    for (HostedReplica outgoing : holders) {
+      cluster
+          .getPlacement()
+          .proposeMove(outgoing, cluster.addNode(outgoing.getMachine().getSite()));
+      for (int step = 0; step < 100; step++) {
+        runForMillis(200);
+        assertThat(listVoters().stream().mapToLong(this::countCuts).sum()).isEqualTo(90);
+      }
+      assertThat(cluster.getReplicas(0)).doesNotContain(outgoing);
+    }
+    releaseCut(cluster.getReplicas(0));
+    releaseCut(holders);
+  }
+
+  @Test
+  void holderThatIsDownIsReplacedWithoutWaitingForIt() {
+    HostedReplica outgoing = holders.getLast();
+    outgoing.getNode().crash();
+
+    cluster.getPlacement().proposeMove(outgoing, cluster.addNode(outgoing.getMachine().getSite()));
+    runForMillis(8000);
+
+    assertThat(cluster.getReplicas(0)).doesNotContain(outgoing);
+    runForMillis(7000);
+    assertThat(listHolderSites()).containsExactlyInAnyOrder("a", "b", "c");
+    releaseCut(cluster.getReplicas(0));
+  }
+
+  private void retainCut(long id, String name, List<HostedReplica> replicas) {
+    Request retain =
+        new Request.RetainSnapshot(
+            new Request.ReadOptions(cutId, Request.ReadOptions.UNCHECKED, SECONDS.toNanos(1)),
+            new RetentionOptions(
+                id, SnapshotKind.NAMED, "", name, HOURS.toNanos(1), Long.MAX_VALUE),
+            true);
+    releases.add(new Request.RenewSnapshot(id, 0, true));
+    replicas.forEach(holder -> getRouter("c").call(holder, List.of(retain), _ -> {}));
+  }
+
+  private List<HostedReplica> listVoters() {
+    return cluster.getReplicas(0).subList(0, 5);
+  }
+
+  private long countCuts(HostedReplica replica) {
+    return replica.findStatus().retainedSnapshots().stream()
+        .filter(RetainedSnapshotStatus::durable)
+        .count();
+  }
+
   private void releaseCut(List<HostedReplica> replicas) {
-    Request release = new Request.RenewSnapshot(cutId, 0, true);
-    replicas.forEach(replica -> getRouter("c").call(replica, List.of(release), _ -> {}));
+    replicas.forEach(replica -> getRouter("c").call(replica, releases, _ -> {}));
     runForMillis(1000);
   }
 
   private List<String> listHolderSites() {
     return cluster.getReplicas(0).stream()
-        .filter(replica ->
-            ((Reply.SnapshotList) callDirectly(replica, new Request.ListSnapshots()))
-                .cuts().stream().anyMatch(RetainedSnapshotStatus::durable))
+        .filter(replica -> countCuts(replica) > 0)
         .map(replica -> replica.getMachine().getSite())
         .toList();
   }

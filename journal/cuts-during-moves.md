@@ -1,0 +1,42 @@
+# Named cuts during moves
+
+## Problem
+
+Routers ask only a shard's members for a cut. A move retired a holder first, and the holders copied its cuts afterwards. Model testers saw four results:
+
+| Result | Cause |
+|---|---|
+| A pause of 5 s during `remove-node` lost 2 of 8 cuts | One missed report ended the removal, and the node deleted its data |
+| A restart after the moves lost 6 of 8 cuts | A starting node deleted its retired replicas |
+| A cut was "Unknown" with no fault | All its holders were retired |
+| `remove-node` had not ended after 90 s with 30 cuts | By reading, two causes. A replica received one cut in each round of 5 s. And a retired replica offered its cuts to the voters in its own log, which ends with its removal |
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Routers also ask retired replicas | They would have to be in every topology, and a lost disk would still find fewer holders |
+| The controller waits before it proposes a move | The new replica does not exist yet, and a site with one replica has no other place for the cut |
+| The controller promotes the learner | Moves would stop while shard 0 has no primary |
+| **The primary promotes a learner only once it has the outgoing replica's cuts** | It uses the rounds in which holders already list each other's cuts, so there is no new message or stored state |
+
+## Rules
+
+- `CutHandover`: any holder offers the learner each durable named or export cut of the outgoing replica. The primary waits until the learner has it, or three sites hold it without the outgoing one.
+- If the outgoing replica does not answer, the primary waits only for cuts with one holder left, and at most 10 s. A fifth copy of the shard matters more than a cut.
+- A retired replica starts with its node, and finds the voters in the topology. Only the controller permits its deletion (`DeletionRules`).
+- The removal of a silent node takes `replace_after` or `cluster repair`.
+- A round follows 250 ms after one whose offer was accepted.
+
+## Costs
+
+A move takes as long as the copies, at 8 MB/s for each receiving node. A shard has one move at a time, so the controller abandons such a move when the shard needs a repair.
+A cut that can never be copied, because the shard exceeds its disk budget, blocks the move until it ends; `cluster moves` names the node.
+The last copy of a cut is still lost if its node is removed after `replace_after` of downtime.
+
+## Tests
+
+`NamedCutScenarioTest` counts 90 copies of 30 cuts on the voters every 200 ms while all three holders move. `CutsDuringMovesIT` reads 30 cuts throughout a `remove-node` on real
+processes, and recovers cuts from a last holder that was replaced while it was down.
