@@ -14,8 +14,8 @@ replica by its index in that file, and the handshake and `identity.json` held a 
 | A map whose entries only advance, stored by every process | Chosen |
 
 Each shard's log already orders its configurations, so the map only repeats the newest committed one, by (recovery epoch, version). A process goes from
-active to leaving to removed, and no id returns. Merging is a maximum per entry. The cost: a removal cannot be cancelled, and two operators who add
-different processes under one id at the same moment are not detected.
+active to leaving to removed, and no id returns. Merging is a maximum per entry. The cost: a removal cannot be cancelled, and concurrent
+commands need a [lock](#concurrent-commands).
 
 The desired placement is not stored. It follows from the node list, the initial site of each voter index, and the present placement. The checksum
 stays, over the initial replicas, so no stored identity changes.
@@ -25,8 +25,23 @@ stays, over the initial replicas, so no stored identity changes.
 - A learner starts only once a committed configuration names it, and its id has that configuration's version. A proposal that is lost therefore never ran.
 - A retired replica is deleted once a majority of the processes stores a map without it, and a node with an empty disk asks a majority. Answers from other
   empty disks count, or a forced recovery with wiped nodes could not start. So this rests on the limit on empty disks, as the shards do.
-  Replicas that retired while their node was stopped are deleted at its start, without that majority.
+  After 3 s without a majority the node goes by the answers that it has; [merge-server.md](merge-server.md) says why.
 - Two controllers are harmless, since a proposal is a compare-and-set on the shard's version.
+
+## Concurrent commands
+
+Two additions of one id merged into different maps on different processes, whose nodes then refuse each other's address bindings. Two removals could
+take a site's last two routers, and two local additions could choose the same ports.
+
+| Option | Verdict |
+|---|---|
+| A deterministic winner of the merge | Not built. A stored address binding cannot be replaced at the same generation, and it covers only equal ids |
+| Both conflicting entries become removed | Not built. It needs a nonce in each entry, and covers only equal ids |
+| A lock from the reading of the map to its announcement | Chosen (`ResizeLock`, `ConcurrentResizeIT`) |
+
+Each process grants the lock in memory for 30 s. A command needs every process that answers, and a majority. It renews the lock and compares the map again just before it announces.
+Two conflicting changes remain possible if a command is paused for 30 s exactly between those two steps, or if its announcement reaches only processes that are then cut off, in which case it fails and says so.
+The bindings then still keep two nodes with one id out of overlapping quorums.
 
 ## Spreading it
 

@@ -67,7 +67,7 @@ abstract class AddCommands extends ClusterSubcommand {
     void execute(ClusterConfig config, PrintWriter output) {
       try (ClusterAdmin admin = new ClusterAdmin(config)) {
         ClusterResizer resizer = new ClusterResizer(admin);
-        addProcesses(resizer, false, null, output);
+        addProcesses(config, resizer, false, null, output);
         if (!isLocalCluster()) {
           output.println("  - run 'cluster moves' to follow the replicas that move there");
         } else if (!noWait) {
@@ -88,7 +88,7 @@ abstract class AddCommands extends ClusterSubcommand {
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
       try (ClusterAdmin admin = new ClusterAdmin(config)) {
-        addProcesses(new ClusterResizer(admin), true, mysqlPort, output);
+        addProcesses(config, new ClusterResizer(admin), true, mysqlPort, output);
       }
     }
   }
@@ -99,18 +99,14 @@ abstract class AddCommands extends ClusterSubcommand {
   }
 
   final void addProcesses(
-      ClusterResizer resizer, boolean isRouter, @Nullable Integer mysqlPort, PrintWriter output) {
+      ClusterConfig config,
+      ClusterResizer resizer,
+      boolean isRouter,
+      @Nullable Integer mysqlPort,
+      PrintWriter output) {
     NewProcesses.Choice choice = parseChoice(mysqlPort);
-    ClusterConfig config = resizer.loadPresentConfig();
-    NewProcesses chosen = new NewProcesses(config);
-    for (String site : sites) {
-      for (int index = 0; index < count; index++) {
-        chosen.addProcess(isRouter, site.strip(), choice);
-      }
-    }
-    List<ProcessConfig> processes = chosen.getProcesses();
-    processes.forEach(process -> ReplaceNodeCommand.requireTlsBeyondLoopback(config, process));
-    resizer.addProcesses(processes);
+    List<ProcessConfig> processes =
+        resizer.addProcesses(present -> chooseProcesses(present, isRouter, choice));
     for (ProcessConfig process : processes) {
       output.printf(
           "Added %s at %s.%n",
@@ -135,6 +131,19 @@ abstract class AddCommands extends ClusterSubcommand {
     output.printf(
         "  - there, run 'cluster start --id %s', and not 'cluster create'%n",
         processes.stream().map(ProcessConfig::id).collect(Collectors.joining(",")));
+  }
+
+  private List<ProcessConfig> chooseProcesses(
+      ClusterConfig config, boolean isRouter, NewProcesses.Choice choice) {
+    NewProcesses chosen = new NewProcesses(config);
+    for (String site : sites) {
+      for (int index = 0; index < count; index++) {
+        chosen.addProcess(isRouter, site.strip(), choice);
+      }
+    }
+    List<ProcessConfig> processes = chosen.getProcesses();
+    processes.forEach(process -> ReplaceNodeCommand.requireTlsBeyondLoopback(config, process));
+    return processes;
   }
 
   private NewProcesses.Choice parseChoice(@Nullable Integer mysqlPort) {

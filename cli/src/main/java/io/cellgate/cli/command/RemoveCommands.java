@@ -1,5 +1,7 @@
 package io.cellgate.cli.command;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.cli.local.ClusterResizer;
 import io.cellgate.cli.local.ProcessLauncher;
 import io.cellgate.server.CommandException;
@@ -9,10 +11,12 @@ import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.server.config.TopologyFile;
+import io.cellgate.server.process.NodeProcess;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -77,12 +81,16 @@ abstract class RemoveCommands extends ClusterSubcommand {
   void execute(ClusterConfig storedConfig, PrintWriter output) {
     try (ClusterAdmin admin = new ClusterAdmin(storedConfig)) {
       ClusterResizer resizer = new ClusterResizer(admin);
-      ClusterConfig config = resizer.loadPresentConfig();
-      List<ProcessConfig> processes = selectProcesses(config);
-      if (processes.isEmpty()) {
-        throw new CommandException("no process is selected; name some with --id");
-      }
-      resizer.removeProcesses(processes);
+      AtomicReference<ClusterConfig> previousConfig = new AtomicReference<>(storedConfig);
+      List<ProcessConfig> processes =
+          resizer.removeProcesses(config -> {
+            previousConfig.set(config);
+            List<ProcessConfig> selected = selectProcesses(config);
+            if (selected.isEmpty()) {
+              throw new CommandException("no process is selected; name some with --id");
+            }
+            return selected;
+          });
       List<String> removedIds = processes.stream().map(ProcessConfig::id).toList();
       output.printf("Processes that are leaving: %d.%n", removedIds.size());
       if (noWait) {
@@ -92,13 +100,28 @@ abstract class RemoveCommands extends ClusterSubcommand {
           progress -> Collections.disjoint(progress.leavingIds(), removedIds), output);
       TopologyFile.write(admin.getConfig());
       if (isLocalCluster()) {
-        ProcessLauncher launcher = new ProcessLauncher(config);
-        launcher.stopProcesses(removedIds);
-        launcher.releaseResources(removedIds);
-        removedIds.forEach(id -> DurableFiles.deleteTree(new DataDirectory(config, id).getPath()));
+        deleteDirectories(requireNonNull(previousConfig.get()), removedIds, output);
       } else {
         output.println(
             "They stop by themselves. Disable their services, and delete their data directories.");
+      }
+    }
+  }
+
+  private static void deleteDirectories(
+      ClusterConfig config, List<String> ids, PrintWriter output) {
+    ProcessLauncher launcher = new ProcessLauncher(config);
+    launcher.stopProcesses(ids);
+    launcher.releaseResources(ids);
+    for (String id : ids) {
+      DataDirectory directory = new DataDirectory(config, id);
+      if (NodeProcess.hasConflictingReplica(directory)) {
+        output.println(
+            directory.getPath()
+                + " is kept, because it has committed writes that their shard lacks.");
+      } else {
+        DurableFiles.deleteTree(directory.getPath());
+        DurableFiles.deleteTree(directory.getInstanceMarker());
       }
     }
   }

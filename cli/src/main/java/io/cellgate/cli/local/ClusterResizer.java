@@ -11,7 +11,9 @@ import io.cellgate.server.admin.PlacementExchange;
 import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.admin.Polling;
 import io.cellgate.server.admin.ProcessStatus;
+import io.cellgate.server.admin.ResizeLock;
 import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.Placement;
 import io.cellgate.server.config.PlacementMap;
 import io.cellgate.server.config.ProcessConfig;
@@ -25,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Adds and removes the processes of a running cluster, and follows the moves. Calls block. */
@@ -51,41 +55,52 @@ public final class ClusterResizer {
     this.admin = admin;
   }
 
-  /** Returns the present configuration, or throws unless a majority of the processes answers. */
-  public ClusterConfig loadPresentConfig() {
-    admin.refreshConfig();
-    Map<String, PlacementReport> reports =
-        admin.getExchange().pull(PlacementExchange.selectWitnessIds(admin.getConfig()));
-    if (!new PlacementExchange.Round(admin.getConfig(), reports).isAnsweredByMajority()) {
-      throw new CommandException(
-          "only "
-              + reports.size()
-              + " processes answered, and a change takes a majority; nothing was changed");
-    }
-    return admin.getConfig();
+  /**
+   * Records new processes in the topology file and in the cluster, and returns them. It does not
+   * start them.
+   *
+   * @param chooseProcesses gets the present configuration, and returns processes with unused ids
+   */
+  public List<ProcessConfig> addProcesses(
+      Function<ClusterConfig, List<ProcessConfig>> chooseProcesses) {
+    return changeProcesses(chooseProcesses, PlacementMap.State.ACTIVE, ClusterConfig::validate);
   }
 
   /**
-   * Records new {@code processes} in the topology file and in the cluster. It does not start them.
+   * Starts the removal of the processes that {@code selectProcesses} returns. The controller
+   * finishes it.
    */
-  public void addProcesses(List<ProcessConfig> processes) {
-    for (ProcessConfig process : processes) {
-      if (admin.getConfig().isKnown(process.id())) {
-        throw new CommandException(
-            "the cluster has or had a process with the id '"
-                + process.id()
-                + "', and no id is used twice");
-      }
-    }
-    PlacementMap updates = PlacementMap.create(processes, PlacementMap.State.ACTIVE);
-    admin.getConfig().withPlacementMap(updates).validate();
-    announce(updates);
+  public List<ProcessConfig> removeProcesses(
+      Function<ClusterConfig, List<ProcessConfig>> selectProcesses) {
+    return changeProcesses(
+        selectProcesses, PlacementMap.State.LEAVING, ClusterResizer::checkRemoval);
   }
 
-  /** Starts the removal of {@code processes}, which the controller finishes. */
-  public void removeProcesses(List<ProcessConfig> processes) {
-    PlacementMap updates = PlacementMap.create(processes, PlacementMap.State.LEAVING);
-    ClusterConfig next = admin.getConfig().withPlacementMap(updates);
+  private List<ProcessConfig> changeProcesses(
+      Function<ClusterConfig, List<ProcessConfig>> selectProcesses,
+      PlacementMap.State state,
+      Consumer<ClusterConfig> checkResult) {
+    DataDirectory.requireConfigUser(admin.getConfig());
+    try (ResizeLock lock = new ResizeLock(admin)) {
+      ClusterConfig config = lock.lockAndLoadConfig();
+      List<ProcessConfig> processes = selectProcesses.apply(config);
+      PlacementMap updates = PlacementMap.create(processes, state);
+      checkResult.accept(config.withPlacementMap(updates));
+      // A pause of this command can have outlasted the lock's lease.
+      ClusterConfig current = lock.lockAndLoadConfig();
+      if (current.getPlacementMap().subtract(config.getPlacementMap()).processes().values().stream()
+          .anyMatch(change ->
+              change.state() != PlacementMap.State.REMOVED
+                  || config.getState(change.process().id()) != PlacementMap.State.LEAVING)) {
+        throw new CommandException(
+            "nothing was changed, because another command changed the processes first");
+      }
+      announce(updates);
+      return processes;
+    }
+  }
+
+  private static void checkRemoval(ClusterConfig next) {
     for (String site : next.getTopology().getSites()) {
       if (next.getTopology().getTrackers(site).isEmpty()) {
         throw new CommandException("site '" + site + "' would have no router; add another first");
@@ -100,7 +115,6 @@ public final class ClusterResizer {
               + stuckIds.getFirst()
               + ", since a site needs two nodes; add a node first");
     }
-    announce(updates);
   }
 
   private void announce(PlacementMap updates) {
@@ -141,6 +155,10 @@ public final class ClusterResizer {
       if (health != NodeHealth.AVAILABLE && !leavingIds.contains(node.id())) {
         obstacles.add(
             node.id() + (health == NodeHealth.DOWN ? " is down" : " is drained or starting"));
+      } else if (health == NodeHealth.DOWN) {
+        obstacles.add(
+            node.id()
+                + " is down and may hold cuts; its removal ends once it returns, after replace_after, or with 'cluster repair'");
       }
     }
     if (reports.values().stream().noneMatch(report -> report.primaryShards().contains(0))) {
@@ -148,7 +166,12 @@ public final class ClusterResizer {
     }
     reports.forEach((id, report) -> {
       if (report.snapshots().stream()
-          .anyMatch(snapshot -> report.retiredReplicas().contains(snapshot.replica()))) {
+          .anyMatch(snapshot ->
+              !config
+                  .getShard(snapshot.replica().shard())
+                  .toConfiguration()
+                  .getTargetVoters()
+                  .contains(snapshot.replica()))) {
         obstacles.add(id + " holds a retained snapshot that is in use or being copied");
       }
     });

@@ -21,6 +21,7 @@ import java.util.Set;
   @JsonSubTypes.Type(AdminRequest.StartMoves.class),
   @JsonSubTypes.Type(AdminRequest.DeleteReplicas.class),
   @JsonSubTypes.Type(AdminRequest.Repair.class),
+  @JsonSubTypes.Type(AdminRequest.SetResizeLock.class),
   @JsonSubTypes.Type(AdminRequest.SetFaults.class),
   @JsonSubTypes.Type(AdminRequest.SetDraining.class),
   @JsonSubTypes.Type(AdminRequest.SetAddress.class),
@@ -52,6 +53,11 @@ public sealed interface AdminRequest {
 
   /** Makes the controller replace the nodes that are down now, without {@code replace_after}. */
   record Repair() implements AdminRequest {}
+
+  /**
+   * Takes, renews or releases a command's lock on additions and removals. See {@link ResizeLock}.
+   */
+  record SetResizeLock(long ownerId, boolean locked) implements AdminRequest {}
 
   record SetFaults(Faults faults) implements AdminRequest {}
 

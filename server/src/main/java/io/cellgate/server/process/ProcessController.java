@@ -9,6 +9,7 @@ import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.admin.ProcessAddress;
 import io.cellgate.server.admin.ProcessStatus;
+import io.cellgate.server.admin.ResizeLock;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.Faults;
 import io.cellgate.server.config.Json;
@@ -40,6 +41,7 @@ final class ProcessController {
   private final Server server;
   private final PlacementAgent agent;
 
+  private final ResizeLock.Grant resizeGrant = new ResizeLock.Grant(System::nanoTime);
   private final Path drainMarker;
   private final Path receivedFaultsFile;
   private volatile boolean draining;
@@ -119,6 +121,7 @@ final class ProcessController {
         requireNode().placement().permitDeletion(ids);
         return createPlacementReply(null);
       }
+      case AdminRequest.SetResizeLock lock -> resizeGrant.executeRequest(lock);
       case AdminRequest.Repair _ -> agent.requestRepair();
       case AdminRequest.SetFaults(Faults faults) -> receiveFaults(faults);
       case AdminRequest.SetDraining(boolean newDraining) -> setDraining(newDraining);

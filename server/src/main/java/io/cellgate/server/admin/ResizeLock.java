@@ -1,0 +1,88 @@
+package io.cellgate.server.admin;
+
+import io.cellgate.server.CommandException;
+import io.cellgate.server.config.ClusterConfig;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+
+/**
+ * Lets one command at a time choose, check and announce the addition or removal of processes. The
+ * placement map would merge two such changes that are valid only alone, such as two with one id.
+ */
+public final class ResizeLock implements AutoCloseable {
+  /** How long a command that was killed blocks the others. */
+  private static final Duration LEASE = Duration.ofSeconds(30);
+
+  private static final Duration MAX_BACKOFF = Duration.ofMillis(300);
+  private static final String REFUSAL = "another command is adding or removing processes";
+
+  /** One process's part of the lock. Thread-safe. */
+  public static final class Grant {
+    private final LongSupplier nanoClock;
+    private long ownerId;
+    private long expiryNanoTime;
+
+    public Grant(LongSupplier nanoClock) {
+      this.nanoClock = nanoClock;
+      this.expiryNanoTime = nanoClock.getAsLong();
+    }
+
+    /** Throws a {@link CommandException} while another owner has the lock. */
+    public synchronized void executeRequest(AdminRequest.SetResizeLock request) {
+      long now = nanoClock.getAsLong();
+      if (request.ownerId() != ownerId && now - expiryNanoTime < 0) {
+        throw new CommandException(REFUSAL);
+      }
+      ownerId = request.ownerId();
+      expiryNanoTime = request.locked() ? now + LEASE.toNanos() : now;
+    }
+  }
+
+  private final ClusterAdmin admin;
+  private final long ownerId = new SecureRandom().nextLong();
+  private List<String> grantingIds = List.of();
+
+  public ResizeLock(ClusterAdmin admin) {
+    this.admin = admin;
+  }
+
+  /**
+   * Takes or renews the lock, and returns the configuration with the changes of all earlier owners.
+   * Grants are not stored, so it needs every process that answers, and those must be a majority.
+   */
+  public ClusterConfig lockAndLoadConfig() {
+    Polling.waitUntilResolved(
+        "nothing was changed, because the lock was not free", LEASE.multipliedBy(2), this::tryLock);
+    return admin.refreshConfig();
+  }
+
+  private List<String> tryLock() {
+    List<String> ids = PlacementExchange.selectWitnessIds(admin.refreshConfig());
+    Map<String, String> errors =
+        admin.sendRequest(ids, new AdminRequest.SetResizeLock(ownerId, true));
+    grantingIds = ids.stream().filter(id -> !errors.containsKey(id)).toList();
+    if (errors.containsValue(REFUSAL)) {
+      close();
+      LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_BACKOFF.toNanos()));
+      return List.of(REFUSAL);
+    }
+    if (grantingIds.size() <= ids.size() / 2) {
+      throw new CommandException(
+          "only "
+              + grantingIds.size()
+              + " processes answered, and a change takes a majority; nothing was changed");
+    }
+    return List.of();
+  }
+
+  @Override
+  public void close() {
+    admin.sendRequest(grantingIds, new AdminRequest.SetResizeLock(ownerId, false));
+    grantingIds = List.of();
+  }
+}
