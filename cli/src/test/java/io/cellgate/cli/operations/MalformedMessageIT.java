@@ -32,8 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A peer that speaks another protocol loses its connection, and no process stops. */
 class MalformedMessageIT {
@@ -117,13 +115,24 @@ class MalformedMessageIT {
     assertThat(cluster.getLauncher().findPids(config.getProcessIds())).isEqualTo(pids);
   }
 
-  @ParameterizedTest
-  @CsvSource({"99, 0", "0, 5"})
-  void routerClosesTheConnectionOfAReportWithAnUnknownReplica(int topologyIndex, int primaryIndex)
-      throws Exception {
-    ByteWriter report = new ByteWriter().writeVarInt(topologyIndex);
-    new ReplicaReport(true, 1000, primaryIndex, 1, 1, 1, 0).writeTo(report);
-    assertRouterRefusesReport(report.toByteArray());
+  @Test
+  void routerClosesTheConnectionOfAReportWithAnUnknownShard() throws Exception {
+    assertRouterRefusesReport(encodeReport(99, 0, 0));
+  }
+
+  /** A move can reach a node before the router, so these numbers are valid. */
+  @Test
+  void routerSurvivesReportsWithAnUnknownReplicaOrPrimary() throws Exception {
+    sendReportsUntilRefused(encodeReport(0, 99, 0), encodeReport(0, 0, 5), MALFORMED);
+
+    assertThat(cluster.getStatus().routers()).allMatch(router -> router.process() != null);
+    cluster.connect("a").close();
+  }
+
+  private static byte[] encodeReport(int shard, int replicaNumber, int primaryNumber) {
+    ByteWriter report = new ByteWriter().writeVarInt(shard).writeVarInt(replicaNumber);
+    new ReplicaReport(true, 1000, primaryNumber, 1, 1, 1, 0).writeTo(report);
+    return report.toByteArray();
   }
 
   @Test
@@ -132,20 +141,26 @@ class MalformedMessageIT {
   }
 
   private void assertRouterRefusesReport(byte[] report) throws Exception {
+    sendReportsUntilRefused(report);
+    Notes.createTable(() -> cluster.connect("a"));
+  }
+
+  private void sendReportsUntilRefused(byte[]... reports) throws Exception {
     cluster.kill(nodeId);
     NettyNetwork network = new NettyNetwork(loop, config.createCredentials(nodeId));
     loop.execute(() ->
         network.listen(
             Service.TRACKING,
             connection -> {
-              connection.send(writer -> writer.writeLong(Long.MAX_VALUE).writeRaw(report));
+              for (byte[] report : reports) {
+                connection.send(writer -> writer.writeLong(Long.MAX_VALUE).writeRaw(report));
+              }
               return createHandler(() -> {});
             }));
     ProcessConfig node = config.getProcess(nodeId);
     network.bind(config.getListenAddress(node, node.port()));
     Waiting.waitUntil(
         "the router logs the cause", () -> readLog("router-a-0").contains(DECODING_ERROR));
-    Notes.createTable(() -> cluster.connect("a"));
   }
 
   private Network openEndpoint(Network network) {

@@ -29,8 +29,9 @@ class MonitoringIT {
             .matcher(page.substring(page.indexOf("| Counter,"), page.indexOf("## Logs")))
             .results()
             .map(match -> match.group(1) + "_total")
-            // This one is part of a replica's state.
+            // These are part of a replica's or a shard's state. OperatorStatusIT checks the second.
             .filter(name -> !name.equals("node_replica_reads_served_total"))
+            .filter(name -> !name.equals("router_read_refusals_total"))
             .toList();
     ClusterStatus status = cluster.getStatus();
     ProcessStatus router = status.routers().getFirst().process();

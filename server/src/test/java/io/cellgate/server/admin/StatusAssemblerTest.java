@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -55,13 +56,43 @@ class StatusAssemblerTest {
     assertThat(status.countServingShards()).isEqualTo(1);
   }
 
+  @Test
+  void nodeCannotStopIfTwoOtherReplicasHaveAProblem() {
+    ClusterStatus status =
+        assembleStates(replica ->
+            createState(
+                NodeStatus.Role.REPLICA, 0, replica.site().equals("b") ? "its disk is full" : ""));
+
+    assertThat(status.getNode("node-a-0").stopProblem()).contains("shard 0 would be left with 2");
+  }
+
+  @Test
+  void nodeCannotStopIfOneHalfOfAJointConfigurationNeedsIt() {
+    ClusterConfig config = TestConfigs.moveLastVoter(TestConfigs.createConfig(directory, 1), 2);
+    List<ReplicaSpec> members = config.getReplicas(0);
+    Set<ReplicaSpec> lagging = Set.of(members.get(1), members.getLast());
+
+    ClusterStatus status =
+        assembleStates(
+            config,
+            replica ->
+                createState(NodeStatus.Role.REPLICA, lagging.contains(replica) ? 20 : 0, ""));
+
+    assertThat(status.getNode(members.getFirst().nodeId()).stopProblem()).contains("left with 2");
+    assertThat(status.getNode(members.get(4).nodeId()).stopProblem()).isEmpty();
+  }
+
   private ClusterStatus assembleStatus(ToIntFunction<ReplicaSpec> getLagSeconds) {
     return assembleStates(
         replica -> createState(NodeStatus.Role.REPLICA, getLagSeconds.applyAsInt(replica), ""));
   }
 
   private ClusterStatus assembleStates(Function<ReplicaSpec, NodeStatus> getState) {
-    ClusterConfig config = TestConfigs.createConfig(directory, 2);
+    return assembleStates(TestConfigs.createConfig(directory, 2), getState);
+  }
+
+  private static ClusterStatus assembleStates(
+      ClusterConfig config, Function<ReplicaSpec, NodeStatus> getState) {
     Map<String, AdminReply> replies = new HashMap<>();
     for (String id : config.getProcessIds()) {
       Map<String, NodeStatus> states =

@@ -81,4 +81,22 @@ final class NodeEnginesTest {
     Files.move(state.resolve("unmounted"), state.resolve("replicas"));
     openEngines(CLUSTER_ID);
   }
+
+  @Test
+  void nodeThatHasDeletedItsLastEngineStartsUntilItHasAnother() throws IOException {
+    Files.createFile(Files.createDirectory(state.resolve("log")).resolve("0000000000000001.log"));
+    try (NodeEngines engines =
+        new NodeEngines(state, CLUSTER_ID, 2, 8 << 20, new SlowDiskFault())) {
+      engines.openAll(SPECS);
+      for (ReplicaSpec spec : SPECS) {
+        engines.deleteEngine(spec);
+      }
+    }
+    assertThat(NodeEngines.hasAnyEngine(state)).isFalse();
+
+    openEngines(CLUSTER_ID);
+
+    Files.move(state.resolve("replicas"), state.resolve("unmounted"));
+    assertRefused(CLUSTER_ID, "has a log, but no replica's engine");
+  }
 }

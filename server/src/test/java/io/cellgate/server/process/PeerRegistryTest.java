@@ -10,6 +10,7 @@ import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.NodeLayout;
+import io.cellgate.server.config.PlacementMap;
 import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.server.config.TestConfigs;
 import io.cellgate.transport.netty.Peer;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -118,6 +120,38 @@ class PeerRegistryTest {
     Files.writeString(dataDirectory.getAddressFile(), "{\"version\": 1, \"qeers\": []}");
     loadHost(config);
     assertThat(record).doesNotExist();
+  }
+
+  @Test
+  void addedNodeIsBoundAlsoForAProcessThatRestartsWithAnOutdatedPlacement() {
+    PeerRegistry registry = new PeerRegistry(config, LOCAL_ID);
+    AtomicInteger changeCount = new AtomicInteger();
+    registry.setChangeListener(changeCount::incrementAndGet);
+    registry.addPeers(addNode("b8.example"));
+    registry.addPeers(addNode("b8.example"));
+    assertThat(changeCount).hasValue(1);
+
+    PeerRegistry restarted = new PeerRegistry(config, LOCAL_ID);
+    restarted.addPeers(addNode("b9.example"));
+
+    assertThat(restarted.getPeers().get("added").host()).isEqualTo("b8.example");
+  }
+
+  @Test
+  void nodeOfAnotherShardIsBound() {
+    loadHost(config);
+
+    PeerRegistry registry =
+        new PeerRegistry(changeAddress("shard-0-b-0", "b9.example", 0), LOCAL_ID);
+
+    assertThat(registry.getPeers()).isEqualTo(config.getPeers());
+  }
+
+  private ClusterConfig addNode(String host) {
+    return config.withPlacementMap(
+        PlacementMap.create(
+            List.of(ProcessConfig.createNode("added", "b", host, 1, 0)),
+            PlacementMap.State.ACTIVE));
   }
 
   private ClusterConfig changeAddress(String id, String host, int generation) {

@@ -1,0 +1,28 @@
+package io.cellgate.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PlacementFileTest {
+  @Test
+  void noInvertedBitGivesAnotherPlacement(@TempDir Path directory) throws IOException {
+    ClusterConfig config = TestConfigs.moveLastVoter(TestConfigs.createConfig(directory, 1), 2);
+    PlacementFile.write(config, "node-a-0");
+    assertThat(PlacementFile.read(config, "node-a-0")).isEqualTo(config.getPlacementMap());
+    Path file = config.getDataRoot().resolve("node-a-0/placement.json");
+    byte[] content = Files.readAllBytes(file);
+
+    for (int offset = 0; offset < content.length; offset++) {
+      byte[] damaged = content.clone();
+      // The lowest bit turns digits into digits, which leaves valid JSON.
+      damaged[offset] ^= 1;
+      Files.write(file, damaged);
+      assertThat(PlacementFile.read(config, "node-a-0")).isIn(null, config.getPlacementMap());
+    }
+  }
+}
