@@ -46,8 +46,8 @@ An earlier cluster of 1,024 shards lost half of its primaries at a load average 
 
 Not measured: what the barriers cost the event loop.
 
-The flags depend on the replica count, which only the topology file knows. The cluster launcher passes a profile in
-`CELLGATE_NODE_PROFILE`. For a node that is started directly, `bin/cellgate` asks a short-lived JVM first.
+The flags depend on the replica count, which only the topology file knows. The cluster launcher passes it in
+`CELLGATE_REPLICA_COUNT`. For a node that is started directly, `bin/cellgate` asks a short-lived JVM first.
 
 `OldGenerationLimit` stays. Routers and nodes with one replica still use collectors that fill their old generation before they collect
 it, and it does nothing under the concurrent ones.
@@ -66,6 +66,9 @@ quiet machine, one run each, G1 and then Shenandoah:
 `-XX:+UseShenandoahGC -Xms256m -XX:ConcGCThreads=2 -XX:ShenandoahGuaranteedGCInterval=30000 -XX:ShenandoahMinFreeThreshold=50`.
 
 ## And again: ZGC
+
+The options of this section are not in use. They were measured before the memory budgets existed, which were tested under G1, and wait in
+[alternatives/zgc-nodes.patch](alternatives/zgc-nodes.patch) for a measurement of their own.
 
 Collector logs under the mix showed what the p99 was made of. 256 shards, 100,000 reads/s, slow 8-core machines with two nodes each, so that two variants ran side by side. One run each.
 
