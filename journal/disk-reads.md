@@ -22,6 +22,15 @@ stall applying. Instead a request marks the list of evictions, and lays the late
 from one queue, so a read of over 20 ms halves the threads. Refusing by an estimated wait was dropped on paper, since one pause distorts the estimate; waits are counted in
 timer ticks instead. Those constants were not tuned on real disks.
 
+## Two unsteady tests
+
+**The number of loads.** CI once counted 44. Each of the scan's ten pages has its own loader, and one whose first miss was a row spent three single-key loads before its dry run. Hedged reads added loads on other replicas.
+A page with a continuation now starts with the dry run (`RowLoaderTest`), and the limit stays 40.
+
+**The stalled disk.** That test failed on an overloaded machine. I suspected the router's hedges, but with 4 s between the reads, all 12 took at most 335 ms, and the node stopped following 20 s after the setup.
+The setup moves the primary, and the failback starts a new term. A follower applies nothing in a term that is not on its disk, since a restart could then follow a primary that lacks those entries.
+So the system was right, and the test raced a timer. It now repeats the stall if the term has changed, and requires every read of every attempt.
+
 ## Cost of a miss
 
 `perf` on one node of 2 shards, with 100 MB of table files in the page cache, 16 MiB of block cache and 32 MiB of row cache. `bench --keys uniform`

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
+import io.cellgate.node.NodeStatus;
 import io.cellgate.server.admin.ClusterStatus;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -99,22 +100,49 @@ final class ColdDataIT {
     assertThat(countDiskReads()).isGreaterThan(readCount);
   }
 
+  /**
+   * A follower applies nothing in a term that it cannot store. So if the term changes, as at the
+   * failback 20 s after the setup, the stall is repeated with other rows. Every read must succeed.
+   */
   @Test
   void stalledDiskStopsNeitherItsNodeNorItsSitesReads() throws SQLException {
+    for (int firstId = 0; !readDuringStallInOneTerm(firstId); firstId += 50) {
+      assertThat(firstId).as("the first id after repeated changes of the term").isLessThan(450);
+    }
+  }
+
+  /** Returns false if the term has changed. */
+  private boolean readDuringStallInOneTerm(int firstId) throws SQLException {
     String nodeId = cluster.getConfig().getTopology().getProcessId(SITE_C_REPLICA);
+    cluster.waitUntilServing();
+    long term = getSiteCReplica().state().replication().term();
+    if (!waitForProgressInTerm(term)) {
+      return false;
+    }
     try (Connection connection = cluster.connect("c", database)) {
       cluster.runCommand("fault", "slow-disk", "--id", nodeId, "--delay", "1h").requireSuccess();
-      for (int id = 0; id < ROW_COUNT; id += 500) {
+      for (int id = firstId; id < ROW_COUNT; id += 500) {
         assertThat(Queries.queryRows(connection, "SELECT k FROM for_stall WHERE id = " + id))
             .containsExactly(String.valueOf(id * 7 % ROW_COUNT));
       }
-      long position = getSiteCReplica().state().closedPosition();
-      Waiting.waitUntil(
-          "the node still follows its primary",
-          () -> getSiteCReplica().state().closedPosition() > position);
+      return waitForProgressInTerm(term);
     } finally {
       cluster.getAdmin().healFaults();
     }
+  }
+
+  /**
+   * Waits until the closed position in site c rises, and returns false if {@code term} ends first.
+   */
+  private boolean waitForProgressInTerm(long term) {
+    long position = getSiteCReplica().state().closedPosition();
+    Waiting.waitUntil(
+        "the node still follows its primary",
+        () -> {
+          NodeStatus state = getSiteCReplica().state();
+          return state.closedPosition() > position || state.replication().term() != term;
+        });
+    return getSiteCReplica().state().replication().term() == term;
   }
 
   private ClusterStatus.Replica getSiteCReplica() {
