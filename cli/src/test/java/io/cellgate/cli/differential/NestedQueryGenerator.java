@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class NestedQueryGenerator {
   private static final List<String> TABLES = List.of("a", "b", "c", "e", "merged", "grouped");
   private static final int MAX_DEPTH = 3;
+  private static final Pattern VARIANTS = Pattern.compile("\\{(.*?)\\|(.*?)}");
 
   private enum Type {
     INTEGER,
@@ -25,6 +27,12 @@ final class NestedQueryGenerator {
     STRING,
     DATE
   }
+
+  /**
+   * {@code equivalentSql} has the same result, and avoids the forms in which MySQL can give wrong
+   * rows.
+   */
+  record Query(GeneratedStatement statement, String equivalentSql) {}
 
   private record Value(String sql, Type type) {}
 
@@ -58,16 +66,26 @@ final class NestedQueryGenerator {
         "CREATE VIEW grouped AS SELECT MIN(id) AS id, k, COUNT(n) AS n, SUM(d) AS d, MAX(s) AS s, MIN(t) AS t FROM c GROUP BY k");
   }
 
-  GeneratedStatement generateQuery() {
+  Query generateQuery() {
     commonTables.clear();
     nameCount = 0;
     String with = chance(5) ? generateWith() : "";
     List<Type> types = generateTypes();
     String query = with + generateTopLevel(types);
-    return chance(3)
-        ? new GeneratedStatement(
-            query + generateOrder(types.size()), GeneratedStatement.Kind.ORDERED_ROWS)
-        : new GeneratedStatement(query, GeneratedStatement.Kind.UNORDERED_ROWS);
+    boolean isOrdered = chance(3);
+    String text = query + (isOrdered ? generateOrder(types.size()) : "");
+    return new Query(
+        new GeneratedStatement(
+            VARIANTS.matcher(text).replaceAll("$1"),
+            isOrdered
+                ? GeneratedStatement.Kind.ORDERED_ROWS
+                : GeneratedStatement.Kind.UNORDERED_ROWS),
+        VARIANTS.matcher(text).replaceAll("$2"));
+  }
+
+  /** Marks a part that differs between the statement and its equivalent. */
+  private static String formatVariants(String original, String equivalent) {
+    return "{" + original + "|" + equivalent + "}";
   }
 
   private String generateInsert(String table, int rowCount) {
@@ -171,8 +189,15 @@ final class NestedQueryGenerator {
             type ->
                 hasWindows && chance(2)
                     ? generateWindow(type, from.columns)
-                    : generateValue(type, scope, depth))
+                    : formatItem(generateValue(type, scope, depth), outer))
         + tail;
+  }
+
+  /** MySQL gives error 1247 if a subquery reads an outer column that a later item selects. */
+  private static String formatItem(String item, List<Value> outer) {
+    return outer.stream().anyMatch(column -> column.sql.equals(item))
+        ? formatVariants(item, "COALESCE(" + item + ")")
+        : item;
   }
 
   private String generateGroups(List<Type> types, List<Value> columns, String tail, int depth) {
@@ -334,14 +359,19 @@ final class NestedQueryGenerator {
             new Value(alias + ".t", Type.DATE)));
   }
 
-  /** MySQL 8.4 gives wrong rows and error 1247 for subqueries in a correlated derived table. */
   private Relation generateDerived(List<Value> outer, int depth) {
     String alias = "x" + nameCount++;
     List<Type> types = concatenate(List.of(Type.INTEGER), generateTypes());
     String query =
-        generateQuery(types, outer, outer.isEmpty() ? depth + 1 : MAX_DEPTH)
-            + (chance(5) ? generateOrder(types.size()) : "");
-    return new Relation("(" + query + ") " + alias, nameColumns(alias + ".", types));
+        generateQuery(types, outer, depth + 1) + (chance(5) ? generateOrder(types.size()) : "");
+    // MySQL reads only the first row of a ROLLUP whose input has one row.
+    String equivalentSuffix =
+        ") UNION ALL SELECT " + listItems(types, _ -> "NULL") + " FROM a WHERE id + 0 < 0";
+    String marked =
+        query.contains("WITH ROLLUP")
+            ? formatVariants("", "(") + query + formatVariants("", equivalentSuffix)
+            : query;
+    return new Relation("(" + marked + ") " + alias, nameColumns(alias + ".", types));
   }
 
   private String generateJoinCondition(List<Value> left, List<Value> right) {
@@ -377,14 +407,24 @@ final class NestedQueryGenerator {
               + generateCompared(List.of(type), outer, depth + 1)
               + ")";
       default ->
-          "(%s, %s)%s%s)"
-              .formatted(
-                  value,
-                  generateValue(Type.INTEGER, scope, MAX_DEPTH),
-                  // MySQL 8.4 gives wrong rows for a row NOT IN over a common table.
-                  commonTables.isEmpty() ? choose(" IN (", " NOT IN (") : " IN (",
-                  generateCompared(List.of(type, Type.INTEGER), outer, depth + 1));
+          formatRowIn(
+              "(%s, %s)".formatted(value, generateValue(Type.INTEGER, scope, MAX_DEPTH)),
+              choose("", "NOT "),
+              generateCompared(List.of(type, Type.INTEGER), outer, depth + 1));
     };
+  }
+
+  /**
+   * The equivalent is the definition of IN. MySQL's own can be wrong if {@code query} selects an
+   * outer column.
+   */
+  private static String formatRowIn(String row, String negation, String query) {
+    String definition =
+        "(SELECT %2$sCASE WHEN MAX(%1$s) THEN 1 WHEN MAX((%1$s) IS NULL) THEN NULL ELSE 0 END FROM ("
+            .formatted(row + " = (candidate.c0, candidate.c1)", negation);
+    return formatVariants(row + " " + negation + "IN (", definition)
+        + query
+        + formatVariants(")", ") candidate)");
   }
 
   private String generateCompared(List<Type> types, List<Value> outer, int depth) {

@@ -44,7 +44,7 @@ class NestedQueryIT {
     MySqlServer mysql = MySqlServer.getShared();
     TestCluster cluster = TestCluster.getShared();
     long firstSeed = Long.getLong("nested.firstSeed", 0);
-    long seedCount = Long.getLong("nested.seedCount", 6);
+    long seedCount = Long.getLong("nested.seedCount", 12);
     try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
       for (Future<Long> seed :
           LongStream.range(firstSeed, firstSeed + seedCount)
@@ -73,14 +73,17 @@ class NestedQueryIT {
           sql -> List.of(cellgate, mysql).forEach(client -> client.requireSuccess(sql));
       Stream.of("CREATE DATABASE nested_" + seed, "USE nested_" + seed).forEach(runOnBoth);
       generator.generateSchema().forEach(runOnBoth);
+      // A query that MySQL cannot finish is then reported by its text.
+      mysql.requireSuccess("SET max_execution_time = 100000");
       for (int index = 0; index < QUERIES_PER_SEED; index++) {
         if (index == QUERIES_PER_SEED / 2) {
           cellgate.requireSuccess("ANALYZE TABLE a, b, c, e");
         }
-        GeneratedStatement query = generator.generateQuery();
+        NestedQueryGenerator.Query generated = generator.generateQuery();
+        GeneratedStatement query = generated.statement();
         ClientRequest request =
             index % 3 == 0 ? prepareQuery(query.sql()) : ClientRequest.ofText(query.sql());
-        compareQuery(seed, query, request, cellgate, mysql);
+        compareQuery(seed, generated, request, cellgate, mysql);
       }
       runOnBoth.accept("DROP DATABASE nested_" + seed);
     }
@@ -99,10 +102,11 @@ class NestedQueryIT {
 
   private void compareQuery(
       long seed,
-      GeneratedStatement query,
+      NestedQueryGenerator.Query generated,
       ClientRequest request,
       ProtocolClient cellgate,
       ProtocolClient mysql) {
+    GeneratedStatement query = generated.statement();
     ProtocolClient.Response response = request.send(cellgate);
     if (response.errorCode() == UNSUPPORTED) {
       refusals.add(response.message() + ": " + query.sql());
@@ -110,10 +114,15 @@ class NestedQueryIT {
     }
     String actual = describeResult(response, query);
     String expected = describeResult(mysql.query(query.sql()), query);
-    if (!actual.equals(expected)
-        && actual.equals(describeResult(queryWithoutRewrites(mysql, query), query))) {
+    // A parameter can have another type than its literal.
+    if (actual.equals(expected)
+        || (request.prepared() && actual.equals(describeResult(request.send(mysql), query)))) {
+      return;
+    }
+    if (Stream.of(query.sql(), generated.equivalentSql())
+        .anyMatch(sql -> actual.equals(describeResult(queryWithoutRewrites(mysql, sql), query)))) {
       mysqlDefects.add(query.sql());
-    } else if (!actual.equals(expected)) {
+    } else {
       mismatches.add(
           "seed %d: %s%n  cellgate: %.300s %s%n  MySQL:    %.300s"
               .formatted(seed, request, actual, response.message(), expected));
@@ -121,11 +130,10 @@ class NestedQueryIT {
   }
 
   /** MySQL's rewrites change the results of some queries, which its plain plan gets right. */
-  private static ProtocolClient.Response queryWithoutRewrites(
-      ProtocolClient mysql, GeneratedStatement query) {
+  private static ProtocolClient.Response queryWithoutRewrites(ProtocolClient mysql, String sql) {
     mysql.requireSuccess(
         "SET optimizer_switch = 'semijoin=off,materialization=off,derived_merge=off,derived_condition_pushdown=off,block_nested_loop=off'");
-    ProtocolClient.Response response = mysql.query(query.sql());
+    ProtocolClient.Response response = mysql.query(sql);
     mysql.requireSuccess("SET optimizer_switch = DEFAULT");
     return response;
   }

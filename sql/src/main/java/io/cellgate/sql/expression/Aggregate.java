@@ -61,6 +61,13 @@ public record Aggregate(
     return new Aggregate(function, distinct, argument, true, concatenation, roundsResult);
   }
 
+  /** Returns this aggregate of at most one row. An average then gains no digits from a division. */
+  public Aggregate forSingleRow() {
+    return function == AggregateFunction.AVG
+        ? new Aggregate(AggregateFunction.SUM, distinct, argument)
+        : this;
+  }
+
   public Aggregate withRoundedResult() {
     return new Aggregate(function, distinct, argument, ordersByIndex, concatenation, true);
   }

@@ -58,7 +58,12 @@ public final class Binder {
         bound.type().equals(SqlType.HEXADECIMAL)
             ? coercions.convert(bound, SqlType.BYTES)
             : CollationResolution.applyConnectionCollation(bound, scope.getConnectionCollation());
-    if (scope.getVariableCount() > earlierVariableCount) {
+    // A derived table's constant column can be a variable, and is no constant once it is
+    // materialized.
+    if (node instanceof Expression.Subquery) {
+      comparisons.markAsCached(result);
+    } else if (scope.getVariableCount() > earlierVariableCount
+        || (node instanceof Expression.Column && result.isConstant())) {
       comparisons.markAsVariable(result);
     }
     return result;

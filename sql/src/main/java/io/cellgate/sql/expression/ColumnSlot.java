@@ -2,6 +2,7 @@ package io.cellgate.sql.expression;
 
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,14 @@ public record ColumnSlot(int slot, SqlType type, Derivation derivation) implemen
     return type.getFamily().isStringOrBytes()
         ? new ColumnSlot(slot, type, CollationResolution.getStrongestDerivation(values))
         : new ColumnSlot(slot, type);
+  }
+
+  /**
+   * Returns this slot as the result of a function. Unlike a column, such a TIME is compared with a
+   * string as text.
+   */
+  public BoundExpression toComputedValue() {
+    return type.kind() == TypeKind.TIME ? Call.of(Operator.CONVERT, type, this) : this;
   }
 
   public ColumnSlot withSlot(int newSlot) {

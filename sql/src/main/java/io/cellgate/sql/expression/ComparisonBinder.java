@@ -27,6 +27,9 @@ final class ComparisonBinder {
   private final Set<BoundExpression> variableOperands =
       Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private final Set<BoundExpression> cachedOperands =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+
   private final IdentityHashMap<BoundExpression, TimeTextEquality> timeTextEqualities =
       new IdentityHashMap<>();
 
@@ -39,6 +42,11 @@ final class ComparisonBinder {
   /** Notes that {@code operand} depends on what {@link Scope#getVariableCount} counts. */
   void markAsVariable(BoundExpression operand) {
     variableOperands.add(operand);
+  }
+
+  /** Notes that MySQL evaluates {@code operand} once, and so ignores the variables in it. */
+  void markAsCached(BoundExpression operand) {
+    cachedOperands.add(operand);
   }
 
   Call bindComparison(Operator operator, BoundExpression left, BoundExpression right) {
@@ -87,6 +95,9 @@ final class ComparisonBinder {
   }
 
   boolean containsVariable(BoundExpression expression) {
+    if (cachedOperands.contains(expression)) {
+      return false;
+    }
     return variableOperands.contains(expression)
         || (expression instanceof Call call && call.operator() == Operator.USER_VARIABLE)
         || expression.getOperands().stream().anyMatch(this::containsVariable);

@@ -149,6 +149,7 @@ final class OperandParser {
     Expression.Column column = parseColumn();
     tokens.refuse("(", "stored functions");
     if (insertedRowAlias != null
+        && !queries.isInSubquery()
         && column.table() == null
         && (insertedColumns.isEmpty()
             || insertedColumns.stream().anyMatch(column.name()::equalsIgnoreCase))) {

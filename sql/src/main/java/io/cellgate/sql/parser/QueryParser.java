@@ -27,6 +27,7 @@ final class QueryParser {
   private final WindowParser windows;
   private final List<Select.LockClause> lockClauses = new ArrayList<>();
   private int blockCount;
+  private int subqueryDepth;
 
   QueryParser(Tokens tokens) {
     this.tokens = tokens;
@@ -62,6 +63,10 @@ final class QueryParser {
     return blockCount > 0;
   }
 
+  boolean isInSubquery() {
+    return subqueryDepth > 0;
+  }
+
   boolean isAtQuery() {
     return tokens.isAt("SELECT") || tokens.isAt("WITH") || isAtSubquery();
   }
@@ -95,7 +100,9 @@ final class QueryParser {
 
   Select parseSubquery() {
     tokens.expect("(");
+    subqueryDepth++;
     Select select = parseQuery();
+    subqueryDepth--;
     tokens.expect(")");
     return select;
   }

@@ -75,9 +75,10 @@ final class AggregateBinder {
       SelectList.checkItemCount(aggregates.size());
     }
     return ColumnSlot.ofValues(
-        aggregateSlots.get(aggregates.indexOf(aggregate)),
-        aggregate.getType(),
-        List.of(aggregate.argument()));
+            aggregateSlots.get(aggregates.indexOf(aggregate)),
+            aggregate.getType(),
+            List.of(aggregate.argument()))
+        .toComputedValue();
   }
 
   /** {@code node} is an aggregate. */

@@ -69,9 +69,10 @@ final class AggregateRules {
    */
   static Rounding findRounding(QueryBlock block) {
     boolean hasWindows = !block.windows.isEmpty();
-    boolean hasSingleGroup = block.hasSingleGroup();
+
     if (block.groupKeys.isEmpty()
-        || (hasSingleGroup && (hasWindows || SingleRowJoin.hasOnlyConstantTables(block.group)))) {
+        || (block.hasSingleGroup()
+            && (hasWindows || SingleRowJoin.hasOnlyConstantTables(block.group)))) {
       return Rounding.NONE;
     }
     boolean sortsRows =
@@ -86,16 +87,9 @@ final class AggregateRules {
                     || needsJoinedRows(block.groupKeys, block.group)
                 ? RoundedArguments.NON_CONSTANT
                 : RoundedArguments.NONE;
-    boolean sortsGroups =
-        block.distinct
-            || (block.rollup == null
-                ? !block.groupKeys.containsAll(block.getSortExpressions())
-                : !block.sortKeys.isEmpty());
+
     return new Rounding(
-        arguments,
-        hasWindows ? arguments : RoundedArguments.NONE,
-        sortsGroups && !hasSingleGroup,
-        hasWindows);
+        arguments, hasWindows ? arguments : RoundedArguments.NONE, block.sortsGroups, hasWindows);
   }
 
   /**

@@ -44,6 +44,9 @@ final class FromBinder {
   private final NameScope scope;
   private int conjunctCount;
 
+  /** How many tables merging can still add to the join. */
+  private int spareTableCount;
+
   FromBinder(
       @Nullable TableSource source,
       @Nullable Expression where,
@@ -52,6 +55,7 @@ final class FromBinder {
     this.context = context;
     this.lock = lock;
     slots = context.slots();
+    spareTableCount = MAX_TABLE_COUNT - countTables(source);
     scope = addSource(source == null ? NO_TABLE : source, group, false);
     LockPlanner.checkTableNames(lock, scope.tables());
     if (where != null) {
@@ -66,6 +70,12 @@ final class FromBinder {
 
   JoinGroup getGroup() {
     return group;
+  }
+
+  private static int countTables(@Nullable TableSource source) {
+    return source instanceof TableSource.Join join
+        ? countTables(join.left()) + countTables(join.right())
+        : 1;
   }
 
   private NameScope addSource(TableSource source, JoinGroup target, boolean isOuterJoined) {
@@ -151,15 +161,36 @@ final class FromBinder {
     List<SubqueryTable> tables = allTables.subList(firstIndex, allTables.size());
     // A view with * is stored as a query of a derived table.
     boolean isPartOfView = viewName != null || !slots.getOpenViews().isEmpty();
-    if (isPartOfView
-        && context.depth() > 0
-        && query instanceof QueryBlock block
-        && block.isMergeable()) {
+    if (isPartOfView && query instanceof QueryBlock block && block.isMergeableInMySql()) {
+      if (context.depth() == 0) {
+        removeJoinedTables(block.group, tables);
+      }
       tables.replaceAll(table -> new SubqueryTable(table.tableId(), viewName));
     } else {
       tables.clear();
     }
     return query;
+  }
+
+  /**
+   * The tables of a merged view become part of the statement's join, unlike those of its
+   * subqueries.
+   */
+  private static void removeJoinedTables(JoinGroup group, List<SubqueryTable> tables) {
+    for (JoinGroup.Member member : group.members) {
+      switch (member) {
+        case JoinGroup.Stored(BoundTable stored) ->
+            tables.stream()
+                .filter(table -> table.tableId() == stored.getDefinition().id())
+                .findFirst()
+                .ifPresent(tables::remove);
+        case JoinGroup.Outer(JoinGroup nested) -> removeJoinedTables(nested, tables);
+        case JoinGroup.Derived derived
+            when derived.query() instanceof QueryBlock block && block.isMergeableInMySql() ->
+            removeJoinedTables(block.group, tables);
+        case JoinGroup.Derived _, JoinGroup.Inline _ -> {}
+      }
+    }
   }
 
   private BoundQuery bindView(View view, @Nullable Locking locking) {
@@ -224,9 +255,12 @@ final class FromBinder {
       context.binder().recordColumnOrder(columns);
     }
     GuardedTable table = DerivedTables.defineTable(alias, database, columnNames, columns);
+    int addedTableCount = isSimple ? ((QueryBlock) query).group.getTables().size() - 1 : 0;
     if (isSimple
+        && addedTableCount <= spareTableCount
         && query.outputs().stream().allMatch(output -> isMergeable(output, query, isOuterJoined))) {
       target.addAll(((QueryBlock) query).group);
+      spareTableCount -= addedTableCount;
       slots.addMergedColumns(query.outputs());
       return NameScope.ofTable(addTable(alias, table, List.of(), query.outputs()));
     }

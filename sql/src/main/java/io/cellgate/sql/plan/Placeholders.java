@@ -16,7 +16,10 @@ final class Placeholders implements NameResolver {
 
   /** Returns a node that binds to {@code value}. */
   Expression add(BoundExpression value) {
-    Expression placeholder = new Expression.Column(null, "");
+    return add(new Expression.Column(null, ""), value);
+  }
+
+  Expression add(Expression placeholder, BoundExpression value) {
     values.put(placeholder, value);
     return placeholder;
   }

@@ -29,6 +29,10 @@ final class QueryBlock implements BoundQuery {
   final @Nullable BoundExpression having;
   final List<WindowBinder.BoundWindow> windows;
   final boolean distinct;
+
+  /** Whether MySQL stores the groups for a later sort or DISTINCT. */
+  final boolean sortsGroups;
+
   final List<SortKey> sortKeys;
   final @Nullable BoundExpression limit;
   final @Nullable BoundExpression offset;
@@ -74,10 +78,18 @@ final class QueryBlock implements BoundQuery {
     boolean storesWindows = !selectList.getWindows().isEmpty() && !hasSingleGroup();
     windows =
         selectList.getWindows().stream()
-            .map(window -> storesWindows ? window.withRoundedArgument() : window)
+            .map(window -> window.adjustAggregate(storesWindows))
             .toList();
+    sortsGroups =
+        isGrouped()
+            && !hasSingleGroup()
+            && (distinct
+                || boundKeys.stream()
+                    .anyMatch(key -> hasRollup || !groupKeys.contains(key.expression())));
     UnaryOperator<BoundExpression> roundOperands =
-        storesWindows ? createWindowRounding()::roundOperands : UnaryOperator.identity();
+        storesWindows || sortsGroups
+            ? createOperandRounding()::roundOperands
+            : UnaryOperator.identity();
     outputs =
         selectList.getOutputs().stream().map(rollupBinder::replaceKeys).map(roundOperands).toList();
     having = boundHaving == null ? null : rollupBinder.replaceKeys(boundHaving);
@@ -115,8 +127,8 @@ final class QueryBlock implements BoundQuery {
     return outerSlots;
   }
 
-  private WindowRounding createWindowRounding() {
-    return new WindowRounding(
+  private OperandRounding createOperandRounding() {
+    return new OperandRounding(
         SlotSets.of(windows.stream().mapToInt(WindowBinder.BoundWindow::slot).toArray()),
         SlotSets.of(aggregateSlots));
   }
@@ -164,14 +176,21 @@ final class QueryBlock implements BoundQuery {
 
   /** Returns whether this only filters and projects a join, as a merged view does. */
   boolean isMergeable() {
+    return isMergeableInMySql()
+        && sortKeys.isEmpty()
+        && outputs.stream().allMatch(output -> slots.findSubqueries(output).isEmpty());
+  }
+
+  boolean isMergeableInMySql() {
     return hasTables
         && !isGrouped()
         && having == null
         && windows.isEmpty()
         && !distinct
-        && sortKeys.isEmpty()
         && limit == null
-        && outputs.stream().allMatch(output -> slots.findSubqueries(output).isEmpty());
+        && outputs.stream()
+            .flatMap(output -> slots.findSubqueries(output).stream())
+            .noneMatch(BoundSubquery::isCorrelated);
   }
 
   /** Returns whether this has no clause but a select list of constants. */

@@ -95,6 +95,13 @@ final class SubqueryBinder {
       Subquery.Kind kind, Select select, UnaryOperator<Expression> compareWithRow) {
     BoundQuery query = bindQuery(select);
     context.binder().recordColumnOrder(query.columns());
+    if (query instanceof QueryBlock block && block.isConstantRow() && block.outputs().size() == 1) {
+      Expression constant = new Expression.Subquery(select);
+      Placeholders resolver = new Placeholders(clauseResolver);
+      return context
+          .binder()
+          .bind(compareWithRow.apply(resolver.add(constant, block.outputs().getFirst())), resolver);
+    }
     int[] outputSlots = context.slots().allocateSlots(query.outputs().size());
     Placeholders placeholders = new Placeholders(clauseResolver);
     List<Expression> row = new ArrayList<>();
@@ -142,7 +149,7 @@ final class SubqueryBinder {
             SlotSets.unite(query.outerSlots(), slots.findSlots(value)), SlotSets.of(outputSlots));
     int slot = slots.allocateSlot();
     slots.addSubquery(new BoundSubquery(slot, kind, query, value, outputSlots, outerSlots));
-    return ColumnSlot.ofValues(slot, type, List.of(value));
+    return ColumnSlot.ofValues(slot, type, List.of(value)).toComputedValue();
   }
 
   private static DatabaseException createColumnCountError(int expectedCount) {

@@ -40,7 +40,11 @@ final class WindowBinder {
 
   record BoundWindow(
       List<SortKey> partitionKeys, List<SortKey> orderKeys, WindowFunction function, int slot) {
-    BoundWindow withRoundedArgument() {
+    /**
+     * {@code isStored} is false if the query has a single group, whose value MySQL then takes as
+     * its average.
+     */
+    BoundWindow adjustAggregate(boolean isStored) {
       Aggregate aggregate = function.aggregate();
       return aggregate == null
           ? this
@@ -51,7 +55,7 @@ final class WindowBinder {
                   function.kind(),
                   function.type(),
                   function.arguments(),
-                  aggregate.withRoundedArgument(),
+                  isStored ? aggregate.withRoundedArgument() : aggregate.forSingleRow(),
                   function.start(),
                   function.end()),
               slot);
@@ -116,9 +120,10 @@ final class WindowBinder {
     }
     Aggregate aggregate = function.aggregate();
     return ColumnSlot.ofValues(
-        window.slot,
-        function.type(),
-        aggregate == null ? function.arguments() : List.of(aggregate.argument()));
+            window.slot,
+            function.type(),
+            aggregate == null ? function.arguments() : List.of(aggregate.argument()))
+        .toComputedValue();
   }
 
   private WindowSpec resolveName(String name, int depth) {
@@ -264,14 +269,7 @@ final class WindowBinder {
             "DISTINCT and GROUP_CONCAT in window functions, as MySQL does not");
       }
       return new WindowFunction(
-          WindowFunction.Kind.AGGREGATE,
-          aggregate.getType(),
-          List.of(),
-          aggregate.function() == Expression.AggregateFunction.AVG
-              ? aggregate.withRoundedResult()
-              : aggregate,
-          start,
-          end);
+          WindowFunction.Kind.AGGREGATE, aggregate.getType(), List.of(), aggregate, start, end);
     }
     WindowFunction.Kind kind =
         Arrays.stream(WindowFunction.Kind.values())

@@ -9,10 +9,11 @@ import java.util.BitSet;
 import java.util.stream.Stream;
 
 /**
- * MySQL passes the result of a window function, and each operand beside it, through a temporary
- * table, which rounds quotients to their scale. {@link AggregateRules} decides that for aggregates.
+ * Rounds quotients as MySQL's temporary table does, which holds the result of each window function,
+ * and each operand beside one or beside an aggregate. {@link AggregateRules} decides that for the
+ * aggregates themselves.
  */
-record WindowRounding(BitSet windowSlots, BitSet aggregateSlots) {
+record OperandRounding(BitSet windowSlots, BitSet aggregateSlots) {
   BoundExpression roundOperands(BoundExpression expression) {
     return expression instanceof Call && readsResult(expression)
         ? roundOperand(expression)
