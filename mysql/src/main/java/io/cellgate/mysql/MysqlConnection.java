@@ -63,8 +63,8 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   /** Whether the channel has closed before {@link #isClosed}, with commands left to finish. */
   private boolean isDisconnected;
 
-  /** Whether the channel is on another loop, which also times the handshake out. */
-  private boolean isInHandshake;
+  /** Not null while the channel is on another loop. */
+  private @Nullable TlsHandshake handshake;
 
   private boolean isDumpProgram;
   private boolean isMariaDbCLibrary;
@@ -204,9 +204,11 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
       channel.eventLoop().execute(this::releaseResources);
     }
     isClosed = true;
-    if (!isInHandshake) {
+    if (handshake == null) {
       packets.flush();
       channel.close();
+    } else {
+      handshake.abort();
     }
   }
 
@@ -278,14 +280,14 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
         .eventLoop()
         .execute(() -> {
           if (!isClosed && channel.isActive()) {
-            isInHandshake = true;
-            new TlsHandshake(channel, this::finishHandshake).start(tls, takeInput());
+            handshake = new TlsHandshake(channel, tls, this::finishHandshake);
+            handshake.start(takeInput());
           }
         });
   }
 
   private void finishHandshake(List<Object> decrypted) {
-    isInHandshake = false;
+    handshake = null;
     decrypted.forEach(this::appendInput);
     if (!channel.isActive()) {
       releaseResources();
@@ -400,7 +402,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void processInput() {
-    if (isProcessingInput || isInHandshake) {
+    if (isProcessingInput || handshake != null) {
       return;
     }
     isProcessingInput = true;

@@ -19,7 +19,9 @@ import java.util.function.Consumer;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class TlsHandshake extends ChannelInboundHandlerAdapter {
   private final Channel channel;
+  private final ServerSettings.Tls tls;
   private final EventLoop queryLoop;
+  private final EventLoop handshakeLoop;
   private final Consumer<List<Object>> onFinished;
 
   /**
@@ -28,13 +30,20 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
    */
   private final List<Object> messages = new ArrayList<>();
 
+  private volatile boolean isAborted;
+
+  /** Whether the channel is registered with {@link #handshakeLoop}, which alone uses this field. */
+  private boolean isNegotiating;
+
   /**
    * @param onFinished runs once on the channel's present loop, also after a failure or a close,
    *     with the decrypted messages that it must release. The channel is then not reading
    */
-  TlsHandshake(Channel channel, Consumer<List<Object>> onFinished) {
+  TlsHandshake(Channel channel, ServerSettings.Tls tls, Consumer<List<Object>> onFinished) {
     this.channel = channel;
     this.queryLoop = channel.eventLoop();
+    this.tls = tls;
+    this.handshakeLoop = tls.handshakeLoops().next();
     this.onFinished = onFinished;
   }
 
@@ -42,11 +51,21 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
    * Starts from a task. Later handlers get no event meanwhile. {@code received} followed the TLS
    * request.
    */
-  void start(ServerSettings.Tls tls, ByteBuf received) {
+  void start(ByteBuf received) {
     channel.config().setAutoRead(false);
     messages.add(received);
     channel.pipeline().addFirst(this);
-    moveChannel(tls.handshakeLoops().next(), () -> runHandshake(tls));
+    moveChannel(handshakeLoop, this::runHandshake);
+  }
+
+  /** Closes the channel, unless it is already returning to its query loop. */
+  void abort() {
+    isAborted = true;
+    handshakeLoop.execute(() -> {
+      if (isNegotiating) {
+        channel.close();
+      }
+    });
   }
 
   @Override
@@ -65,18 +84,23 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     context.close();
   }
 
-  private void runHandshake(ServerSettings.Tls tls) {
+  private void runHandshake() {
     List<Object> encrypted = List.copyOf(messages);
     messages.clear();
+    if (isAborted) {
+      channel.close();
+    }
     if (!channel.isActive()) {
       encrypted.forEach(ReferenceCountUtil::release);
       queryLoop.execute(this::finish);
       return;
     }
+    isNegotiating = true;
     SslHandler handler = tls.context().newHandler(channel.alloc());
     handler
         .handshakeFuture()
         .addListener(result -> {
+          isNegotiating = false;
           channel.config().setAutoRead(false);
           if (result.isSuccess()) {
             moveChannel(queryLoop, () -> queryLoop.execute(this::finish));

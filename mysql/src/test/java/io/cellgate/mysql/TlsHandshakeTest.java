@@ -37,7 +37,7 @@ class TlsHandshakeTest {
       channel
           .eventLoop()
           .execute(() -> {
-            new TlsHandshake(channel, decrypted::complete).start(tls, Unpooled.EMPTY_BUFFER);
+            new TlsHandshake(channel, tls, decrypted::complete).start(Unpooled.EMPTY_BUFFER);
             channel.pipeline().fireChannelRead(Unpooled.wrappedBuffer(new byte[40]));
           });
 

@@ -36,8 +36,11 @@ final class PendingLogins {
     logins.add(new Login(connectionId, loop.nanoTime()));
   }
 
-  /** Returns false if no connection has been without a login for long enough. */
-  boolean tryCloseOldest() {
+  /**
+   * Returns false if no connection has been without a login for long enough. Otherwise runs {@code
+   * onClosed} in a task, once that connection has released its permits.
+   */
+  boolean tryCloseOldest(Runnable onClosed) {
     removeFinishedLogins();
     Login oldest = logins.peek();
     Session session = oldest == null ? null : findPendingSession(oldest);
@@ -45,7 +48,7 @@ final class PendingLogins {
       return false;
     }
     logins.remove();
-    session.disconnect();
+    session.disconnectAndRun(() -> loop.execute(onClosed));
     return true;
   }
 

@@ -69,6 +69,7 @@ final class Session implements CommandHandler {
   private @Nullable Account verifiedAccount;
 
   private long commandStartNanoTime;
+  private Runnable closeListener = () -> {};
 
   /** Whether a password check waits for the cluster, and is not an administrator's. */
   private boolean hasRefusableLogin;
@@ -298,6 +299,15 @@ final class Session implements CommandHandler {
     state.namedLocks.releaseAll(_ -> {});
     state.userVariables.clear();
     parseMemory.releaseAll();
+    Runnable listener = closeListener;
+    closeListener = () -> {};
+    listener.run();
+  }
+
+  /** Runs {@code onClosed} after {@link #close}, which a TLS handshake on another loop delays. */
+  void disconnectAndRun(Runnable onClosed) {
+    closeListener = onClosed;
+    disconnect();
   }
 
   void disconnect() {

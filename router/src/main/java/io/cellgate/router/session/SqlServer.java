@@ -206,17 +206,14 @@ public final class SqlServer implements AutoCloseable {
       loop.sessions.put(id, session);
       loop.pendingLogins.add(id);
       connection.start(session);
-    } else if (loop.pendingLogins.tryCloseOldest()) {
-      // The closed session releases its permit in a task, which precedes this one.
-      channel
-          .eventLoop()
-          .execute(() -> {
-            if (channel.isActive()) {
-              acceptClient(channel);
-            }
-          });
-    } else {
+    } else if (!loop.pendingLogins.tryCloseOldest(() -> acceptIfActive(channel))) {
       server.refuseClient(connection, problem);
+    }
+  }
+
+  private void acceptIfActive(Channel channel) {
+    if (channel.isActive()) {
+      acceptClient(channel);
     }
   }
 

@@ -16,6 +16,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -33,6 +34,7 @@ class TlsLoginTest {
 
   private final Semaphore handshakePermits = new Semaphore(1);
   private TestServer server;
+  private SslContext context;
   private int port;
   private Connection established;
 
@@ -41,7 +43,7 @@ class TlsLoginTest {
   @BeforeEach
   void startServer() throws Exception {
     SelfSignedCertificate certificate = new SelfSignedCertificate();
-    SslContext context =
+    context =
         new DelegatingSslContext(
             SslContextBuilder.forServer(certificate.key(), certificate.cert()).build()) {
           @Override
@@ -102,6 +104,21 @@ class TlsLoginTest {
       // The router's own timeout of 10 s would flush the answer as it closes the connection.
       socket.setSoTimeout(8000);
       assertThat(socket.getInputStream().read()).isEqualTo(HANDSHAKE_RECORD);
+    }
+  }
+
+  @Test
+  void stalledHandshakeYieldsToALoginOnAFullRouter() throws Exception {
+    handshakePermits.release(1000);
+    Duration timeout = Duration.ofMinutes(1);
+    port =
+        server.startRouter(
+            new SessionLimits(1, 1 << 20, 9, 9, 1, timeout, timeout, 1 << 24), null, context);
+    try (Socket stalled = requestTls(new byte[0])) {
+      // A login yields after 1 s.
+      Thread.sleep(1500);
+      assertThat(server.connect(port).isValid(0)).isTrue();
+      assertThat(stalled.getInputStream().readAllBytes()).doesNotContain(HANDSHAKE_RECORD);
     }
   }
 
