@@ -1,26 +1,28 @@
 package io.cellgate.cli.clients;
 
-import org.junit.jupiter.params.Parameter;
-import io.cellgate.cli.sessions.ComparedServer;
 import static io.cellgate.cli.harness.Queries.execute;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.IntStream;
-import io.cellgate.cli.harness.Queries;
-import org.junit.jupiter.params.ParameterizedClass;
-import java.util.stream.Collectors;
-import com.mysql.cj.jdbc.JdbcConnection;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.EnumSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.mysql.cj.jdbc.JdbcConnection;
+import io.cellgate.cli.harness.Queries;
+import io.cellgate.cli.sessions.ComparedServer;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.sql.Connection;
-import org.junit.jupiter.api.BeforeEach;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.sql.ResultSet;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** These client options lose data in the same way against cellgate and against MySQL 8.4. */
 @ParameterizedClass
 @EnumSource(ComparedServer.class)
@@ -101,7 +103,8 @@ class ClientDefectIT {
 
   private Connection connectAndWrite(boolean usesLocalState) throws Exception {
     Connection client =
-        server.connect(database, "allowMultiQueries=true&useLocalTransactionState=" + usesLocalState);
+        server.connect(
+            database, "allowMultiQueries=true&useLocalTransactionState=" + usesLocalState);
     client.setAutoCommit(false);
     execute(client, INCREMENT);
     return client;
@@ -109,7 +112,8 @@ class ClientDefectIT {
 
   private void assertQuantity(int expected) throws SQLException {
     try (Statement statement = administrator.createStatement();
-        ResultSet row = statement.executeQuery("SELECT quantity FROM stock WHERE id = 1 FOR UPDATE")) {
+        ResultSet row =
+            statement.executeQuery("SELECT quantity FROM stock WHERE id = 1 FOR UPDATE")) {
       assertThat(row.next()).isTrue();
       assertThat(row.getInt(1)).isEqualTo(expected);
     }

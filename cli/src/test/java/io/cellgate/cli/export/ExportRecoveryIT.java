@@ -1,7 +1,5 @@
 package io.cellgate.cli.export;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.CommandResult;
@@ -15,7 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -86,7 +86,8 @@ class ExportRecoveryIT {
     Map<String, Path> outputsByOptions = new LinkedHashMap<>();
     for (String options : List.of("--cut second", "--cut second --since first")) {
       Path output =
-          createUnfinishedExport("export" + outputsByOptions.size(), " --worker-count 2 " + options);
+          createUnfinishedExport(
+              "export" + outputsByOptions.size(), " --worker-count 2 " + options);
       runExport(output, "--worker-count 2 --worker-index 1 " + options).requireSuccess();
       outputsByOptions.put(options, output);
     }

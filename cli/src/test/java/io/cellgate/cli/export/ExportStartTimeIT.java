@@ -29,7 +29,16 @@ class ExportStartTimeIT {
       execute(connection, "INSERT INTO events VALUES (1)");
       Instant acknowledgementTime = Instant.now();
       cluster
-          .runCommand("export", "--database", name, "--cut", name, "--output", directory.toString())
+          .runCommand(
+              "export",
+              "--database",
+              name,
+              "--tables",
+              "events",
+              "--cut",
+              name,
+              "--output",
+              directory.toString())
           .requireSuccess();
       cluster.runCommand("cuts", "release", name).requireSuccess();
       try (ExportFiles files = new ExportFiles(directory)) {

@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.workload.client.Statements;
-import io.cellgate.workload.client.Tasks;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -93,17 +91,28 @@ class RevocationIT {
     assertFails(() -> Statements.execute(reader, POINT_READ), 1142);
   }
 
-  /** A long snapshot needs no other site, so only the expired lease can refuse its read. */
+  /** A dump outlasts a partition, and its account had the right to read the snapshot's rows. */
   @Test
-  void cutOffRouterRefusesAccountsWhoseRightsItCannotCheck() throws Exception {
-    Statements.execute(reader, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
-    cluster.getAdmin().partitionSite("b");
-    repeatUntilCommitted("DROP USER IF EXISTS ann");
-    Tasks.runAll(
-        List.of(
-            () -> assertFails(() -> Statements.execute(reader, POINT_READ), 9001),
-            () -> assertFails(() -> logIn("first"), 1053)),
-        List.of());
+  void cutOffRouterServesDroppedAccountOnlyItsOpenLongSnapshot() throws Exception {
+    try (Connection plainReader = logIn("first")) {
+      Statements.execute(plainReader, POINT_READ);
+      Statements.execute(reader, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+      cluster.getAdmin().partitionSite("b");
+      repeatUntilCommitted("DROP USER IF EXISTS ann");
+
+      assertIsRefusedOrClosed(() -> Statements.execute(plainReader, POINT_READ));
+      assertFails(() -> logIn("first"), 1053);
+      Statements.execute(reader, POINT_READ);
+      Statements.execute(reader, "COMMIT");
+      assertIsRefusedOrClosed(() -> Statements.execute(reader, POINT_READ));
+    }
+  }
+
+  /** The router closes connections once it has been cut off for 5 s. */
+  private static void assertIsRefusedOrClosed(ThrowingCallable action) {
+    assertThatExceptionOfType(SQLException.class)
+        .isThrownBy(action)
+        .matches(e -> e.getErrorCode() == 9001 || e.getSQLState().startsWith("08"));
   }
 
   /** DDL needs every shard's primary, and one is being elected. */

@@ -1,13 +1,15 @@
 package io.cellgate.cli.sessions;
 
 import static io.cellgate.cli.harness.Queries.execute;
-import io.cellgate.cli.harness.TestCluster;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.sql.DriverManager;
+
 import io.cellgate.cli.harness.MySqlServer;
-import java.sql.SQLException;
+import io.cellgate.cli.harness.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.concurrent.atomic.AtomicInteger;
+
 /** A server for the tests that expect the same of cellgate and MySQL 8.4. */
 public enum ComparedServer {
   MYSQL,
@@ -30,7 +32,8 @@ public enum ComparedServer {
   /** Connects as root through Connector/J, with the URL parameters {@code options}. */
   public Connection connect(String database, String options) throws IOException, SQLException {
     return DriverManager.getConnection(
-        "jdbc:mysql://127.0.0.1:%d/%s?socketTimeout=120000&%s".formatted(getPort(), database, options),
+        "jdbc:mysql://127.0.0.1:%d/%s?socketTimeout=120000&%s"
+            .formatted(getPort(), database, options),
         "root",
         getPassword());
   }

@@ -1,14 +1,16 @@
 package io.cellgate.cli.sessions;
 
-import static io.cellgate.cli.harness.Queries.queryRows;
 import static io.cellgate.cli.harness.Queries.execute;
+import static io.cellgate.cli.harness.Queries.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.sql.Connection;
-import java.util.LinkedHashMap;
+
 import io.cellgate.cli.harness.Queries;
+import java.sql.Connection;
 import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
+
 /** Statements on metadata affect the transaction as in MySQL. */
 class DictionaryReadIT {
   private static final String STATEMENTS =
@@ -45,7 +47,8 @@ class DictionaryReadIT {
       EXPLAIN SELECT 1
       """;
 
-  private record Effects(boolean consumesAccessMode, boolean opensTransaction, boolean takesSnapshot) {}
+  private record Effects(
+      boolean consumesAccessMode, boolean opensTransaction, boolean takesSnapshot) {}
 
   @Test
   void effectsEqualThoseOfMySql() throws Exception {
@@ -71,7 +74,8 @@ class DictionaryReadIT {
       String statement, int rowId, Connection client, Connection writer) throws SQLException {
     execute(client, "SET autocommit = 1", "SET TRANSACTION READ ONLY");
     assertThat(Queries.executeForCode(client, statement)).as(statement).isIn(0, 1049, 1146);
-    boolean consumesAccessMode = Queries.executeForCode(client, "DELETE FROM t WHERE id = -1") != 1792;
+    boolean consumesAccessMode =
+        Queries.executeForCode(client, "DELETE FROM t WHERE id = -1") != 1792;
     execute(client, "ROLLBACK", "SET autocommit = 0");
     assertThat(Queries.executeForCode(client, statement)).as(statement).isIn(0, 1049, 1146);
     boolean opensTransaction = Queries.executeForCode(client, "SET TRANSACTION READ WRITE") == 1568;
