@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.handler.ssl.DelegatingSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.util.SelfSignedCertificate;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -46,6 +47,13 @@ class TlsLoginTest {
     context =
         new DelegatingSslContext(
             SslContextBuilder.forServer(certificate.key(), certificate.cert()).build()) {
+          /** Only the router may end a stalled handshake. */
+          @Override
+          protected void initHandler(SslHandler handler) {
+            handler.setHandshakeTimeoutMillis(0);
+            super.initHandler(handler);
+          }
+
           @Override
           protected void initEngine(SSLEngine engine) {
             handshakePermits.acquireUninterruptibly();
