@@ -78,9 +78,10 @@ final class StatementTemplate {
   /** One for each connection collation. The list is replaced, never modified. */
   private volatile List<CachedSignature> signatures = List.of();
 
-  /** Newest first. The list is replaced, never modified. */
-
-  /** No budget counts what views add to a plan while it is idle, so the collector may drop it. */
+  /**
+   * Newest first. The list is replaced, never modified. No budget counts what views add to a plan
+   * while it is idle, so the collector may drop it.
+   */
   private volatile SoftReference<List<CompiledPlan>> plans = new SoftReference<>(List.of());
 
   StatementTemplate(ParsedStatement parsed, @Nullable String database) {
