@@ -24,6 +24,6 @@ a substituted date, a `REPLACE` that a temporary table cuts, and `SECOND(?)`.
 | `LIMIT 1` in an `UPDATE` of ids | Deleted, since W11 is fixed. 120 seeds of `WriteDifferentialIT` agree |
 | `MD5` and `SHA1`; `COUNT` and `SUM` of a parameter beside `DISTINCT`; parameters in a grouped `AVG`; a date literal in `COALESCE`; unsigned overflow in a filter; an upsert of NULL over NULL | MySQL contradicts itself. `MySqlDefectIT` has them now |
 | `NULLIF` of dates and times | Mostly the same. It also hid [a wrong result](X-sql-nullif-as-number-in-another-collation.md), which is fixed |
-| Warnings of row comparisons and of counts that no row evaluates; the type of a sum with `MAX(?)`; `NULLIF` of a date parameter; the error for a JSON function's NULL in a `NOT NULL` column | Open in [W8](W8-more-differences.md), with expected failures in `OpenDifferenceIT` |
+| Warnings of row comparisons and of counts that no row evaluates; the type of a sum with `MAX(?)`; `NULLIF` of a date parameter; the error for a JSON function's NULL in a `NOT NULL` column | Closed in [W8](W8-more-differences.md), with cases in `differences.txt` |
 | `CONCAT_WS` of a date literal; a parameter added to `YEAR()` in a grouped `AVG` | Still excluded with no test: the minimal statements that were tried agree |
 | Trailing zeros; warnings of `IF`, `CASE` and similar conditions | Not tried |

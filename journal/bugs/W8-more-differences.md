@@ -1,8 +1,8 @@
 # W8: Each new range of seeds finds more differences from MySQL
 
-Verdict: open. Test: `OpenDifferenceIT.comparisonWithInvalidDateFailsWithoutRows`
+Verdict: fixed. Test: `DocumentedDifferenceIT.bothServersGiveTheRecordedOutcomes`
 
-Known issue: about 4 of 100,000 generated statements differ from MySQL, most where MySQL contradicts itself or depends on its plan; in the others a type, a warning, an error for no rows or an edge value differs, usually with a parameter of an unusual type, so add a `CAST` to such parameters. The last bit of `POW`, `EXP` and logarithms can differ too.
+As first reported: about 4 of 100,000 generated statements differ from MySQL, most where MySQL contradicts itself or depends on its plan; in the others a type, a warning, an error for no rows or an edge value differs, usually with a parameter of an unusual type, so add a `CAST` to such parameters. The last bit of `POW`, `EXP` and logarithms can differ too.
 
 Suspected by a model that read the journal, and confirmed.
 
@@ -30,7 +30,7 @@ on its plan. For example:
 | 70347 | A string parameter beside a number is read as latin1 |
 | 70954 | A computed `TIME` is rounded to the column's digits, and a literal is not |
 
-These remain, each with a case in `OpenDifferenceIT`. Some come from about 16,000 statements that paired functions and assignments with each kind of parameter.
+These remained, each as an expected failure. Some come from about 16,000 statements that paired functions and assignments with each kind of parameter.
 
 | Statement | Difference | Why it stays |
 |---|---|---|
@@ -52,3 +52,14 @@ Seed 80211 is MySQL's missing warning for exactly two unparsed bytes, which `Out
 No finite run can end this suspicion. Mixed types are still generated only one operation deep.
 
 [T5](T5-differential-test-loosened.md) lists five more differences, in forms that the generator excludes.
+
+## Resolution
+
+| Form | Outcome |
+|---|---|
+| `CAST(IF(c, n / 3, 'text') AS DOUBLE)`, and the same with a `FLOAT`; quotients beside `DISTINCT`, grouped by two tables | MySQL's value, in `values.txt` |
+| `n BETWEEN ? AND 2.7` with `2.5x`; `NULLIF(?, datetime)` | Error 1235 |
+| `CAST(IF(c, time_column, ?) AS SIGNED)` | Was already error 1235. Its expected failure accepted any other outcome, and so had hidden that |
+| The last bit of `EXP` and `POW`; differences in only a type, a warning or an error | Stated in the manual. `differences.txt` records the outcome on both servers, so a change on either fails |
+
+This closes the known forms. New seeds can still find others.

@@ -1,8 +1,8 @@
 # X-sql: CAST of a choice of dates adds the digits of a time to a parameter or an alias
 
-Verdict: open. Test: `OpenDifferenceIT.coalescedDateParameterAsDecimalAgrees`
+Verdict: fixed. Test: `DocumentedDifferenceIT.bothServersGiveTheRecordedOutcomes`
 
-Known issue: `CAST(COALESCE(?, datetime) AS DECIMAL)` gives 20200131000000 for a date parameter where MySQL gives 20200131, and so can a `CAST` of an alias of `COALESCE(date, datetime)` in `HAVING` or `ORDER BY`; `IF` and `CASE` differ too. Cast each argument instead.
+As first reported: `CAST(COALESCE(?, datetime) AS DECIMAL)` gives 20200131000000 for a date parameter where MySQL gives 20200131, and so can a `CAST` of an alias of `COALESCE(date, datetime)` in `HAVING` or `ORDER BY`; `IF` and `CASE` differ too. Cast each argument instead.
 
 Found by the model that fixed [F138](F138-cast-of-coalesced-date.md), in 134 of 1,107 statements aimed at these forms. They also differ before that fix. `OpenDifferenceIT.aliasOfCoalescedDateAsDoubleAgrees` shows the alias.
 
@@ -11,3 +11,10 @@ Found by the model that fixed [F138](F138-cast-of-coalesced-date.md), in 134 of 
 **Failed attempt.** Converting the branches of an alias fixed 54 statements and broke 42, so it was undone. No fix was tried for the parameter.
 
 Another 15 statements succeed where MySQL gives error 3065: `SELECT DISTINCT e ... ORDER BY CAST(e AS SIGNED)` and the like.
+
+## Resolution
+
+A choice between a parameter and a `DATETIME` is error 1235 as a number, also in arithmetic, which differed too. `CAST(? AS DATE)` inside the choice gives MySQL's value.
+For the alias, MySQL gives cellgate's result with `SQL_BUFFER_RESULT` (`mysql-plans.txt`).
+
+**Cost.** The refusal also applies to a parameter with a time, which agreed.

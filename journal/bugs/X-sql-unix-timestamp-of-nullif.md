@@ -1,8 +1,13 @@
 # X-sql: UNIX_TIMESTAMP of NULLIF of date arithmetic keeps fractional seconds
 
-Verdict: open. Test: `OpenDifferenceIT.unixTimestampOfNullIfOfDateArithmeticAgrees`
+Verdict: fixed. Test: `DocumentedDifferenceIT.bothServersGiveTheRecordedOutcomes`
 
-Known issue: `UNIX_TIMESTAMP(NULLIF(s + INTERVAL 1 DAY, ...))` keeps the fractional seconds of a string `s`, where MySQL rounds them. Add `ROUND` if you need whole seconds.
+As first reported: `UNIX_TIMESTAMP(NULLIF(s + INTERVAL 1 DAY, ...))` keeps the fractional seconds of a string `s`, where MySQL rounds them. Add `ROUND` if you need whole seconds.
 
 Found by the model that fixed [F148](F148-date-arithmetic-on-text-as-number.md), in one of 364 generated statements: 1612173600.700000, and 1612173601.000000 in MySQL. It also differs before that fix, and agrees without `NULLIF`.
 The cause was not investigated, and no fix was tried.
+
+## Resolution
+
+The difference was wider. MySQL's results are those of reading every `NULLIF` as an integer when it needs a date: `DATE(NULLIF(s, ''))` is `NULL` for valid text, and 23:59:59.7 in a `DATETIME(6)` becomes the next day.
+Date functions and casts now refuse a `NULLIF` of text or fractional seconds, and name `IF(a = b, NULL, a)`, on which both servers agree. Comparisons and assignments agreed, and are unchanged.

@@ -1,0 +1,35 @@
+# Merging the parser, expressions and planner
+
+The query branch had moved planning from one class to query blocks, while the released branch fixed the old class. Both had changed parameter and result types.
+
+## Decisions
+
+| Subject | Decision |
+|---|---|
+| Parameter and result types; `TRUE` and `FALSE` | The released rules, plus the new functions. One line of the query branch merged without a conflict and gave an assigned `TIME` six fractional digits; `values.txt` caught it |
+| `ANALYZE TABLE` | Collects statistics. A dump's `UPDATE HISTOGRAM` is still ignored |
+| Index lookups of a `TIME` or of malformed text (F73, F105, F126) | Applied to each block when it is planned. At binding, a merged view would not yet have the outer query's unique key. A malformed parameter is not pushed into a derived table, where it would mean another number |
+| Rounded quotients (F106, F132) | Decided on the logical join, so it does not matter whether the shards or the router join. See [quotient-digits.md](quotient-digits.md) |
+| Impossible conditions (N34) | A join runs behind a filter on its constant condition. A check in each route was not enough: a derived table was still read |
+| Casts of dates (F138, F148) | In the binder, which all paths share. Each has a case with a subquery |
+
+## Found by the audit
+
+| Fault | Fix |
+|---|---|
+| `JSON_ARRAY`, `JSON_OBJECT` and `JSON_SET` held a tree of every argument, and a path any number of steps (as in N54) | Text, or the token limit of one tree |
+| A derived column, subquery, aggregate or window function had a column's coercibility. With `SET NAMES ... COLLATE utf8mb4_bin`, `note IN (SELECT 'a' ...)` missed rows | A slot carries its `Derivation` |
+| Nested set operations had each level's own type; an `ENUM` beside `NULL` became text | The type of all leaves. A sorted inner level of another type is refused |
+| A `FLOAT` or a quotient united with text had other digits | Refused: MySQL's depend on the column's length |
+| `MIN(t) = '10:00'` compared times, also in the released branch | A computed `TIME` compares as text |
+| A `RANGE` frame did not overflow; a write could read its table through a view's subquery; a subquery could read an aggregate's alias | Errors 1690, 1443 and 1235 |
+| A row alias made the columns of a subquery ambiguous | The check skips subqueries |
+| Merged derived tables gave a join more than 64 inputs, and an internal error | Merging stops at 61 tables |
+| An unread locking subquery of a derived table did not run | It runs if the statement locks |
+
+## The generated comparisons
+
+The two branches had the same exclusions in `DifferentialIT`, so the generators are the released ones. `NestedQueryIT` had omitted seed 6, subqueries in correlated derived tables, and a row `NOT IN` beside `WITH`.
+With those and seeds 0 to 11, 6 of 4,800 queries differed. One compared a prepared statement with MySQL's text statement. Five reduced to three defects of MySQL, which `mysql-defects.txt` now shows.
+The generator therefore also writes an equivalent query without those forms, and a query that differs must give MySQL's result for that one.
+`INTERSECT` and `EXCEPT` inside subqueries are still not generated; that defect has a pair too.
