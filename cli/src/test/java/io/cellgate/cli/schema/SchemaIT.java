@@ -52,6 +52,32 @@ class SchemaIT {
   }
 
   @Test
+  void transactionThatReadAViewDoesNotCommitAfterItsChange() throws SQLException {
+    try (Connection admin = cluster.connect("a", database);
+        Connection client = cluster.connect("b", database)) {
+      execute(admin, "CREATE TABLE t (id INT PRIMARY KEY)", "CREATE VIEW v AS SELECT id FROM t");
+      execute(client, "BEGIN", "INSERT INTO t SELECT COUNT(*) FROM v");
+      execute(admin, "ALTER VIEW v AS SELECT 1 AS id");
+
+      assertThatThrownBy(() -> execute(client, "COMMIT"))
+          .hasFieldOrPropertyWithValue("errorCode", 1213);
+    }
+  }
+
+  @Test
+  void writeUsesNewDefinitionOfViewWithoutTables() throws SQLException {
+    try (Connection admin = cluster.connect("a", database);
+        Connection client = cluster.connect("b", database)) {
+      execute(admin, "CREATE TABLE t (id INT PRIMARY KEY)");
+      for (int id = 0; id < 5; id++) {
+        execute(admin, "CREATE OR REPLACE VIEW v AS SELECT " + id + " AS id");
+        execute(client, "REPLACE INTO t SELECT id FROM v");
+        assertThat(queryRows(client, "SELECT id FROM t")).hasSize(id + 1);
+      }
+    }
+  }
+
+  @Test
   void serializesConcurrentDdl() throws Exception {
     List<Callable<Void>> clients = new ArrayList<>();
     try (Connection connection = cluster.connect("a", database);

@@ -11,12 +11,14 @@ import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.workload.ScriptedSql;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.type.SqlType;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction on router c uses {@code orders} on shard 0, while router a changes that table. */
@@ -92,6 +94,39 @@ final class SchemaChangeScenarioTest extends Scenario {
     assertThat(client.runStatement(LOCK_ORDER)).isEqualTo(SCHEMA_CHANGED);
     assertThat(client.runStatement(INSERT_ORDER)).isEqualTo(SCHEMA_CHANGED);
     client.closeTransaction();
+  }
+
+  /** The first request of each is a global lookup or a write of entries. */
+  static List<String> listStatementsOfOtherPrograms() {
+    return List.of(
+        "SELECT id FROM orders WHERE total = 7 FOR UPDATE", "INSERT INTO orders VALUES (-1, 7)");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listStatementsOfOtherPrograms")
+  void everyProgramSeesAChangeThatHasReturned(String statement) {
+    runDdl("CREATE UNIQUE INDEX i ON orders (total)");
+    client.refreshCatalog();
+    beginWith(REPEATABLE_READ, "SELECT id FROM ledger");
+    runDdl(TRUNCATE);
+    runForMillis(500);
+
+    assertThat(client.runStatement(statement)).isEqualTo(SCHEMA_CHANGED);
+    client.closeTransaction();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listStatementsOfOtherPrograms")
+  void noProgramCommitsAfterAChange(String statement) {
+    runDdl("CREATE UNIQUE INDEX i ON orders (total)");
+    client.refreshCatalog();
+    beginWith(REPEATABLE_READ, statement, formatLedgerInsert(0), formatLedgerInsert(1));
+    Cancellable partition = disconnectRouter("c", 1);
+    client.startCommit();
+    runDdl("RENAME TABLE orders TO archive");
+    partition.cancel();
+
+    assertThat(client.await()).isEqualTo(CONFLICT);
   }
 
   @Test

@@ -127,10 +127,7 @@ final class ColumnBuilder {
   }
 
   private void setLiteralDefault(@Nullable Object value) {
-    if (value != null && TableSizeLimits.isLargeObject(type)) {
-      throw SqlError.DEFAULT_NOT_ALLOWED.toException(
-          "BLOB, TEXT, GEOMETRY or JSON column '" + name + "' can't have a default value");
-    }
+    // Unlike in MySQL, TEXT and BLOB columns accept one, as the dumps of release 8202c94 need.
     try {
       defaultValue = build().convertValue(value);
     } catch (DatabaseException error) {

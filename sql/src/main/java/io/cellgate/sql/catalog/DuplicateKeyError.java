@@ -23,6 +23,7 @@ public final class DuplicateKeyError {
                     requireNonNull(index.readValue(row, column))))
             .collect(Collectors.joining("-"));
     return SqlError.DUPLICATE_KEY.toException(
-        "Duplicate entry '%.192s' for key '%s.%s'".formatted(entry, table.name(), index.name()));
+        "Duplicate entry '%.192s' for key '%s.%s'"
+            .formatted(entry, table.name(), StagedIndexes.getFinalName(index)));
   }
 }

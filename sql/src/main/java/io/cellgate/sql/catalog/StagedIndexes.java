@@ -65,6 +65,13 @@ final class StagedIndexes {
         .orElseThrow();
   }
 
+  /** Returns the name of {@code index} without the suffix of {@link #chooseStagedName}. */
+  static String getFinalName(IndexDefinition index) {
+    return index.isEstablished() || index.resumable()
+        ? index.name()
+        : index.name().replaceFirst("_staged(_[0-9]+)?$", "");
+  }
+
   /** Returns {@code table} as it would be without {@code build}. */
   static CatalogTable removeIndexes(CatalogTable table, IndexBuild build) {
     TableBuilder builder = new TableBuilder(table);

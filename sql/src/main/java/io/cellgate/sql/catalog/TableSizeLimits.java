@@ -29,8 +29,7 @@ final class TableSizeLimits {
       int keyBytes = countKeyBytes(table, index);
       if (keyBytes > MAX_KEY_BYTES && (isNew || countKeyBytes(previous, index) <= MAX_KEY_BYTES)) {
         throw SqlError.KEY_TOO_LONG.toException(
-            "Key '%s' has %d bytes; the maximum is %d"
-                .formatted(index.name(), keyBytes, MAX_KEY_BYTES));
+            "Specified key was too long; max key length is " + MAX_KEY_BYTES + " bytes");
       }
       if (isNew
           && index.columns().stream()
@@ -46,8 +45,9 @@ final class TableSizeLimits {
     if (byteCount > MAX_ROW_BYTES
         && (previous.columns().isEmpty() || countRowBytes(previous) <= MAX_ROW_BYTES)) {
       throw SqlError.ROW_TOO_LARGE.toException(
-          "Row size too large: table '%s' needs %d bytes, and the maximum is %d; change some columns to TEXT or BLOB"
-              .formatted(table.name(), byteCount, MAX_ROW_BYTES));
+          "Row size too large. The maximum row size for the used table type, not counting BLOBs, is "
+              + MAX_ROW_BYTES
+              + ". This includes storage overhead, check the manual. You have to change some columns to TEXT or BLOBs");
     }
   }
 

@@ -12,7 +12,7 @@ import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
-import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Merges partial groups, and returns the result rows of those that satisfy HAVING. */
@@ -23,6 +23,7 @@ final class GroupMerge implements RowSource {
   private final @Nullable Object[] parameters;
   private final GroupAggregator groups;
   private final ByteWriter scratch = new ByteWriter();
+  private final Consumer<EncodedRow> onPartialGroup;
   private final long stepsPerGroup;
   private final QueryMemory scratchMemory;
 
@@ -30,14 +31,15 @@ final class GroupMerge implements RowSource {
   private long stepCount;
 
   private boolean isInputFinished;
-  private byte @Nullable [] lowestScanKey;
 
   GroupMerge(
       RowSource input,
       Aggregation aggregation,
       Operation.Query query,
       @Nullable Object[] parameters,
-      QueryMemory memory) {
+      QueryMemory memory,
+      Consumer<EncodedRow> onPartialGroup) {
+    this.onPartialGroup = onPartialGroup;
     this.input = input;
     this.aggregation = aggregation;
     this.query = query;
@@ -87,11 +89,6 @@ final class GroupMerge implements RowSource {
     return isInputFinished && !isPaused();
   }
 
-  /** Returns the sort key of the row that decides a locking MIN or MAX, if there is one. */
-  byte @Nullable [] getLowestScanKey() {
-    return lowestScanKey;
-  }
-
   /** Returns whether no row follows until the event loop has run its other tasks. */
   boolean isPaused() {
     return stepCount >= ValueBudget.PAGE_STEPS;
@@ -108,11 +105,7 @@ final class GroupMerge implements RowSource {
       EncodedRow partialGroup = input.pollRow();
       if (partialGroup != null) {
         groups.addPartialGroup(partialGroup);
-        if (query.program().mergesByKey()
-            && (lowestScanKey == null
-                || Arrays.compareUnsigned(partialGroup.distinctKey(), lowestScanKey) < 0)) {
-          lowestScanKey = partialGroup.distinctKey();
-        }
+        onPartialGroup.accept(partialGroup);
       } else if (input.isFinished()) {
         isInputFinished = true;
         groups.finishInput();

@@ -1,10 +1,9 @@
 package io.cellgate.sql.execution;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.plan.Operation;
@@ -12,7 +11,6 @@ import io.cellgate.sql.program.Aggregation;
 import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.KeySpan;
 import io.cellgate.sql.program.ProgramDecoder;
-import io.cellgate.sql.program.UnlockProgram;
 import io.cellgate.sql.spill.QueryMemory;
 import java.util.List;
 import java.util.NavigableMap;
@@ -39,9 +37,6 @@ final class QueryCursor {
   private long rowIndex;
   private boolean finished;
   private @Nullable QueryWorker worker;
-
-  /** The sort key of the last row that the result needs, if shards must release locks beyond it. */
-  private byte @Nullable [] lastLockedKey;
 
   /** {@code endsStatement} is false if the rows are the input of a write, not a client's result. */
   QueryCursor(Operation.Query query, StepwiseExecution execution, boolean endsStatement) {
@@ -104,18 +99,14 @@ final class QueryCursor {
       if (rowIndex++ >= offset) {
         sink.writeRow(row.buffer(), row.offset(), row.length());
       }
-      if (rowIndex == endIndex && query.program().mergesByKey()) {
-        lastLockedKey = row.sortKey();
-      }
-    }
-    if (query.program().rowOutput() instanceof Aggregation) {
-      lastLockedKey = stages.getLowestScanKey();
     }
     // An autocommit statement is about to release all its locks.
-    if (lastLockedKey == null || stages.getShards().size() == 1 || execution.context.commit()) {
+    List<ShardRequest> unlockRequests =
+        execution.context.commit() ? List.of() : stages.createUnlockRequests(rowIndex == endIndex);
+    if (unlockRequests.isEmpty()) {
       finished = true;
     } else {
-      unlockSurplus(lastLockedKey);
+      execution.sendBatch(unlockRequests, false, _ -> finished = true);
     }
     return true;
   }
@@ -124,16 +115,6 @@ final class QueryCursor {
   private void yieldLoop(Runnable nextStep) {
     Callback<Runnable> callback = execution.awaitResult(Runnable::run);
     execution.context.environment().getLoop().executeAfterIo(() -> callback.onSuccess(nextStep));
-  }
-
-  private void unlockSurplus(byte[] lastSortKey) {
-    boolean descending = query.route().path().descending();
-    execution.sendBatch(
-        requireNonNull(stages).getShards().stream()
-            .map(shard -> UnlockProgram.createRequest(shard, lastSortKey, descending))
-            .toList(),
-        false,
-        _ -> finished = true);
   }
 
   boolean isFinished() {

@@ -14,8 +14,10 @@ import io.cellgate.sql.program.KeySpan;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.program.Projection;
 import io.cellgate.sql.program.ScanArguments;
+import io.cellgate.sql.program.UnlockProgram;
 import io.cellgate.sql.spill.QueryMemory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ public final class QueryStages implements RowSource {
   private final RowSource rows;
   private final int maxBatchBytes;
   private @Nullable GroupMerge groups;
+  private byte @Nullable [] lastLockedKey;
 
   /**
    * What one run reads.
@@ -88,7 +91,11 @@ public final class QueryStages implements RowSource {
 
   @Override
   public @Nullable EncodedRow pollRow() {
-    return rows.pollRow();
+    EncodedRow row = rows.pollRow();
+    if (row != null && groups == null) {
+      recordLockedKey(row);
+    }
+    return row;
   }
 
   @Override
@@ -105,9 +112,38 @@ public final class QueryStages implements RowSource {
     requireNonNull(groups).resume();
   }
 
-  /** See {@link GroupMerge#getLowestScanKey}. */
-  byte @Nullable [] getLowestScanKey() {
-    return groups == null ? null : groups.getLowestScanKey();
+  /**
+   * Returns the requests that release the statement's locks beyond the last row that this query
+   * needs, or none.
+   *
+   * @param hasStoppedEarly whether the caller needs no row after the last one that it polled
+   */
+  List<ShardRequest> createUnlockRequests(boolean hasStoppedEarly) {
+    byte[] key = lastLockedKey;
+    // The range would include the entries of a global index, whose locks keep rows off other
+    // shards.
+    if (key == null
+        || streams.size() == 1
+        || query.route().lookup() != null
+        || !(hasStoppedEarly || query.program().rowOutput() instanceof Aggregation)) {
+      return List.of();
+    }
+    return getShards().stream()
+        .map(shard -> UnlockProgram.createRequest(shard, key, query.route().path().descending()))
+        .toList();
+  }
+
+  private void recordLockedKey(EncodedRow row) {
+    if (!query.program().mergesByKey()) {
+      return;
+    }
+    if (!(query.program().rowOutput() instanceof Aggregation)) {
+      lastLockedKey = row.sortKey();
+    } else if (lastLockedKey == null
+        || Arrays.compareUnsigned(row.distinctKey(), lastLockedKey) < 0) {
+      // The first row of all shards decides a MIN or MAX.
+      lastLockedKey = row.distinctKey();
+    }
   }
 
   /**
@@ -168,7 +204,8 @@ public final class QueryStages implements RowSource {
   private RowSource addStages(RowSource shardRows, long rowLimit) {
     RowSource source = shardRows;
     if (query.program().rowOutput() instanceof Aggregation aggregation) {
-      groups = new GroupMerge(source, aggregation, query, parameters, memory);
+      groups =
+          new GroupMerge(source, aggregation, query, parameters, memory, this::recordLockedKey);
       source = groups;
     }
     if (query.projection().distinct()) {

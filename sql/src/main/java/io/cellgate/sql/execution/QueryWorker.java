@@ -61,6 +61,7 @@ public final class QueryWorker {
   private byte @Nullable [] uncheckedGuards;
   private Runnable resetValueBudget = () -> {};
   private long stepsSinceYield;
+  private long lockingReadCount;
 
   // The event loop's state.
   private final Deque<PendingBatch> batches = new ArrayDeque<>();
@@ -165,14 +166,34 @@ public final class QueryWorker {
     }
   }
 
+  /**
+   * Like {@link #readRows}, and releases the locks of the rows that {@code consumer} did not need.
+   */
+  public boolean readLockedRows(QueryStages stages, Predicate<EncodedRow> consumer) {
+    lockingReadCount++;
+    boolean isComplete = readRows(stages, false, consumer);
+    // A shard does not know which scan of a statement took a lock.
+    List<ShardRequest> requests =
+        lockingReadCount == 1 ? stages.createUnlockRequests(!isComplete) : List.of();
+    if (!requests.isEmpty()) {
+      awaitPages(submitBatch(requests));
+    }
+    return isComplete;
+  }
+
+  /** Has a shard check the versions of the tables and views, unless a batch has done so. */
+  void checkGuards() {
+    if (uncheckedGuards != null) {
+      awaitPages(submitBatch(List.of()));
+    }
+  }
+
   /** Takes a row from the worker, and blocks it while the client is behind. */
   void writeRow(byte[] buffer, int offset, int length) {
     ValueBudget.reserveBytes((long) OUTPUT_COPY_COUNT * length);
     outputRows.writeVarInt(length).writeRaw(buffer, offset, length);
     if (outputRows.getSize() >= OUTPUT_BATCH_BYTES) {
-      if (uncheckedGuards != null) {
-        awaitPages(submitBatch(List.of()));
-      }
+      checkGuards();
       awaitResult(isOutputConsumed);
       Output output = takeOutput();
       isOutputConsumed = output.isConsumed;

@@ -110,6 +110,11 @@ final class TreeCursor {
           tree.root() instanceof SubqueryPrefetch prefetch ? prefetch.input() : tree.root();
       rowCount += top instanceof Limit last ? run.getSkippedRowCount(last) : 0;
     }
+    if (!isText) {
+      // The router checks its catalog only after a statement without requests, and a write has
+      // some.
+      thread.checkGuards();
+    }
   }
 
   private void analyzeTree(Operation.Tree tree, QueryWorker thread) {

@@ -86,7 +86,10 @@ public record Exchange(
     if (run.profile != null) {
       run.profile.recordShards(this, stages.getShards());
     }
-    boolean isComplete = run.worker.readRows(stages, !query.program().locking(), consumer);
+    boolean isComplete =
+        query.program().locking()
+            ? run.worker.readLockedRows(stages, consumer)
+            : run.worker.readRows(stages, true, consumer);
     stages.releaseMemory();
     run.clearSlots(outputSlots);
     return isComplete;

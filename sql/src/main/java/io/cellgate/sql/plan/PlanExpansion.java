@@ -1,9 +1,12 @@
 package io.cellgate.sql.plan;
 
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.catalog.View;
 import io.cellgate.sql.type.ValueBudget;
+import io.cellgate.sql.type.Values;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
@@ -40,9 +43,13 @@ final class PlanExpansion {
     addBytes(BYTES_PER_COLUMN * columnCount);
   }
 
-  void countNode() {
+  void countNode(Expression node) {
     if (isInCopy) {
-      addBytes(BYTES_PER_NODE);
+      addBytes(
+          BYTES_PER_NODE
+              + (node instanceof Literal literal
+                  ? 2 * (int) Values.getVariableBytes(literal.value())
+                  : 0));
     }
   }
 

@@ -179,7 +179,7 @@ final class StatementBinder {
         new Scope() {
           @Override
           public @Nullable BoundExpression resolve(Expression node) {
-            expansion.countNode();
+            expansion.countNode(node);
             BoundExpression resolved = resolver.resolve(node);
             return resolved == null ? resolveInAnyClause(node) : resolved;
           }

@@ -104,6 +104,17 @@ class EvaluationCostTest {
   }
 
   @Test
+  void longHavingConditionContinuesOnWorker() {
+    database.resources =
+        new QueryResources(new PageLimits(64, 1 << 20), PageLimits.ON_PRIMARIES, 2 << 20, 64 << 20);
+    String list = joinTerms(20_000, term -> Integer.toString(term + ROW_COUNT - 1));
+
+    assertThat(database.run("SELECT id + 0 AS g FROM t GROUP BY g HAVING g IN (" + list + ")"))
+        .containsExactly("999");
+    assertThat(database.loop.getIoPollCount()).isZero();
+  }
+
+  @Test
   void longHavingConditionYieldsToIoAndTimers() {
     String list = joinTerms(20_000, term -> Integer.toString(term + ROW_COUNT));
     database.run("SELECT id + 0 AS g FROM t GROUP BY g HAVING g IN (" + list + ")");

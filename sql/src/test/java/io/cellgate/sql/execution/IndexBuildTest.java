@@ -461,22 +461,23 @@ class IndexBuildTest {
   /** A row that is not queued when a range lock is released waits for the next writer too. */
   @Test
   void queuesWholePageOfEachShardUnderRangeLock() {
-    assertThat(countWaitersOfBuildUnderRangeLock()).isEqualTo(2 * 1024);
+    assertThat(countWaitersOfBuildUnderRangeLock("")).isEqualTo(2 * 1024);
   }
 
-  @Test
-  void boundsWaitingTransactionsOfAllShardsUnderRangeLock() {
+  @ParameterizedTest
+  @ValueSource(strings = {"", " GLOBAL"})
+  void boundsWaitingTransactionsOfAllShardsUnderRangeLock(String option) {
     int shardCount = 16;
     database = new TestDatabase(shardCount, PageLimits.ON_REPLICAS);
     createTable(shardCount * 1024, 1024);
 
-    assertThat(countWaitersOfBuildUnderRangeLock()).isBetween(4096, 4096 + 4 * shardCount);
+    assertThat(countWaitersOfBuildUnderRangeLock(option)).isBetween(4096, 4096 + 4 * shardCount);
   }
 
   /** Completes a build, and returns how many transactions were waiting at the lock release. */
-  private int countWaitersOfBuildUnderRangeLock() {
+  private int countWaitersOfBuildUnderRangeLock(String option) {
     CompletableFuture<Void> lockRelease = new CompletableFuture<>();
-    startDdl(createClusterWithLockedRows(lockRelease), "CREATE INDEX i ON t (code)");
+    startDdl(createClusterWithLockedRows(lockRelease), "CREATE INDEX i ON t (code)" + option);
     for (int taskCount = 0; taskCount < 100_000; taskCount++) {
       database.loop.runNextTask();
       builderLoop.runNextTask();
@@ -509,18 +510,22 @@ class IndexBuildTest {
     return createProxy(
         Transaction.class,
         (_, method, arguments) -> {
-          if (lockRelease.isDone() || !method.getName().equals("executeAndCommit")) {
+          if (lockRelease.isDone() || !method.getName().startsWith("execute")) {
             return method.invoke(transaction, arguments);
           }
           List<ShardRequest> requests = (List<ShardRequest>) arguments[0];
           Callback<List<Page>> callback = (Callback<List<Page>>) arguments[1];
+          Runnable sendRequests =
+              method.getName().equals("execute")
+                  ? () -> transaction.execute(requests, callback)
+                  : () -> transaction.executeAndCommit(requests, callback);
           if (!BackfillRequests.isWriteRequest(requests.getFirst())) {
-            transaction.executeAndCommit(requests, callback);
+            sendRequests.run();
           } else if (options.lockWaitTimeoutNanos() < TimeUnit.SECONDS.toNanos(1)) {
             builderLoop.execute(() ->
                 callback.onFailure(ClusterError.LOCK_WAIT_TIMEOUT.toException("Row is locked")));
           } else {
-            var _ = lockRelease.thenRun(() -> transaction.executeAndCommit(requests, callback));
+            var _ = lockRelease.thenRun(sendRequests);
           }
           return null;
         });
@@ -551,9 +556,15 @@ class IndexBuildTest {
     database.assertStorageIsConsistent();
   }
 
-  @Test
-  void dropsIndexOfAbandonedStatementWithOtherClauses() {
-    startDdl("ALTER TABLE t ADD extra INT, ADD INDEX i (extra)");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ADD extra INT, ADD INDEX i (extra)",
+        "ADD extra INT, ADD INDEX i (code)",
+        "ADD INDEX i (code), ADD INDEX j (id)"
+      })
+  void dropsIndexOfAbandonedStatementWithOtherClauses(String clauses) {
+    startDdl("ALTER TABLE t " + clauses);
     database.loop.runUntil(() -> !getIndexStates().isEmpty());
     database.loop.discardTasks();
 

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.program.ShardSubsetSession;
 import io.cellgate.sql.spill.QueryMemory;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -59,6 +61,20 @@ class LargeRowsTest {
             "SELECT id, REPEAT('x', size) FROM t WHERE id < 100 UNION ALL SELECT id, body FROM stored_rows");
     assertThat(rows.stream().map(LargeRowsTest::summarizeRow))
         .containsExactlyInAnyOrderElementsOf(createSummaries(ROW_COUNT));
+  }
+
+  /** Only the session's meter can count pages before the callback of their batch. */
+  @Test
+  void planTreeCountsPagesAsTheyArrive() {
+    BitSet shards = new BitSet();
+    shards.set(0, SHARD_COUNT);
+    TestStatement statement =
+        database.create(
+            "SELECT (SELECT 1), MAX(REPEAT('x', size DIV 20)) FROM t",
+            new ShardSubsetSession(database.beginTransaction(), shards));
+
+    assertThat(database.finish(statement)).hasSize(1);
+    assertThat(database.cluster.meteredBytes).isGreaterThan(ROW_BYTES);
   }
 
   @Test

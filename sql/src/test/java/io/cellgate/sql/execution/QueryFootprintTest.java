@@ -70,6 +70,7 @@ class QueryFootprintTest {
       value = {
         "id FROM job ORDER BY id; 1",
         "DISTINCT id FROM job ORDER BY id LIMIT 1; 1",
+        "id FROM job WHERE state = (SELECT 0) ORDER BY id LIMIT 1; 1",
         "MIN(id) FROM job; 1",
         "MAX(id) FROM job WHERE state = 1; 7"
       })
@@ -79,6 +80,17 @@ class QueryFootprintTest {
     database.selectLimit = 1;
 
     assertThat(runLockingQuery(query, expectedId)).containsExactlyElementsOf(expectedRanges);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"state = 0", "id >= (SELECT COUNT(*) FROM result FOR UPDATE)"})
+  void keepsLocksThatGlobalLookupOrOtherScanNeeds(String condition) {
+    database.run("CREATE INDEX i ON job (state) GLOBAL");
+    database.run(
+        "SELECT id FROM job WHERE " + condition + " ORDER BY id LIMIT 1 FOR UPDATE",
+        database.beginTransaction());
+
+    assertThat(cluster.getOperations()).doesNotContain("unlockSurplus");
   }
 
   /** Returns the encoded range that each shard unlocks. */

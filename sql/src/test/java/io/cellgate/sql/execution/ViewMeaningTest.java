@@ -1,6 +1,7 @@
 package io.cellgate.sql.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.sql.program.PageLimits;
 import java.util.List;
@@ -83,6 +84,35 @@ class ViewMeaningTest {
         "CREATE VIEW v AS SELECT id FROM buyers WHERE id IN (1" + ",1".repeat(30_000) + ")");
 
     database.assertFails("SELECT * FROM v" + " UNION ALL SELECT * FROM v".repeat(300), 3170);
+  }
+
+  @Test
+  void writeChecksVersionOfViewWithoutTables() {
+    database.run("CREATE VIEW v AS SELECT 2 AS id");
+    TestStatement outdated = database.create("INSERT INTO sellers (id) SELECT id FROM v", null);
+    database.run("ALTER VIEW v AS SELECT 3 AS id");
+
+    assertThatThrownBy(() -> database.finish(outdated)).hasFieldOrPropertyWithValue("code", 1412);
+  }
+
+  @Test
+  void refusesCommonTablesThatExpandBeyondMemoryLimit() {
+    database.assertFails(
+        "WITH c AS (SELECT LENGTH('"
+            + "x".repeat(100_000)
+            + "') AS n) SELECT * FROM c"
+            + " UNION ALL SELECT * FROM c".repeat(450),
+        3170);
+  }
+
+  /** Another hash would invalidate the views that are already stored. */
+  @Test
+  void resolutionHashIsStable() {
+    database.run(
+        "CREATE VIEW v AS SELECT DISTINCT id FROM buyers b NATURAL JOIN sellers WHERE b.id IN (SELECT fee FROM (SELECT id FROM buyers UNION SELECT 1) d (x)) ORDER BY 1");
+
+    assertThat(database.catalogCache.getCatalog().findView("app", "v").resolutionHash())
+        .isEqualTo(-363481826);
   }
 
   private void assertViewIsInvalid() {

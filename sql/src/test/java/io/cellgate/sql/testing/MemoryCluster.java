@@ -36,6 +36,9 @@ public final class MemoryCluster implements Cluster {
   private boolean recording;
   private long position = 1;
 
+  /** The size of all pages that sessions have reported to a meter. */
+  public long meteredBytes;
+
   public MemoryCluster(int shardCount, ShardProgram.Decoder decoder) {
     this(shardCount, decoder, Runnable::run);
   }

@@ -7,6 +7,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
@@ -26,6 +27,8 @@ final class MemorySession implements Transaction {
   private boolean active = true;
   private boolean running;
 
+  private PageMeter pageMeter = PageMeter.NONE;
+
   MemorySession(MemoryCluster cluster, boolean readOnly) {
     this.cluster = cluster;
     this.readOnly = readOnly;
@@ -39,7 +42,24 @@ final class MemorySession implements Transaction {
 
   @Override
   public void execute(List<ShardRequest> requests, Callback<List<Page>> callback) {
-    runOperation(() -> executeBatch(requests), callback);
+    runOperation(
+        () -> {
+          List<Page> pages = executeBatch(requests);
+          for (Page page : pages) {
+            cluster.meteredBytes += pageMeter.equals(PageMeter.NONE) ? 0 : page.output().length;
+            DatabaseException refusal = pageMeter.addBytes(page.output().length);
+            if (refusal != null) {
+              throw refusal;
+            }
+          }
+          return pages;
+        },
+        callback);
+  }
+
+  @Override
+  public void setPageMeter(PageMeter meter) {
+    pageMeter = meter;
   }
 
   @Override
