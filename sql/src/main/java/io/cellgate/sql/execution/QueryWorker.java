@@ -37,8 +37,8 @@ public final class QueryWorker {
   private static final int OUTPUT_BATCH_BYTES = 64 << 10;
   private static final int STEPS_PER_ROW = 512;
 
-  /** A result row is in its encoder, in {@link #outputRows} and in up to two {@link Output}s. */
-  private static final int OUTPUT_COPY_COUNT = 4;
+  /** An encoded row is in a buffer that grows by doubling, and in the copies of its consumer. */
+  private static final int ROW_COPY_COUNT = 4;
 
   private record PendingBatch(List<ShardRequest> requests, CompletableFuture<List<Page>> pages) {}
 
@@ -181,6 +181,11 @@ public final class QueryWorker {
     return isComplete;
   }
 
+  /** Reserves the memory for encoding and passing on a row, until the statement ends. */
+  public void reserveRowCopies(long rowBytes) {
+    ValueBudget.reserveBytes(ROW_COPY_COUNT * rowBytes);
+  }
+
   /** Has a shard check the versions of the tables and views, unless a batch has done so. */
   void checkGuards() {
     if (uncheckedGuards != null) {
@@ -190,7 +195,7 @@ public final class QueryWorker {
 
   /** Takes a row from the worker, and blocks it while the client is behind. */
   void writeRow(byte[] buffer, int offset, int length) {
-    ValueBudget.reserveBytes((long) OUTPUT_COPY_COUNT * length);
+    reserveRowCopies(length);
     outputRows.writeVarInt(length).writeRaw(buffer, offset, length);
     if (outputRows.getSize() >= OUTPUT_BATCH_BYTES) {
       checkGuards();

@@ -94,12 +94,19 @@ final class TreeCursor {
     ByteWriter row = new ByteWriter();
     RowConsumer writeRow =
         () -> {
+          @Nullable Object[] values = run.evaluateAll(tree.outputs());
+          long valueBytes = 0;
+          for (Object value : values) {
+            valueBytes += Values.getVariableBytes(value);
+          }
+          thread.reserveRowCopies(valueBytes);
           row.truncate(0);
           if (isText) {
-            tree.outputs()
-                .forEach(output -> TextRows.writeValue(row, output.type(), run.evaluate(output)));
+            for (int index = 0; index < values.length; index++) {
+              TextRows.writeValue(row, tree.outputs().get(index).type(), values[index]);
+            }
           } else {
-            Values.writeAll(row, run.evaluateAll(tree.outputs()));
+            Values.writeAll(row, values);
           }
           thread.writeRow(row.getBuffer(), 0, row.getSize());
           return ++rowCount < limit;

@@ -126,6 +126,11 @@ public final class TreeRun implements Row {
   }
 
   ByteWriter writeSlots(int[] slotList, ByteWriter writer) {
+    long rowBytes = 0;
+    for (int slot : slotList) {
+      rowBytes += slotBytes[slot];
+    }
+    worker.reserveRowCopies(rowBytes);
     for (int slot : slotList) {
       ValueCodec.writeValue(writer, slots[slot]);
     }

@@ -96,6 +96,14 @@ class SpillTest {
         3170);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"LENGTH(REPEAT(note, 20000))", "REPEAT(note, 3000)"})
+  void workerReservesComputedAndEncodedValues(String value) {
+    limitResources(1L << 30);
+
+    database.assertFails("SELECT " + value + " FROM (SELECT note FROM items LIMIT 1) d", 3170);
+  }
+
   @Test
   void releasesMemoryOfEachRunOfLateralQuery() {
     limitResources(1L << 30);
