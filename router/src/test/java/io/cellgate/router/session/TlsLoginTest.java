@@ -47,7 +47,7 @@ class TlsLoginTest {
     context =
         new DelegatingSslContext(
             SslContextBuilder.forServer(certificate.key(), certificate.cert()).build()) {
-          /** Only the router may end a stalled handshake. */
+          // Only the router may end a stalled handshake.
           @Override
           protected void initHandler(SslHandler handler) {
             handler.setHandshakeTimeoutMillis(0);
