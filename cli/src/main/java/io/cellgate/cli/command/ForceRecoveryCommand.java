@@ -13,6 +13,7 @@ import io.cellgate.server.config.Placement;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -104,17 +105,30 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
           ClusterStatus status = admin.getStatus();
           latest.set(status);
           return createPlans(admin.getConfig(), status).stream()
-              .filter(plan -> plan.runningVoterCount() >= Placement.QUORUM_SIZE)
-              .filter(
-                  plan -> !plan.findUnconfirmedReplicas().equals(plan.findConflictingReplicas()))
-              .map(plan ->
-                  "the newest log, of %s, is not known to have the commits of %s; connect their nodes, or stop or empty those whose data may be discarded"
-                      .formatted(
-                          formatReplica(plan.findSource()),
-                          formatReplicas(plan.findUnconfirmedReplicas())))
+              .flatMap(plan -> describeIncompleteComparison(plan, status).stream())
               .toList();
         });
     return requireNonNull(latest.get());
+  }
+
+  /** A voter that is still starting may have the newest log. */
+  private static Optional<String> describeIncompleteComparison(
+      RecoveryPlan plan, ClusterStatus status) {
+    List<ClusterStatus.Replica> starting =
+        status.getVoters(plan.shard()).stream().filter(status::isStarting).toList();
+    if (!starting.isEmpty()) {
+      return Optional.of(
+          "these replicas are still starting: %s; wait for them, or stop their nodes if their data may be discarded"
+              .formatted(formatReplicas(starting)));
+    }
+    if (plan.runningVoterCount() < Placement.QUORUM_SIZE
+        || plan.findUnconfirmedReplicas().equals(plan.findConflictingReplicas())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "the newest log, of %s, is not known to have the commits of %s; connect their nodes, or stop or empty those whose data may be discarded"
+            .formatted(
+                formatReplica(plan.findSource()), formatReplicas(plan.findUnconfirmedReplicas())));
   }
 
   private List<RecoveryPlan> createPlans(ClusterConfig config, ClusterStatus status) {

@@ -127,6 +127,14 @@ public record ClusterStatus(
     return nodes.stream().filter(node -> node.id().equals(id)).findFirst().orElseThrow();
   }
 
+  /** Returns whether the node of {@code replica} answers, and is about to run it. */
+  public boolean isStarting(Replica replica) {
+    ProcessStatus process = getNode(replica.node()).process();
+    return replica.state() == null
+        && process != null
+        && !process.server().stopReasons().containsKey(replica.id());
+  }
+
   public Replica getReplica(String id) {
     return replicas.stream().filter(replica -> replica.id().equals(id)).findFirst().orElseThrow();
   }
