@@ -40,3 +40,6 @@ The last copy of a cut is still lost if its node is removed after `replace_after
 
 `NamedCutScenarioTest` counts 90 copies of 30 cuts on the voters every 200 ms while all three holders move. `CutsDuringMovesIT` reads 30 cuts throughout a `remove-node` on real
 processes, and recovers cuts from a last holder that was replaced while it was down.
+
+Three runs replaced all six nodes of a cluster with 6 shards and 10 cuts, through 9 faults: kills and 5 s pauses of two nodes, and one `cluster down` and `up`. The load average was above 100 on 32 cores.
+No cut was lost or "Unknown", and all 1,453 answers were right. The run with the full restart had one error 9006 for unreachable holders; its time was not recorded.

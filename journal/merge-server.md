@@ -13,15 +13,15 @@ and compared it with those fixes.
 | Deletion of a retired replica | Ignored `CONFLICT`, which marks the only copy of some writes | Kept | `MovedReplicaDataIT` |
 | The same | Trusted the map, which routers keep through a restore of all nodes | A primary must report that configuration | `DeletionRulesTest` |
 | The same | A crash left part of an engine, and a pending rebuild could start it again | One rename, and `ReplicaStarter` forgets it | None |
-| A removed node | Deleted all its data, whatever it still held | Only if it has no engine left | None |
+| A removed node | Deleted all its data, whatever it still held | Only if it has no engine left | `MovedReplicaDataIT` |
 | `placement.json` | No checksum (N71), and acted on although the write had failed | `ChecksummedFile`; replicas follow the stored map | `PlacementFileTest` |
 | `Files.exists`, `File.list` | Took an I/O error for a missing engine | They throw | None for these calls |
 | Rebuild after a media error | Counted a learner as one of three holders | Three of the old and three of the new voters | `RebuildGuardTest` |
 | `drain` | Counted replicas with a problem (N62), and only the old half of a joint configuration | Each half, without those | `StatusAssemblerTest`, `DrainIT` |
-| Addresses of added nodes | Used without being stored (N8) | Nodes bind all nodes before use | `PeerRegistryTest` |
+| Addresses of added nodes | Used without being stored (N8) | Nodes bind all nodes before use | `PeerRegistryTest`; for F16 and F25, `NodeIdentityIT` |
 | Removal of a router | Ended after one missed report, so revocations no longer waited for a paused one | After 8 s of silence | `DeletionRulesTest` |
 | `KILL` | Knew only the routers of the start | Follows the placement | `ConnectionIdsTest` |
-| Adding and removing as root; the new faults | Lacked the checks of the user and of delivery | They share the older commands' checks | None for these commands |
+| Adding and removing as root; the new faults | Lacked the checks of the user and of delivery | They share the older commands' checks | `ServiceAccountIT`, for the user |
 
 ## An empty node without a majority
 

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
+import io.cellgate.cli.local.LocalCluster;
+import io.cellgate.cli.local.ProcessLauncher;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.NodeLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -74,6 +77,38 @@ class MovedReplicaDataIT {
       assertThat(marker).exists();
       assertThat(marker.resolveSibling("OWNER")).exists();
       assertThat(cluster.getStatus().getNode(nodeId).leaving()).isTrue();
+    }
+  }
+
+  @Test
+  void nodeThatIsRemovedWhileItIsPausedKeepsItsData() {
+    try (TestCluster cluster =
+        TestCluster.start(
+            LocalCluster.Options.DEFAULT
+                .withShardCount(1)
+                .withReplaceAfter(Duration.ofSeconds(10)))) {
+      List<String> nodeIds = List.of(cluster.getStatus().getReplica("shard-0-a-1").node());
+      Path engineDirectory = cluster.getEngineDirectory("shard-0-a-1");
+      ProcessLauncher launcher = new ProcessLauncher(cluster.getConfig());
+      cluster.runCommand("cluster", "add-node", "--site", "a").requireSuccess();
+      try {
+        launcher.pauseProcesses(nodeIds);
+        cluster
+            .runCommand("cluster", "remove-node", "--id", nodeIds.getFirst(), "--no-wait")
+            .requireSuccess();
+        Waiting.waitUntil(
+            "the node is removed",
+            () ->
+                cluster.getStatus().nodes().stream()
+                    .noneMatch(node -> nodeIds.contains(node.id())));
+
+        launcher.resumeProcesses(nodeIds);
+
+        Waiting.waitUntil("the node stops", () -> launcher.findPids(nodeIds).isEmpty());
+        assertThat(engineDirectory.resolve("OWNER")).exists();
+      } finally {
+        launcher.killProcesses(nodeIds);
+      }
     }
   }
 

@@ -40,13 +40,13 @@ class NodeIdentityIT {
   private static final String OTHER_HOST = "127.0.0.9";
 
   private final TestCluster cluster = TestCluster.start(1);
-  private final ClusterConfig config = cluster.getConfig();
+  private ClusterConfig config = cluster.getConfig();
   private final String nodeId = config.getTopology().getProcessId(REPLICA_ID);
 
   /** This node dials all of its peers, and none of them dials it to replicate. */
-  private final String dialerId = config.getTopology().getProcessId("shard-0-a-0");
+  private String dialerId = config.getTopology().getProcessId("shard-0-a-0");
 
-  private final List<String> dialerIds = List.of(dialerId);
+  private List<String> dialerIds = List.of(dialerId);
 
   /** The node {@link #dialerId} with another data directory. */
   private final class SecondNode implements AutoCloseable {
@@ -172,6 +172,21 @@ class NodeIdentityIT {
 
   @Test
   void oldMachineStopsOnceItsNodeHasStartedOnANewOne(@TempDir Path newMachine) throws Exception {
+    assertOldMachineStops(newMachine);
+  }
+
+  @Test
+  void oldMachineOfAnAddedNodeStopsToo(@TempDir Path newMachine) throws Exception {
+    cluster.runCommand("cluster", "add-node", "--site", "a", "--id", "added").requireSuccess();
+    cluster.runCommand("cluster", "remove-node", "--id", dialerId).requireSuccess();
+    config = cluster.getConfig();
+    dialerId = "added";
+    dialerIds = List.of(dialerId);
+
+    assertOldMachineStops(newMachine);
+  }
+
+  private void assertOldMachineStops(Path newMachine) throws Exception {
     // The old machine gives up the node's address, and stays a member since it dials its peers.
     ProcessLauncher oldLauncher =
         new ProcessLauncher(copyTopology(config.getFile().resolveSibling("old.json"), OTHER_HOST));

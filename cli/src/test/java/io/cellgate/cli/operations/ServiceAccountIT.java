@@ -32,6 +32,8 @@ class ServiceAccountIT {
         "cluster up --password another-password",
         "cluster create",
         "cluster replace-node --id router-a-0 --host 127.0.0.2",
+        "cluster add-node --site a",
+        "cluster remove-router --id router-a-0",
         "fault heal",
         "certificates"
       })
