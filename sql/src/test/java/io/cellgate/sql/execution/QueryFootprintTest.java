@@ -6,6 +6,7 @@ import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.testing.MemoryCluster;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,6 +92,29 @@ class QueryFootprintTest {
         database.beginTransaction());
 
     assertThat(cluster.getOperations()).doesNotContain("unlockSurplus");
+  }
+
+  @Test
+  void unreadSubqueryOfDerivedTableTakesItsLocks() {
+    assertThat(
+            database.run(
+                "SELECT one FROM (SELECT 1 AS one, (SELECT state FROM job WHERE id = 1 FOR UPDATE)) derived",
+                database.beginTransaction()))
+        .containsExactly("1");
+
+    List<byte[]> programs = getRecordedPrograms();
+
+    cluster.startRecording();
+    database.run(
+        "SELECT (SELECT state FROM job WHERE id = 1 FOR UPDATE)", database.beginTransaction());
+    assertThat(programs).isNotEmpty().containsExactlyElementsOf(getRecordedPrograms());
+  }
+
+  private List<byte[]> getRecordedPrograms() {
+    return cluster.getBatches().stream()
+        .flatMap(List::stream)
+        .map(request -> request.program())
+        .toList();
   }
 
   /** Returns the encoded range that each shard unlocks. */
