@@ -475,6 +475,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean isPeerSlow(int peer) {
+      return getPeerNode(peer).isSlow();
+    }
+
+    @Override
     public boolean isReachable(int peer) {
       return getPeerNode(peer).isReachable();
     }

@@ -38,6 +38,9 @@ public interface ConsensusHost {
   /** Returns whether this replica's node is much slower than its peers. */
   boolean isSlow();
 
+  /** Returns whether the node of {@code replica} has reported itself as slow. */
+  boolean isPeerSlow(int replica);
+
   /** Returns whether the link to the node of {@code replica} works in both directions. */
   boolean isReachable(int replica);
 

@@ -127,7 +127,7 @@ final class Election {
   }
 
   private long computeTimeout() {
-    long delay = replica.canLead() ? 0 : INELIGIBLE_DELAY_NANOS;
+    long delay = replica.canLead() && !replica.host.isDiskStalled() ? 0 : INELIGIBLE_DELAY_NANOS;
     return TIMEOUT_NANOS + delay + computeStagger(TIMEOUT_STAGGER_NANOS);
   }
 

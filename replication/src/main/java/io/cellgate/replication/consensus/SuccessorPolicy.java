@@ -94,8 +94,10 @@ final class SuccessorPolicy {
     FollowerProgress successor;
     if (now < requestDeadline && !steppingDown) {
       successor = findSuitableFollower(requestedReplica, now);
-    } else if (leaving || now >= partitionedTime) {
-      successor = findBestFollower(leaving ? 0 : reachedVoterCount + 1, now);
+    } else if (leaving) {
+      successor = findBestFollower(!steppingDown && isOnlySlow() ? reachedVoterCount : 0, now);
+    } else if (now >= partitionedTime) {
+      successor = findBestFollower(reachedVoterCount + 1, now);
     } else {
       successor = failbackReplica < 0 ? null : findSuitableFollower(failbackReplica, now);
     }
@@ -105,6 +107,13 @@ final class SuccessorPolicy {
   /** Returns whether a transfer no longer waits for open transactions. */
   boolean isTransferUrgent(long now) {
     return now >= urgentTransferTime;
+  }
+
+  /** A slow primary that every site reaches is better than a fast one that some site does not. */
+  private boolean isOnlySlow() {
+    return replica.host.isSlow()
+        && !replica.isDraining()
+        && replica.getMembership().isLastingVoter(replica.index);
   }
 
   private @Nullable FollowerProgress findSuitableFollower(int replicaIndex, long now) {
@@ -130,7 +139,11 @@ final class SuccessorPolicy {
   private boolean isSuitable(FollowerProgress follower, int minReachedCount, long now) {
     // A primary that is no voter hands over even if no follower is willing.
     Membership membership = replica.getMembership();
-    return (follower.isEligible() || !membership.isVoter(replica.index))
+    boolean isSlowButBetterConnected =
+        siteLossTime != NEVER
+            && follower.getReachedVoterCount() > reachedVoterCount
+            && replica.host.isPeerSlow(follower.index);
+    return (follower.isEligible() || isSlowButBetterConnected || !membership.isVoter(replica.index))
         && membership.isLastingVoter(follower.index)
         && follower.isCaughtUp(requiredIndex, now)
         && follower.getReachedVoterCount() >= minReachedCount;

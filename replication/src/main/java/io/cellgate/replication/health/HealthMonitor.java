@@ -89,7 +89,9 @@ public final class HealthMonitor {
       if (report != null) {
         reports.add(report);
         if (!report.slow()) {
-          excessNanos.add(peer.excessRoundTrip.getNanos());
+          // A round trip includes the lateness of both event loops.
+          long loopNanos = loopDelay.getNanos() + report.loopDelayNanos();
+          excessNanos.add(Math.max(0, peer.excessRoundTrip.getNanos() - loopNanos));
           maxSampleNanos = Math.max(maxSampleNanos, roundTripSampleNanos);
         }
       }

@@ -20,6 +20,9 @@ public final class PeerNode {
   /** A flapping link counts as failed until it has worked for this long. */
   private static final long FLAP_HOLD_NANOS = SECONDS.toNanos(15);
 
+  /** After this, the last report of a slow peer no longer explains its silence. */
+  private static final long MAX_SLOW_SILENCE_NANOS = SECONDS.toNanos(5);
+
   final SmoothedDelay excessRoundTrip = new SmoothedDelay();
   private final BulkPacer pacer;
   private @Nullable HealthReport report;
@@ -49,10 +52,15 @@ public final class PeerNode {
 
   /**
    * Returns whether messages pass in both directions, and have for some time. A slow peer counts as
-   * reachable: each node would lose it at other times, and primaries would move among them.
+   * reachable for longer: each node would lose it at other times, and primaries would move among
+   * them.
    */
   public boolean isReachable() {
-    return (responsive && !flapping) || (report != null && report.slow());
+    return (responsive && !flapping) || (isSlow() && silenceNanos < MAX_SLOW_SILENCE_NANOS);
+  }
+
+  public boolean isSlow() {
+    return report != null && report.slow();
   }
 
   /** Returns the peer's last report, or null unless it answers. */

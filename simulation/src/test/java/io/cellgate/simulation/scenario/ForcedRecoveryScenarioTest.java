@@ -209,10 +209,14 @@ final class ForcedRecoveryScenarioTest extends Scenario {
         .isEmpty();
   }
 
-  /** The first request can meet a connection to the replica's previous process. */
   private Reply.SnapshotList listSnapshots(HostedReplica replica) {
-    callDirectly(replica, new Request.ListSnapshots());
-    return (Reply.SnapshotList) callDirectly(replica, new Request.ListSnapshots());
+    return (Reply.SnapshotList) callAfterReboot(replica, new Request.ListSnapshots());
+  }
+
+  /** Repeats {@code request} if it met the router's idle connection to the previous process. */
+  private Reply callAfterReboot(HostedReplica replica, Request request) {
+    Reply reply = callDirectly(replica, request);
+    return reply instanceof Reply.Unavailable ? callDirectly(replica, request) : reply;
   }
 
   /** The survivor never restarts, so only the recovery epoch shows that the history has changed. */
@@ -245,7 +249,7 @@ final class ForcedRecoveryScenarioTest extends Scenario {
 
   private void retainCut(HostedReplica holder, SnapshotKind kind) {
     long position = runUntilSuccessful("a", planWrite(Y)).getPosition();
-    callDirectly(
+    callAfterReboot(
         holder,
         new Request.RetainSnapshot(
             new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1)),

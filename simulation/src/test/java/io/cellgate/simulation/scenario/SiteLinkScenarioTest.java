@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Member;
+import io.cellgate.simulation.runtime.Machine;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two sites are cut from each other, and both reach the third. */
 final class SiteLinkScenarioTest extends PrimaryPlacementScenario {
@@ -55,6 +58,41 @@ final class SiteLinkScenarioTest extends PrimaryPlacementScenario {
       }
       electionCount = countElections();
     }
+  }
+
+  /** Only replica 4 of shard 0 is in site c. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowReplicaLeadsIfOnlyItReachesEverySite(boolean isSlowFirst) {
+    if (isSlowFirst) {
+      slowDownDisk(getReplica(0, 4));
+    }
+    addFault(blockTraffic("a", "b"));
+    if (!isSlowFirst) {
+      slowDownDisk(getReplica(0, 4));
+    }
+    assertEverySiteWritesAfter(5000);
+  }
+
+  @Test
+  void lastReportOfASlowPeerDoesNotHideThatItsSiteIsCutOff() {
+    slowDownDisk(getReplica(0, 0));
+    addFault(blockTraffic("a", "b"));
+    assertEverySiteWritesAfter(10_000);
+  }
+
+  private void slowDownDisk(HostedReplica replica) {
+    Machine machine = replica.getMachine();
+    machine.setDiskLatencyNanos(TimeUnit.MILLISECONDS.toNanos(80));
+    addFault(() -> machine.setDiskLatencyNanos(cluster.getConfig().diskLatencyNanos()));
+    runForMillis(15_000);
+    assertThat(replica.findStatus().replication().slowness()).isNotEmpty();
+  }
+
+  private void assertEverySiteWritesAfter(int millis) {
+    runForMillis(millis);
+    assertThat(cluster.findPrimary(0)).isEqualTo(getReplica(0, 4));
+    assertSettled(500);
   }
 
   @Test
