@@ -90,14 +90,18 @@ final class SuccessorPolicy {
     if (now >= nextCheckTime) {
       checkFollowers(now);
     }
-    boolean leaving = steppingDown || replica.isDraining() || ineligibleCheckCount > 1;
     FollowerProgress successor;
-    if (now < requestDeadline && !steppingDown) {
+    if (steppingDown) {
+      // There is no time to wait for the next batch of a more preferred follower.
+      successor =
+          findBestFollower(
+              followers.stream().filter(FollowerProgress::hasSentAllEntries).toList(), 0, now);
+    } else if (now < requestDeadline) {
       successor = findSuitableFollower(requestedReplica, now);
-    } else if (leaving) {
-      successor = findBestFollower(!steppingDown && isOnlySlow() ? reachedVoterCount : 0, now);
+    } else if (replica.isDraining() || ineligibleCheckCount > 1) {
+      successor = findBestFollower(followers, isOnlySlow() ? reachedVoterCount : 0, now);
     } else if (now >= partitionedTime) {
-      successor = findBestFollower(reachedVoterCount + 1, now);
+      successor = findBestFollower(followers, reachedVoterCount + 1, now);
     } else {
       successor = failbackReplica < 0 ? null : findSuitableFollower(failbackReplica, now);
     }
@@ -124,11 +128,13 @@ final class SuccessorPolicy {
   }
 
   /**
-   * Returns the most preferred of the followers that reach most voters, at least {@code minCount}.
+   * Returns the most preferred of {@code candidates} that reach most voters, at least {@code
+   * minCount}.
    */
-  private @Nullable FollowerProgress findBestFollower(int minCount, long now) {
+  private @Nullable FollowerProgress findBestFollower(
+      List<FollowerProgress> candidates, int minCount, long now) {
     FollowerProgress best = null;
-    for (FollowerProgress follower : followers) {
+    for (FollowerProgress follower : candidates) {
       if (isSuitable(follower, best == null ? minCount : best.getReachedVoterCount() + 1, now)) {
         best = follower;
       }
@@ -166,7 +172,7 @@ final class SuccessorPolicy {
   private void checkConnectivity(long now) {
     reachedVoterCount = replica.countReachedVoters();
     siteLossTime = replica.reachesAllSites() ? NEVER : Math.min(siteLossTime, now);
-    if (siteLossTime == NEVER || findBestFollower(reachedVoterCount + 1, now) == null) {
+    if (siteLossTime == NEVER || findBestFollower(followers, reachedVoterCount + 1, now) == null) {
       partitionedTime = NEVER;
     } else if (partitionedTime == NEVER) {
       boolean isNewLoss = now - siteLossTime < CONNECTIVITY_DELAY_NANOS;

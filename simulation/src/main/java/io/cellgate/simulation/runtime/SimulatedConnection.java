@@ -226,6 +226,7 @@ final class SimulatedConnection implements Connection {
     if (closed) {
       return;
     }
+    lastHeardTime = scheduler.getTime();
     requireNonNull(process)
         .deliver(() -> {
           peer.bytesInFlight -= length;
