@@ -47,7 +47,24 @@ every scenario in ten seeds of ten. With one replica per node, disk and delay pa
 | One further move after a starved host lost its role. In the seed that I traced, the successor lacked three entries, so the handover became an election, and failback followed | 5 |
 
 The false verdict arose when three of a node's four peers had a low average at the same time. A node now compares itself with the recent peak of their upper quartile, which halves in about 4 s.
-CI runs every case in both layouts. In ten seeds, no uniformly slow cluster had a verdict. Outside CI's seed, the first failure of the table remains in one seed of ten, and the third in two.
+CI runs every case in both layouts. In ten seeds, no uniformly slow cluster had a verdict. The third failure was the simulator's: it sampled whether a peer was running, and
+did not count its messages, so it reset the connections of a starved host. The first failure remains in one seed of ten, which is not CI's.
+
+## A slow host beside a cut link
+
+On an overloaded machine, `PartitionIT` left a site without writes for over 30 s. Three primaries had called themselves slow, and one had handed its shard across the cut link.
+
+| Cause | Change |
+|---|---|
+| A slow primary handed over to any eligible follower | Only to one that reaches as many voters |
+| A slow follower was never a successor | It is one if it reaches more voters than a primary that has lost a site |
+| The last report of a slow peer made it reachable for ever | For 5 s |
+| Late event loops counted once by themselves, and again in each round trip | They are subtracted from the round trips. The effect on false verdicts was not measured |
+
+A follower that is slow and also draining can be handed the role in such a partition, and hands it back. That was not tested.
+
+A primary whose disk had stalled looked only at its preferred follower, which usually waits for its next batch. It then stepped down with no successor, and could win the election itself.
+`primaryWithASlowDiskDelaysNoCommitOfAnotherShard` failed in five seeds of ten. My first fix, a later campaign, left those five. Choosing among the followers that have been sent every entry fixed them.
 
 ## Catch-up
 
