@@ -12,3 +12,5 @@ A refusal by a fence released the ids in the same way, also in earlier releases.
 **Not changed.** `InsertIds.restartBelowSkippedIds` still releases ids whose keys it has locked, since the statement must then generate MySQL's lower values. By reading, another insert can wait there too.
 
 **Cost.** Each refused attempt leaves a gap of one value per row.
+
+[M401](M401-upsert-with-explicit-and-generated-ids.md) has since replaced `restartBelowSkippedIds` with `correctIds`, which releases no id.

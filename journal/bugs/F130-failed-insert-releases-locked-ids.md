@@ -18,3 +18,5 @@ With seven such statements on real processes, another connection's insert got 12
 
 **Cost.** In a transaction, the explicit id of a row that is not inserted moves later generated ids past it, and can need the round trips of a claim, as if it had been inserted. An id at the end of the column's range thus exhausts it.
 A shard reports an ignored row with the existing row's id instead of the proposed one, in the same format.
+
+[M401](M401-upsert-with-explicit-and-generated-ids.md) has since replaced `restartBelowSkippedIds` with `correctIds`, which releases no id.

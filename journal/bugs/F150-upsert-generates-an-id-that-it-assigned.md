@@ -11,3 +11,5 @@ Found by a model tester of the fix of F130; it is a remaining form of N19, also 
 The first fix counted later ids too, which caused F156.
 
 **Cost.** None for other statements.
+
+[M401](M401-upsert-with-explicit-and-generated-ids.md) has since replaced `restartBelowSkippedIds` with `correctIds`, which releases no id.

@@ -17,15 +17,15 @@ A release at the transaction's end was rejected by reading: inserts would get 14
 another statement has taken or claimed an id meanwhile. Both also hold under autocommit, and held before F130.
 No fix was tried: lowering the counter needs a new shard program, and must not undo a reservation of another router.
 
-**Two more open forms**, found by a model tester of the fix. No fix was tried for either. Both start from three rows with unique values 1 to 3 in the second column.
+**Two more forms**, found by a model tester of the fix. The second is open. Both start from three rows with unique values 1 to 3 in the second column.
 
 - A regression of the fix (`InsertIdsTest.lockedLowIdIsNotReleased`). After `BEGIN; INSERT IGNORE INTO t (id, b) VALUES (2000000000, 1), (NULL, 2), (NULL, 10), (NULL, 11)`, or such an upsert,
   another connection's insert with the same shard key waited and got 1205 in 6 of 6 runs; on MySQL and before the fix, in 0 of 6. The statement's second run locks ids 5 and 6, and its third
-  stores 4 and 5. `streamTakenIds` then lacks 6, so `releaseUnusedIds` releases it. A fix would keep the highest id below the last ninth that any run has used.
+  stores 4 and 5. `streamTakenIds` then lacks 6, so `releaseUnusedIds` releases it. Fixed by [M401](M401-upsert-with-explicit-and-generated-ids.md): the statement runs twice, and keeps the highest id below the last ninth that any run has used.
 - Older than the fix (`InsertIdsTest.ignoredMaximumIdBeforeGeneratedIdDoesNotExhaustIds`). `INSERT IGNORE INTO t VALUES (2147483647, 1), (NULL, 10)`, or such an upsert or failing `INSERT`, gets 1467,
   and so do its router's later inserts, without concurrency: 24 of 24 runs, and 0 of 24 on MySQL. `assignIds` claims the maximum, and `takeInterval` fails before any row runs,
   so `releaseUnusedIds` is never called.
 
 **Cost.** F130 remains for the last ninth of the range: an insert that generates such a locked id waits for the transaction.
 
-Known issue: after a failed `INSERT` with an explicit id at or near the maximum of an `AUTO_INCREMENT` column, other routers get 1467 once their ranges are used up, and under concurrent inserts its own router can too. If a row with the maximum itself precedes a generated id, the statement and its router's later inserts get 1467, even if that row would be skipped. Run `ALTER TABLE t AUTO_INCREMENT = 1`. In an open transaction, an `INSERT IGNORE` or upsert that skips an id in the last ninth of the range and also generates ids can make a later insert wait for that transaction, or get 1205. Repeat that insert.
+Known issue: after a failed `INSERT` with an explicit id at or near the maximum of an `AUTO_INCREMENT` column, other routers get 1467 once their ranges are used up, and under concurrent inserts its own router can too. If a row with the maximum itself precedes a generated id, the statement and its router's later inserts get 1467, even if that row would be skipped. Run `ALTER TABLE t AUTO_INCREMENT = 1`.

@@ -7,6 +7,6 @@ Found by a model tester of SQL. A multi-row upsert stored ids 3, 2, 3, 4 where M
 **Cause.** The id of every row that was not inserted went to the next row, although its update had stored it.
 
 **Fix.** An update that stores its row's generated id uses that id up. An update that stores the id generated for another, inserted row, as a constant can, fails
-the attempt with 1869, and the router repeats the statement with new ids (`upsertThatAssignsTheIdOfAnInsertedRowIsRefused`).
+with 1869, as in MySQL (`upsertThatAssignsTheIdOfAnInsertedRowIsRefused`).
 
 **Cost.** None for other statements.
