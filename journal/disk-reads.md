@@ -28,8 +28,10 @@ timer ticks instead. Those constants were not tuned on real disks.
 A page with a continuation now starts with the dry run (`RowLoaderTest`), and the limit stays 40.
 
 **The stalled disk.** That test failed on an overloaded machine. I suspected the router's hedges, but with 4 s between the reads, all 12 took at most 335 ms, and the node stopped following 20 s after the setup.
-The setup moves the primary, and the failback starts a new term. A follower applies nothing in a term that is not on its disk, since a restart could then follow a primary that lacks those entries.
+The setup moved the primary to a flushed replica, and the failback started a new term. A follower applies nothing in a term that is not on its disk, since a restart could then follow a primary that lacks those entries.
 So the system was right, and the test raced a timer. It now repeats the stall if the term has changed, and requires every read of every attempt.
+
+That alone left a sibling, in 1 of 8 runs beside load: after the failback, the test of writes met a primary whose rows were still in its write buffer. The setup now flushes all five replicas, and moves no primary.
 
 ## Cost of a miss
 

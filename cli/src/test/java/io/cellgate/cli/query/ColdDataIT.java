@@ -2,12 +2,12 @@ package io.cellgate.cli.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.cli.harness.EngineFlush;
 import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.server.admin.ClusterStatus;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.stream.Collectors;
@@ -16,7 +16,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Statements on rows that are only in table files. Each test has a table that no cache holds. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -28,7 +27,7 @@ final class ColdDataIT {
   private String database;
 
   @BeforeAll
-  void loadTables(@TempDir Path directory) throws SQLException {
+  void loadTables() throws SQLException {
     cluster = TestCluster.start(1);
     database = cluster.createDatabase();
     try (Connection connection = cluster.connect("a", database)) {
@@ -41,25 +40,8 @@ final class ColdDataIT {
                 .mapToObj(id -> "(%d, %d, REPEAT('x', 200))".formatted(id, id * 7 % ROW_COUNT))
                 .collect(Collectors.joining(",", "INSERT INTO " + table + " VALUES ", "")));
       }
-      Queries.execute(connection, "CREATE TABLE exported (id INT PRIMARY KEY)");
     }
-    Waiting.waitUntil(
-        "the rows have left the history",
-        () ->
-            cluster.getStatus().replicas().stream()
-                .allMatch(replica -> replica.state().historyBytes() == 0));
-    // Its checkpoints flush the followers' engines.
-    cluster
-        .runCommand(
-            "export",
-            "--database",
-            database,
-            "--tables",
-            "exported",
-            "--output",
-            directory.resolve("export").toString())
-        .requireSuccess();
-    cluster.getAdmin().movePrimary(cluster.getConfig().getReplicas(0).get(1));
+    EngineFlush.flushAllEngines(cluster);
   }
 
   @AfterAll
@@ -101,8 +83,8 @@ final class ColdDataIT {
   }
 
   /**
-   * A follower applies nothing in a term that it cannot store. So if the term changes, as at the
-   * failback 20 s after the setup, the stall is repeated with other rows. Every read must succeed.
+   * A follower applies nothing in a term that it cannot store. So if an overloaded machine causes
+   * an election, the stall is repeated with other rows. Every read must succeed.
    */
   @Test
   void stalledDiskStopsNeitherItsNodeNorItsSitesReads() throws SQLException {

@@ -109,7 +109,7 @@ public final class NodeClient implements AutoCloseable {
   }
 
   /** The reply is {@link Reply.Unavailable} if the node is unresponsive or takes over a minute. */
-  CompletableFuture<Reply> call(ReplicaSpec node, Request request) {
+  public CompletableFuture<Reply> call(ReplicaSpec node, Request request) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     Throwable cause = failure;
     if (cause != null) {
