@@ -109,6 +109,7 @@ final class MemoryLimitScenarioTest extends Scenario {
       runForMillis(25);
     }
     for (HostedReplica replica : cluster.getReplicas(0)) {
+      assertThat(replica.findStatus().lagNanos()).isLessThan(MILLISECONDS.toNanos(100));
       assertThat(replica.findStatus().historyBytes()).isGreaterThan(LIMITS.historyBytes());
     }
     // The lag rises between two closed positions, so one sample would depend on their phase.
