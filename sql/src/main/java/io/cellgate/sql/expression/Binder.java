@@ -341,11 +341,8 @@ public final class Binder {
         && operand.type().getFamily() != TypeFamily.STRING
         && operand.type().kind() != TypeKind.NULL) {
       throw SqlError.unsupported("CAST of " + operand.type().kind() + " to JSON");
-    } else if (type.kind() == TypeKind.BIGINT
-        && operand instanceof Call call
-        && call.operator() == Operator.UNIX_TIMESTAMP) {
-      // As an integer, it is its whole seconds.
-      operand = arithmetic.bindRounding(Operator.FLOOR, operand, Constant.of(0L));
+    } else if (type.kind() == TypeKind.BIGINT && yieldsUnixTime(operand)) {
+      operand = truncateUnixTime(operand);
     } else if (castsEachBranch(operand.type(), type)
         && operand instanceof Call call
         && call.operator() == Operator.CASE) {
@@ -371,5 +368,26 @@ public final class Binder {
     return source.kind() == TypeKind.DATETIME
         ? target.getFamily().isNumber()
         : source.getFamily() == TypeFamily.FLOATING_POINT && target.kind() == TypeKind.BIGINT;
+  }
+
+  private static boolean yieldsUnixTime(BoundExpression value) {
+    return value instanceof Call call
+        && (call.operator() == Operator.UNIX_TIMESTAMP
+            || (call.operator() == Operator.CASE
+                && call.type().kind() == TypeKind.DECIMAL
+                && Logic.getBranches(call).stream().anyMatch(Binder::yieldsUnixTime)));
+  }
+
+  /** As an integer, UNIX_TIMESTAMP is its whole seconds, also as a branch of CASE. */
+  private BoundExpression truncateUnixTime(BoundExpression value) {
+    if (!yieldsUnixTime(value)) {
+      return value;
+    }
+    return value instanceof Call call && call.operator() == Operator.CASE
+        ? Coercions.mapBranches(
+            call,
+            call.type(),
+            branch -> coercions.convertBranch(truncateUnixTime(branch), call.type()))
+        : arithmetic.bindRounding(Operator.FLOOR, value, Constant.of(0L));
   }
 }
