@@ -33,3 +33,12 @@ The two branches had the same exclusions in `DifferentialIT`, so the generators 
 With those and seeds 0 to 11, 6 of 4,800 queries differed. One compared a prepared statement with MySQL's text statement. Five reduced to three defects of MySQL, which `mysql-defects.txt` now shows.
 The generator therefore also writes an equivalent query without those forms, and a query that differs must give MySQL's result for that one.
 `INTERSECT` and `EXCEPT` inside subqueries are still not generated; that defect has a pair too.
+
+| Run on the merged code | Statements | Differences |
+|---|---|---|
+| `NestedQueryIT`, new seeds 1000 to 1019 | 8,000 | None. 10 needed MySQL's plain plan or the equivalent query |
+| `DifferentialIT`, the documented seeds 1000 to 1199 | 100,000 | None |
+| `DifferentialIT`, seeds 9000 to 9199 | 100,000 | 5 |
+
+One of the five was a wrong value, and is fixed: a `CAST` to an integer rounded `UNIX_TIMESTAMP` in a branch of `CASE` (9188). That range was not run again.
+By reading, the others are of kinds that the manual states: a warning (9066), two types (9175, 9181), and MySQL's `BETWEEN` of bounds that are equal only in the connection's collation (9199).
