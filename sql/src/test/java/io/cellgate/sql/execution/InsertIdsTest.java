@@ -99,6 +99,7 @@ class InsertIdsTest {
   @CsvSource(
       delimiter = ';',
       value = {
+        "(10, 1), (NULL, 4), (4, 5), (20, 5), (NULL, 6); id; 1:1 2:2 3:3 4:4 20:5 21:6",
         "(NULL, 4), (5, 4), (NULL, 2); VALUES(id); 1:1 2:2 3:3 5:4",
         "(NULL, 5), (5, 3), (NULL, 5), (3, 7), (NULL, 3), (11, 2); VALUES(id); 1:1 3:7 4:5 6:3 11:2",
         "(NULL, 5), (NULL, 5), (4, 3), (11, 2), (2, 6), (NULL, 8); VALUES(id); 1:1 2:6 4:3 5:5 6:8 11:2",
