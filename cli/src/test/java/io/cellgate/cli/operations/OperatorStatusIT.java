@@ -147,20 +147,32 @@ class OperatorStatusIT {
     builder.command().addAll(0, List.of("bash", "-c", "ulimit -n 400 && exec \"$@\"", "bash"));
     builder.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
     waitUntil("the router runs", () -> cluster.getStatus().routers().get(1).process() != null);
+    cluster.waitUntilServing();
 
+    List<Connection> connections = new ArrayList<>();
     List<Socket> sockets = new ArrayList<>();
     try {
+      // Logins use up the descriptors, since a socket without one is closed at the login timeout.
+      assertThatThrownBy(
+              () -> {
+                while (connections.size() < 400) {
+                  connections.add(cluster.connect("b"));
+                }
+              })
+          .hasMessageContaining("Too many connections");
       while (sockets.size() < 500) {
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getPort("b"));
         sockets.add(socket);
         assertThat(socket.getInputStream().read()).isPositive();
       }
-      assertThatThrownBy(() -> cluster.connect("b")).hasMessageContaining("Too many connections");
       assertThat(readMetrics("router-b-0").get("cellgate_sql_refused_connections_total"))
           .isGreaterThan(100);
     } finally {
       for (Socket socket : sockets) {
         socket.close();
+      }
+      for (Connection connection : connections) {
+        connection.close();
       }
       cluster.kill("router-b-0");
     }
