@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
+import io.cellgate.cli.local.PortAllocator;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.server.config.ClusterConfig;
@@ -158,6 +159,8 @@ class MalformedMessageIT {
               return createHandler(() -> {});
             }));
     ProcessConfig node = config.getProcess(nodeId);
+    // A killed process releases its directory's lock before its sockets.
+    Waiting.waitUntil("the port is free", () -> PortAllocator.isFree(node.port()));
     network.bind(config.getListenAddress(node, node.port()));
     Waiting.waitUntil(
         "the router logs the cause", () -> readLog("router-a-0").contains(DECODING_ERROR));
