@@ -12,6 +12,13 @@ This replaces both rules, and the refusal of [N19](N19-upsert-repeats-generated-
 Refusing every explicit id inside the reserved interval was rejected: it depends on the data, and would refuse statements that already agreed.
 
 **Cost.** A repeated upsert that has explicit ids, or whose update reads or assigns the id, commits in a request of its own. More than 16 repetitions are error 1235.
-An upsert of several rows that changes ids takes an existing row with its generated id for a duplicate, as MySQL does; fences still refuse it.
 
-Mutant: `upsert-commits-unverified-ids`.
+**Three faults of that fix**, found by a model that reviewed it. None was released.
+
+| Fault | Fix | Test in `InsertIdsTest` |
+|---|---|---|
+| With `id = VALUES(id)`, any existing row with a generated id counted as a duplicate. The upsert overwrote a row that another connection to its router had just inserted with that id, which raises no fence | The router refuses the id unless the statement itself stored it | `upsertDoesNotOverwriteConcurrentRowWithItsGeneratedId` |
+| A row that was a duplicate only by its wrong id still counted as skipped, so it shared its next id with the following row. One conflict moved on by a row in each run, and ended in 1235 | Such a row counts as inserted | `oneIdConflictDoesNotCauseARepetitionForEachLaterRow` |
+| `INSERT ... SELECT` with `id = id` got 1869 for any id of the statement; MySQL checks only its current interval of 1, 2, 4 or more | The same intervals | `upsertFromQueryKeepsIdOfEarlierInterval` |
+
+Mutants: `upsert-commits-unverified-ids`, `upsert-overwrites-row-with-generated-id`.

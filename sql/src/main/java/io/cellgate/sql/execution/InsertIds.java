@@ -136,7 +136,7 @@ final class InsertIds {
   InsertProgram.IdInterval getInterval(int index) {
     Map.Entry<Integer, InsertProgram.IdInterval> interval = intervals.floorEntry(index);
     return generatedRows.get(index) && interval != null
-        ? interval.getValue()
+        ? sequentialIds.findReservedInterval(interval.getValue(), getId(index))
         : InsertProgram.IdInterval.EMPTY;
   }
 
@@ -186,6 +186,7 @@ final class InsertIds {
     if (!program.canSkipRows() || generatedRows.isEmpty()) {
       return false;
     }
+    requireOwnDuplicates(outcome);
     SequentialIds.Assignment assignment =
         sequentialIds.computeAssignment(
             generatedRows, this::getSaturatedId, outcome, program.assignsId());
@@ -221,7 +222,8 @@ final class InsertIds {
     long highestUsed = 0;
     if (interval != null && !(keepsLocks && repetitionCount > 0)) {
       int lastIndex = generatedRows.previousSetBit(outcome.getLastReachedIndex());
-      highestUsed = sequentialIds.getReservedEnd(interval.getValue(), getId(lastIndex));
+      highestUsed =
+          sequentialIds.findReservedInterval(interval.getValue(), getId(lastIndex)).last();
     }
     for (int index = 0; index < rows.size(); index++) {
       highestUsed = Math.max(highestUsed, outcome.isInserted(index) ? getSaturatedId(index) : 0);
@@ -249,6 +251,23 @@ final class InsertIds {
   /** Returns the 64 bits of a row's value. */
   long getId(int index) {
     return rows.get(index)[column] instanceof Number id ? id.longValue() : 0;
+  }
+
+  /**
+   * Refuses a generated value that another statement has stored. An explicit value from this
+   * router's own range raises no fence.
+   */
+  private void requireOwnDuplicates(InsertOutcome outcome) {
+    Set<Long> storedIds = new HashSet<>();
+    int lastIndex = generatedRows.stream().filter(outcome::isSkippedForItsId).max().orElse(-1);
+    for (int index = 0; index <= lastIndex; index++) {
+      if (generatedRows.get(index)
+          && outcome.isSkippedForItsId(index)
+          && !storedIds.contains(getId(index))) {
+        throw StatementIds.createRefusal(getId(index));
+      }
+      storedIds.add(outcome.isInserted(index) ? getId(index) : outcome.getAssignedId(index));
+    }
   }
 
   /** Returns whether a changed value affects the result. */

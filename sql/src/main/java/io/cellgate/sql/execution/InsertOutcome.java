@@ -54,6 +54,12 @@ final class InsertOutcome {
     return (failure == null || index < getLastReachedIndex()) && !isInserted(index);
   }
 
+  /** Returns whether the row was skipped for an existing row with its AUTO_INCREMENT value. */
+  boolean isSkippedForItsId(int index) {
+    Conflict conflict = conflictsByIndex.get(index);
+    return conflict != null && conflict.hasEqualIds() && isSkipped(index);
+  }
+
   /** Returns whether the row was a duplicate, whose update resulted in the value {@code id}. */
   boolean isUpdatedTo(int index, long id) {
     Conflict conflict = conflictsByIndex.get(index);

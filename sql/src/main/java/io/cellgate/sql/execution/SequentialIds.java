@@ -45,19 +45,19 @@ final class SequentialIds {
   /** {@code firstIndex} is that of the first row with a generated value. */
   int getIntervalSize(int index, int firstIndex) {
     return isBulk
-        ? (int) roundUpBulkCount((long) rowCount - index)
+        ? (int) findBulkInterval(rowCount - index - 1L).last() + 1
         : rowCount - (index - firstIndex);
   }
 
-  /**
-   * Returns the highest value that InnoDB reserves if it uses {@code interval} up to {@code
-   * lastId}.
-   */
-  long getReservedEnd(IdInterval interval, long lastId) {
-    return isBulk
-        ? Math.min(
-            interval.last(), interval.first() - 1 + roundUpBulkCount(lastId - interval.first() + 1))
-        : interval.last();
+  /** Returns the part of {@code interval} that InnoDB reserves together with {@code id}. */
+  IdInterval findReservedInterval(IdInterval interval, long id) {
+    if (!isBulk) {
+      return interval;
+    }
+    IdInterval offsets = findBulkInterval(id - interval.first());
+    return new IdInterval(
+        interval.first() + offsets.first(),
+        interval.first() + Math.min(offsets.last(), interval.last() - interval.first()));
   }
 
   /**
@@ -79,7 +79,10 @@ final class SequentialIds {
         if (range == null) {
           return null;
         }
-        id = Math.max(previousId + 1, range.getValue());
+        long correctedId = Math.max(previousId + 1, range.getValue());
+        // Otherwise the next row would get the same value, and be the duplicate of the next run.
+        usesId |= correctedId != id && outcome.isSkippedForItsId(index);
+        id = correctedId;
         assignment.ids[index] = id;
         if (id > intervalEnd) {
           intervalEnd = id + Math.min(getIntervalSize(index, firstIndex) - 1L, Long.MAX_VALUE - id);
@@ -94,12 +97,16 @@ final class SequentialIds {
     return assignment;
   }
 
-  /** Returns what InnoDB reserves for {@code count} rows, in intervals of 1, 2, 4 and so on. */
-  private static long roundUpBulkCount(long count) {
-    long reserved = 0;
-    for (long size = 1; reserved < count; size = Math.min(2 * size, MAX_BULK_INTERVAL)) {
-      reserved += size;
+  /**
+   * Returns the one of InnoDB's intervals of 1, 2, 4 and more values from 0 with {@code offset}.
+   */
+  private static IdInterval findBulkInterval(long offset) {
+    long first = 0;
+    long size = 1;
+    while (first + size <= offset) {
+      first += size;
+      size = Math.min(2 * size, MAX_BULK_INTERVAL);
     }
-    return reserved;
+    return new IdInterval(first, first + size - 1);
   }
 }

@@ -93,7 +93,7 @@ final class InsertPage {
       }
       if (program.mode() != Mode.REPLACE) {
         ignoreOrThrow(writer.createDuplicateError(duplicate.index(), row));
-        addSkippedRow(newRow, Action.IGNORED, existingRow);
+        addSkippedRow(newRow, Action.IGNORED, existingRow, !isIdNew);
         return;
       }
       if (isReplacedInPlace() && Arrays.deepEquals(row.getValues(), existingRow.getValues())) {
@@ -105,7 +105,8 @@ final class InsertPage {
     writer.insertRow(row, newRow.rowBytes());
     if (deletedCount > 0) {
       conflicts.add(
-          new InsertResult.Conflict(newRow.number(), Action.REPLACED, deletedCount, readId(row)));
+          new InsertResult.Conflict(
+              newRow.number(), Action.REPLACED, deletedCount, readId(row), false));
     }
     if (isIdNew && newRow.idSource() == IdSource.UNCLAIMED) {
       unclaimedIds.add(Numbers.toSaturatedLong(requireNonNull(row.getValue(idColumn))));
@@ -130,8 +131,9 @@ final class InsertPage {
       throw SqlError.AUTO_INCREMENT_CONFLICT.toException(
           "Auto-increment value in UPDATE conflicts with internally generated values");
     }
+    boolean hasEqualIds = readId(existingRow) == readId(proposedRow);
     if (newValues == null) {
-      addSkippedRow(newRow, Action.UNCHANGED, existingRow);
+      addSkippedRow(newRow, Action.UNCHANGED, existingRow, hasEqualIds);
       return;
     }
     Row updatedRow = Row.of(newValues);
@@ -139,16 +141,17 @@ final class InsertPage {
         program.isStrict() ? null : writer.findViolatedIndex(oldValues, newValues);
     if (violated != null) {
       Warnings.raiseWarning(writer.createDuplicateError(violated, updatedRow));
-      addSkippedRow(newRow, Action.UPDATE_IGNORED, updatedRow);
+      addSkippedRow(newRow, Action.UPDATE_IGNORED, updatedRow, hasEqualIds);
       return;
     }
     writer.updateRow(oldValues, newValues);
-    addSkippedRow(newRow, Action.UPDATED, updatedRow);
+    addSkippedRow(newRow, Action.UPDATED, updatedRow, hasEqualIds);
     RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
   }
 
-  private void addSkippedRow(NewRow newRow, Action action, Row finalRow) {
-    conflicts.add(new InsertResult.Conflict(newRow.number(), action, 0, readId(finalRow)));
+  private void addSkippedRow(NewRow newRow, Action action, Row finalRow, boolean hasEqualIds) {
+    conflicts.add(
+        new InsertResult.Conflict(newRow.number(), action, 0, readId(finalRow), hasEqualIds));
     hasUnusedId |=
         newRow.idSource() == IdSource.GENERATED_BEFORE_OTHERS
             || newRow.idSource() == IdSource.GENERATED_AND_SHARED

@@ -59,7 +59,7 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
     GENERATED_BEFORE_OTHERS,
     /**
      * Generated, but an earlier row of the statement may have stored it, which is an ordinary
-     * duplicate.
+     * duplicate. The router refuses the value if another statement stored it.
      */
     GENERATED_AND_SHARED
   }

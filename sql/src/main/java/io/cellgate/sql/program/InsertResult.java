@@ -33,10 +33,13 @@ public record InsertResult(
    * @param deletedCount the rows that REPLACE counts as deleted
    * @param id the AUTO_INCREMENT value of the row as it was written, or would have been; for {@link
    *     Action#IGNORED}, that of the existing row
+   * @param hasEqualIds whether a skipped row had the AUTO_INCREMENT value of the existing one
    */
-  public record Conflict(int rowNumber, Action action, int deletedCount, long id) {
+  public record Conflict(
+      int rowNumber, Action action, int deletedCount, long id, boolean hasEqualIds) {
     private void writeTo(ByteWriter writer) {
       writer.writeVarInt(rowNumber).writeEnum(action).writeVarInt(deletedCount).writeVarLong(id);
+      writer.writeBoolean(hasEqualIds);
     }
 
     private static Conflict readFrom(ByteReader reader) {
@@ -44,7 +47,8 @@ public record InsertResult(
           reader.readVarInt(),
           reader.readEnum(Action.values()),
           reader.readVarInt(),
-          reader.readVarLong());
+          reader.readVarLong(),
+          reader.readBoolean());
     }
   }
 

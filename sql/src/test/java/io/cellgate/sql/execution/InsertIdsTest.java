@@ -4,16 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
+import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.schema.TableDefinition;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the explicit ids of rows that are not inserted affect generated ids. */
@@ -116,6 +124,49 @@ class InsertIdsTest {
         .containsExactly(expectedRows.split(" "));
   }
 
+  /** MySQL 8.4.2 reserves 4, then 5 and 6, then 7 to 10, and checks only the current interval. */
+  @Test
+  void upsertFromQueryKeepsIdOfEarlierInterval() {
+    recreateTableWithTenantKey();
+    database.run("CREATE TABLE source (position INT PRIMARY KEY, code INT)");
+    database.run("INSERT INTO source VALUES (1, 10), (2, 10), (3, 11), (4, 12), (5, 11), (6, 13)");
+    String upsert =
+        "INSERT INTO t (buyer) SELECT %s FROM source ORDER BY position ON DUPLICATE KEY UPDATE id = id";
+
+    database.run(upsert.formatted("code"));
+
+    assertThat(database.run("SELECT id FROM t WHERE buyer >= 10 ORDER BY buyer"))
+        .containsExactly("4", "5", "6", "7");
+    database.assertFails(upsert.formatted("20 + position DIV 2"), 1869);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", id = VALUES(id)"})
+  void upsertDoesNotOverwriteConcurrentRowWithItsGeneratedId(String idAssignment) {
+    recreateTableWithTenantKey();
+    String upsert =
+        "INSERT INTO t (buyer) VALUES (4), (5) ON DUPLICATE KEY UPDATE buyer = VALUES(buyer)";
+    // The router owns id 5, so this insert raises no fence.
+    Transaction transaction = beginTransactionAfter("INSERT INTO t (id, buyer) VALUES (5, 100)");
+
+    assertThatThrownBy(() -> database.run(upsert + idAssignment, transaction))
+        .isInstanceOfSatisfying(
+            DatabaseException.class, error -> assertThat(StatementIds.isRefusal(error)).isTrue());
+  }
+
+  /** The explicit id is a duplicate only in the first run. The ids are those of MySQL 8.4.2. */
+  @Test
+  void oneIdConflictDoesNotCauseARepetitionForEachLaterRow() {
+    recreateTableWithTenantKey();
+    String laterRows =
+        IntStream.range(6, 100).mapToObj(", (NULL, %d)"::formatted).collect(Collectors.joining());
+
+    database.run(
+        "INSERT IGNORE INTO t (id, buyer) VALUES (NULL, 1), (NULL, 4), (5, 5)" + laterRows);
+
+    assertThat(database.run("SELECT COUNT(*), SUM(id = buyer) FROM t")).containsExactly("99 | 99");
+  }
+
   @Test
   void ignoredIdNearColumnMaximumIsNotClaimed() {
     database.run("INSERT IGNORE INTO t VALUES (2147483000, 1)", database.beginTransaction());
@@ -170,6 +221,22 @@ class InsertIdsTest {
     database.run(
         "CREATE TABLE t (tenant INT DEFAULT 1, id INT AUTO_INCREMENT, buyer INT, PRIMARY KEY (id, tenant), UNIQUE KEY (tenant, buyer)) PARTITION BY KEY (tenant)");
     database.run("INSERT INTO t (buyer) VALUES (1), (2), (3)");
+  }
+
+  /** Returns a transaction that begins at its first use, just after {@code sql} has committed. */
+  private Transaction beginTransactionAfter(String sql) {
+    AtomicReference<Transaction> transaction = new AtomicReference<>();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (transaction.get() == null) {
+            database.run(sql);
+            transaction.set(database.beginTransaction());
+          }
+          return method.invoke(transaction.get(), arguments);
+        };
+    return (Transaction)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {Transaction.class}, handler);
   }
 
   private long allocateId(AutoIncrementAllocator allocator) {
