@@ -8,11 +8,11 @@ import io.cellgate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ public final class CandidateIndex {
 
   /** The first of equal candidates, by the elements that are compared because they are not NULL. */
   private final Map<BitSet, NavigableMap<@Nullable Object[], Integer>> indexesByElements =
-      new HashMap<>();
+      new ConcurrentHashMap<>();
 
   private CandidateIndex(List<BoundExpression> values) {
     types = values.stream().map(BoundExpression::type).toList();

@@ -72,6 +72,22 @@ class CatalogRefreshTest {
     assertThat(newer.join().findTable("app", "t0").columns()).hasSize(202);
   }
 
+  @Test
+  void generationsShareUnchangedViews() {
+    database.run("CREATE VIEW unchanged AS SELECT id FROM t0");
+    database.run("CREATE VIEW original AS SELECT id FROM t1");
+    CompletableFuture<Catalog> older = startRefresh();
+    database.loop.runUntil(older::isDone);
+    database.run("RENAME TABLE original TO renamed");
+    CompletableFuture<Catalog> newer = startRefresh();
+    database.loop.runUntil(newer::isDone);
+
+    assertThat(newer.join().findView("app", "unchanged"))
+        .isNotNull()
+        .isSameAs(older.join().findView("app", "unchanged"));
+    assertThat(newer.join().findView("app", "renamed")).isNotNull();
+  }
+
   private CompletableFuture<Catalog> startRefresh() {
     CompletableFuture<Catalog> result = new CompletableFuture<>();
     otherRouter.refresh(

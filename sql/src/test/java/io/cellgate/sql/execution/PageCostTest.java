@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogPrograms;
+import io.cellgate.sql.catalog.StatisticsScan;
+import io.cellgate.sql.catalog.TableStatistics;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.testing.MemoryCluster;
 import java.lang.reflect.InvocationHandler;
@@ -15,6 +19,7 @@ import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -58,8 +63,29 @@ final class PageCostTest {
     assertThatThrownBy(() -> database.run("INSERT INTO t VALUES (NULL)"))
         .hasMessageContaining("reset after a forced recovery");
     database.run("INSERT INTO t VALUES (NULL)");
-    // The catalog's program with the ordinal of SCAN_MAX_ID.
-    byte[] program = {0, 7};
+    assertScanEndsInTombstones(7); // SCAN_MAX_ID
+  }
+
+  @Test
+  void analyzeEndsItsPageInARunOfTombstones() {
+    database.run("CREATE TABLE t (id INT PRIMARY KEY)");
+    Catalog catalog = database.catalogCache.getCatalog();
+    cluster.startRecording();
+    CompletableFuture<TableStatistics> statistics = new CompletableFuture<>();
+    StatisticsScan.start(
+        cluster,
+        catalog,
+        catalog.findTable("app", "t"),
+        0,
+        Callback.of(statistics::complete, statistics::completeExceptionally));
+    database.loop.runUntil(statistics::isDone);
+
+    assertScanEndsInTombstones(15); // SCAN_STATISTICS
+  }
+
+  /** Repeats the recorded request of the catalog's program with {@code programOrdinal}. */
+  private void assertScanEndsInTombstones(int programOrdinal) {
+    byte[] program = {0, (byte) programOrdinal};
     ShardRequest scan =
         cluster.getBatches().stream()
             .flatMap(List::stream)

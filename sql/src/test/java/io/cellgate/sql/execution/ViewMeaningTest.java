@@ -115,6 +115,38 @@ class ViewMeaningTest {
         .isEqualTo(-363481826);
   }
 
+  /** The hashes are a stored format. If one differs, restore the binder's descriptions. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "SELECT * FROM buyers; -332696248",
+        "SELECT b.id, FEE + 1 FROM app.buyers b LEFT JOIN sellers s ON s.id = referrer WHERE fee > 0 ORDER BY s.id; 467340425",
+        "SELECT * FROM buyers JOIN sellers USING (id); 1984538172",
+        "SELECT fee AS f, COUNT(*) AS n FROM sellers GROUP BY f HAVING n > 0 AND MAX(id) > 0 ORDER BY n, f; 1904819087",
+        "SELECT fee, SUM(id) FROM sellers GROUP BY 1 WITH ROLLUP HAVING fee > 0; -1126091209",
+        "SELECT DISTINCT fee + 1, 'x' FROM sellers; 988170550",
+        "SELECT id FROM buyers WHERE EXISTS (SELECT id FROM sellers WHERE fee = referrer); -1465003000",
+        "SELECT (SELECT MAX(fee) FROM sellers WHERE id = b.id) FROM buyers b; 1671373795",
+        "SELECT 1 FROM buyers WHERE (id, referrer) NOT IN (SELECT * FROM sellers) OR id > ALL (SELECT fee FROM sellers); 248248570",
+        "SELECT id FROM buyers UNION ALL SELECT fee FROM sellers ORDER BY id; 53348278",
+        "SELECT * FROM buyers EXCEPT SELECT * FROM sellers; -1798654716",
+        "WITH c (a, b) AS (SELECT * FROM sellers), unused AS (SELECT referrer FROM buyers) SELECT a FROM c; -246165056",
+        "WITH RECURSIVE c AS (SELECT 1 AS n UNION ALL SELECT n + 1 FROM c WHERE n < 3) SELECT n FROM c; 1499500374",
+        "SELECT total FROM buyers, LATERAL (SELECT SUM(fee) AS total FROM sellers WHERE fee = referrer) d; -139851326",
+        "SELECT RANK() OVER w FROM sellers WINDOW w AS (PARTITION BY fee ORDER BY id); 1636931177",
+        "SELECT n.code, fee FROM nested n JOIN sellers ON code = id; -983120045"
+      })
+  void resolutionHashOfEachClauseIsStable(String query, int expectedHash) {
+    database.run("CREATE VIEW nested (code) AS SELECT referrer FROM buyers");
+    database.run("CREATE VIEW v AS " + query);
+
+    assertThat(database.catalogCache.getCatalog().findView("app", "v").resolutionHash())
+        .isEqualTo(expectedHash);
+    assertThat(database.run("SELECT * FROM v LIMIT 0")).isEmpty();
+  }
+
   private void assertViewIsInvalid() {
     database.assertFails("SELECT * FROM nested", 1356);
     database.assertFails("SHOW CREATE VIEW v", 1356);
