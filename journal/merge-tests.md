@@ -1,0 +1,39 @@
+# Testing the merged tree
+
+A model that wrote none of the merged product code ran these checks, on a 32-core machine whose load average was mostly 70 to 170.
+
+## Decisions
+
+- A test cluster releases its port block when it closes. One run of the suite starts 120 clusters, and all JVMs of a machine share 156 blocks.
+- `b02c3719-killed.tar.gz` holds a partial export with a filter on an indexed column, and three unfinished index builds. Both sides had given the same
+  number to different versions of those formats. The export resumes. A build stays write-only until its statement is repeated.
+
+## Tests of b02c3719
+
+A script compared the names of all test methods and mutants, and listed each removed or changed line with an assertion or a limit. All 133 mutants remain.
+
+| Change | Finding |
+|---|---|
+| `MemoryLimitScenarioTest` had lost its limit of 100 ms on the lag | It passes, and is restored |
+| `StateTransferLimitsTest` runs for 40 simulated seconds instead of 0.5 | Transfers are now paced. The limits on bytes are the same |
+| `BenchIT` no longer checks the share of local reads in a merged report | It checks that share in the report of one client |
+| 47 expected failures in `OpenDifferenceIT`, `DumpExitCodeIT` and `StoredResultTest` are gone | Their bugs were closed. Their replacements were not read in this check |
+| Eight other methods were renamed or replaced | Their code changed: spilling, change polling, moved replicas, typed histories |
+
+## Real processes
+
+| Check | Result |
+|---|---|
+| 27 statements of a marketplace against MySQL 8.4, without foreign keys, `CHECK`, generated columns or expression defaults | Equal rows, counts and tables. `GROUP_CONCAT` has the type `BLOB`, and `LONG_BLOB` in MySQL |
+| 107 reproductions of earlier bugs | 105 pass. N11 and a forged token show as they are known to in b02c3719. Seven needed another run: three failed on four saturated cores (a moved primary, an election, a timeout), and four could not start while a port was in use |
+| Three recorded histories with 32 faults and resizes, 425,000 reads and 7,000 writes, with global indexes, joins across shards and named cuts | No lost write, wrong read or lost cut. A stopping router gave error 1053, which is documented but new to the checker. An isolated router called a held cut unknown (9006) |
+
+## Failures that depended on load
+
+| Test | Cause |
+|---|---|
+| `PartitionIT` | A bug: a slow host handed its primary to a site that one router could not reach. See [slow-hosts.md](slow-hosts.md) |
+| `ExportRecoveryIT` | `force-recovery` did not count replicas that were still starting |
+| `OperatorStatusIT` | It expected one particular login to be refused. By reading, the capacity follows a periodic count of other descriptors |
+| `SchemaVerificationIT`, once | Availability of 69 to 76%, during stalls of 3 s and a lost quorum. Not traced further |
+| `ScenarioIT` and `BenchIT`, once | A node of the shared cluster ended with no log line, crash report or kernel message. A signal to a reused process id is a guess |
