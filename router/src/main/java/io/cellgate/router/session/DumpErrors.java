@@ -67,7 +67,7 @@ final class DumpErrors {
     boolean isProbe =
         CatalogChecks.isStatementError(error)
             && !error.hasCode(SqlError.COMMAND_DENIED)
-            && !RollbackErrors.isTransient(error)
+            && !TransactionErrors.isTransient(error)
             && !listsTables(statement);
     if (firstFailure == null && !isProbe) {
       firstFailure = error;

@@ -9,6 +9,7 @@ import io.cellgate.mysql.ProtocolError;
 import io.cellgate.mysql.ResponseWriter;
 import io.cellgate.mysql.ResultColumns;
 import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.session.TransactionEvent.Step;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
@@ -76,7 +77,7 @@ public final class Responder {
     isCommandInterrupted = nextStatement != null || hasScheduledStatement;
     // Once Connector/J has sent the kill, it replaces the statement's error, even an earlier one.
     isStatementInterrupted = runningStatement != null;
-    state.transaction.rollbacks.repeatLastRollback();
+    state.transaction.applyEvent(Step.DISCARD_ERROR);
   }
 
   /** Throws if the client is a dump program that has missed a result. */
@@ -90,7 +91,7 @@ public final class Responder {
   void beginStatement(Statement statement, byte[] text, int start, int end) {
     state.beginStatement();
     keepsFoundRows = statement instanceof ShowStatement show && show.subject().keepsFoundRows();
-    state.transaction.rollbacks.beginStatement();
+    state.transaction.applyEvent(Step.START_STATEMENT);
     runningStatement = statement;
     statementText = text;
     textStart = start;
@@ -112,7 +113,7 @@ public final class Responder {
     Runnable next = nextStatement;
     isLoggedIn = true;
     clearStatement();
-    state.transaction.rollbacks.reportSuccess();
+    state.transaction.applyEvent(Step.REPORT_SUCCESS);
     long warningCount = finishDiagnostics(affectedRows);
     finishResponse(() -> responses.writeOk(affectedRows, lastInsertId, warningCount, info), next);
   }
@@ -129,7 +130,7 @@ public final class Responder {
   private void finishResultSet() {
     Runnable next = nextStatement;
     clearStatement();
-    state.transaction.rollbacks.reportSuccess();
+    state.transaction.applyEvent(Step.REPORT_SUCCESS);
     long warningCount = finishDiagnostics(-1);
     finishResponse(() -> responses.endResultSet(warningCount), next);
   }
@@ -137,11 +138,11 @@ public final class Responder {
   void sendError(DatabaseException cause) {
     DatabaseException error =
         isLoggedIn
-            ? state.transaction.rollbacks.reportFailure(cause, runningStatement)
+            ? state.transaction.reportFailure(cause, runningStatement)
             : convertLoginError(cause);
     // A driver that closes a partly read result discards the error at its end.
     if (hasBegunResultSet || isStatementInterrupted) {
-      state.transaction.rollbacks.repeatLastRollback();
+      state.transaction.applyEvent(Step.DISCARD_ERROR);
     }
     boolean isDump = state.connection.isDumpProgram();
     if (isDump) {

@@ -294,7 +294,7 @@ final class Session implements CommandHandler {
     restrictedPermit.releaseAll();
     state.accountChecks.close();
     dispatcher.interruptQuery();
-    transaction.end();
+    transaction.reset();
     state.tableLocks.releaseInBackground();
     state.namedLocks.releaseAll(_ -> {});
     state.userVariables.clear();
@@ -494,7 +494,7 @@ final class Session implements CommandHandler {
       respond.accept(template.describeWithoutPlan(state));
       return;
     }
-    transaction.rollbacks.checkPrepare(statement);
+    transaction.checkPrepare(statement);
     if (transaction.readCut.needsBinding(statement)) {
       transaction.readCut.bind(
           responder.continueUnlessAbandoned(_ -> describeColumns(template, respond)));

@@ -109,7 +109,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
 
   /** Leaves nothing of the previous borrower but the database and the observed position. */
   void reset(Principal newPrincipal, SessionSettings newSettings) {
-    transaction.end();
+    transaction.reset();
     tableLocks.releaseInBackground();
     namedLocks.releaseAll(_ -> {});
     principal = newPrincipal;

@@ -249,14 +249,10 @@ final class StatementDispatcher {
 
   private void executeSessionStatement(SessionStatement statement, @Nullable Object[] parameters) {
     switch (statement) {
-      case SessionStatement.Begin begin -> {
-        if (!transaction.hasUncommittedWrites()) {
-          transaction.rollbacks.acknowledge();
-        }
-        beginTransaction(begin);
-      }
+      case SessionStatement.Begin begin -> transaction.commitForBegin(continueWithBegin(begin));
       case SessionStatement.Commit(boolean chain) when chain ->
-          beginTransaction(new SessionStatement.Begin(null, false));
+          transaction.commitKeepingCharacteristics(
+              continueWithBegin(new SessionStatement.Begin(null, false)));
       case SessionStatement.Commit _ -> commitAndRun(responder::sendOk);
       case SessionStatement.Rollback(boolean chain) -> runAndSendOk(() -> rollBack(chain));
       case SessionStatement.Savepoint(String name) ->
@@ -292,29 +288,24 @@ final class StatementDispatcher {
     }
   }
 
-  private void beginTransaction(SessionStatement.Begin begin) {
+  private Callback<Long> continueWithBegin(SessionStatement.Begin begin) {
     if (begin.consistentSnapshot() && Boolean.FALSE.equals(begin.readOnly())) {
       throw SqlError.unsupported("READ WRITE with CONSISTENT SNAPSHOT, which runs on replicas");
     }
     Runnable start =
         () -> {
-          if (begin.consistentSnapshot()) {
+          if (begin.consistentSnapshot() || transaction.retainsSnapshot(begin.readOnly())) {
             beginLongSnapshot(begin.readOnly(), responder::sendOk);
-            return;
-          }
-          transaction.begin(begin.readOnly());
-          if (transaction.needsLongSnapshot()) {
-            beginLongSnapshot(null, responder::sendOk);
           } else {
-            responder.sendOk();
+            runAndSendOk(() -> transaction.begin(begin.readOnly()));
           }
         };
-    transaction.commitKeepingCharacteristics(responder.continueWith(_ -> releaseTableLocks(start)));
+    return responder.continueWith(_ -> releaseTableLocks(start));
   }
 
   private void rollBack(boolean chain) {
     TransactionCharacteristics characteristics = transaction.getCharacteristics();
-    transaction.end();
+    transaction.rollBack();
     if (chain) {
       transaction.setCharacteristics(characteristics);
       transaction.begin(null);

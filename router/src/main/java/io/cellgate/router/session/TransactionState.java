@@ -16,9 +16,19 @@ import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.mysql.StatusFlags;
+import io.cellgate.router.session.TransactionEvent.Begin;
+import io.cellgate.router.session.TransactionEvent.Failure;
+import io.cellgate.router.session.TransactionEvent.SessionLoss;
+import io.cellgate.router.session.TransactionEvent.Step;
+import io.cellgate.router.session.TransactionPhase.Active;
+import io.cellgate.router.session.TransactionPhase.Failed;
+import io.cellgate.router.session.TransactionPhase.Mode;
+import io.cellgate.router.session.TransactionPhase.Stage;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
+import io.cellgate.sql.ast.Select;
+import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogReader;
 import io.cellgate.sql.expression.SessionValue;
@@ -34,21 +44,12 @@ import org.jspecify.annotations.Nullable;
  * session opens with the first statement that reads a table; under autocommit it ends with it.
  */
 public final class TransactionState {
-  private enum Kind {
-    /** No transaction is open. */
-    AUTOCOMMIT,
-    READ_WRITE,
-    READ_ONLY,
-    LONG_SNAPSHOT
-  }
-
   final CatalogChecks catalogChecks;
-  final RollbackErrors rollbacks;
   public final ReadCut readCut;
 
   private final SessionState state;
   private final Savepoints savepoints;
-  private Kind kind = Kind.AUTOCOMMIT;
+  private TransactionPhase phase = TransactionPhase.IDLE;
   private @Nullable BudgetReservation heldPermits;
 
   /** Has no null component while a transaction is open, so that SET SESSION cannot change it. */
@@ -80,7 +81,6 @@ public final class TransactionState {
   private boolean hasSnapshot;
 
   private int statementSavepoint;
-  private boolean hasWritten;
 
   /** Whether a read-only transaction has run FOR SHARE. */
   private boolean hasSharedLocks;
@@ -88,14 +88,13 @@ public final class TransactionState {
   /** Whether the statement that has begun is a SELECT, whose reads go to the read log. */
   private boolean isQuery;
 
-  /** The error that ended a pinned session, while the client may not know that it ended. */
-  private @Nullable DatabaseException lossCause;
+  /** Whether the running statement has tried to commit, explicitly or implicitly. */
+  private boolean hasRequestedCommit;
 
   TransactionState(SessionState state) {
     this.state = state;
     this.savepoints = new Savepoints(state.connection.getMemoryBudget());
     this.catalogChecks = new CatalogChecks(state);
-    this.rollbacks = new RollbackErrors(state);
     this.readCut = new ReadCut(state);
   }
 
@@ -104,8 +103,12 @@ public final class TransactionState {
         "Cannot execute statement in a READ ONLY transaction");
   }
 
+  TransactionPhase getPhase() {
+    return phase;
+  }
+
   public boolean isOpen() {
-    return kind != Kind.AUTOCOMMIT;
+    return phase.isOpen();
   }
 
   /** Returns whether the open transaction's statements run at a cut that is already chosen. */
@@ -114,11 +117,11 @@ public final class TransactionState {
   }
 
   boolean isLongSnapshot() {
-    return kind == Kind.LONG_SNAPSHOT;
+    return phase.hasMode(Mode.LONG_SNAPSHOT);
   }
 
   boolean hasUncommittedWrites() {
-    return hasWritten && isOpen();
+    return phase instanceof Active active && active.hasWrites();
   }
 
   /** Returns the position of the open transaction's snapshot, or 0 if it has none yet. */
@@ -152,18 +155,30 @@ public final class TransactionState {
   }
 
   int getStatusFlags() {
-    return switch (kind) {
+    if (!(phase instanceof Active)) {
       // MariaDB Connector/J sends neither COMMIT nor ROLLBACK without the flag.
-      case AUTOCOMMIT -> rollbacks.isUnacknowledged() ? StatusFlags.IN_TRANSACTION : 0;
-      case READ_WRITE -> StatusFlags.IN_TRANSACTION;
-      // An account without write rights runs on replicas, although it did not ask for that.
-      case READ_ONLY ->
-          StatusFlags.IN_TRANSACTION
-              | (characteristics.isReadOnly(state.getSettings())
-                  ? StatusFlags.IN_READ_ONLY_TRANSACTION
-                  : 0);
-      case LONG_SNAPSHOT -> StatusFlags.IN_TRANSACTION | StatusFlags.IN_READ_ONLY_TRANSACTION;
-    };
+      return phase instanceof Failed ? StatusFlags.IN_TRANSACTION : 0;
+    }
+    // An account without write rights runs on replicas, although it did not ask for that.
+    boolean isDeclaredReadOnly =
+        isLongSnapshot() || characteristics.isReadOnly(state.getSettings());
+    return StatusFlags.IN_TRANSACTION
+        | (isDeclaredReadOnly ? StatusFlags.IN_READ_ONLY_TRANSACTION : 0);
+  }
+
+  /** Changes the phase, and throws if it refuses {@code event}. */
+  void applyEvent(TransactionEvent event) {
+    TransactionPhase previous = phase;
+    boolean isAutocommit = state.getSettings().isAutocommit;
+    phase = TransactionTransitions.applyEvent(previous, event, isAutocommit);
+    hasRequestedCommit =
+        event == Step.REQUEST_COMMIT || (hasRequestedCommit && event != Step.START_STATEMENT);
+    if (previous instanceof Active && !(phase instanceof Active)) {
+      releaseResources();
+    }
+    if (TransactionTransitions.isRefused(previous, event, isAutocommit)) {
+      throw TransactionErrors.createRefusal(previous);
+    }
   }
 
   public TransactionCharacteristics getCharacteristics() {
@@ -177,8 +192,8 @@ public final class TransactionState {
 
   /** Returns whether the open transaction, or else the next one, refuses writes. */
   boolean isReadOnly() {
-    if (isOpen()) {
-      return kind != Kind.READ_WRITE;
+    if (phase instanceof Active active) {
+      return active.mode() != Mode.READ_WRITE;
     }
     return characteristics.isReadOnly(state.getSettings()) || readCut.isSet();
   }
@@ -195,44 +210,70 @@ public final class TransactionState {
 
   /** Opens a transaction. {@code isReadOnly} is null if the statement names no access mode. */
   void begin(@Nullable Boolean isReadOnly) {
-    boolean refusesWrites = isReadOnly == null ? isReadOnly() : isReadOnly;
-    kind =
-        refusesWrites || readCut.isSet() || !state.hasAccess(AccessLevel.READ_WRITE)
-            ? Kind.READ_ONLY
-            : Kind.READ_WRITE;
-    characteristics =
-        new TransactionCharacteristics(
-            characteristics.getIsolation(state.getSettings()), refusesWrites);
+    openTransaction(chooseMode(isReadOnly), isReadOnly);
   }
 
-  /** Returns whether {@code retain_snapshot} makes the open or next transaction a long snapshot. */
-  boolean needsLongSnapshot() {
+  private Mode chooseMode(@Nullable Boolean isReadOnly) {
+    return refusesWrites(isReadOnly) || readCut.isSet() || !state.hasAccess(AccessLevel.READ_WRITE)
+        ? Mode.READ_ONLY
+        : Mode.READ_WRITE;
+  }
+
+  private boolean refusesWrites(@Nullable Boolean isReadOnly) {
+    return isReadOnly == null ? isReadOnly() : isReadOnly;
+  }
+
+  private void openTransaction(Mode mode, @Nullable Boolean isReadOnly) {
+    characteristics =
+        new TransactionCharacteristics(
+            characteristics.getIsolation(state.getSettings()), refusesWrites(isReadOnly));
+    applyEvent(new Begin(mode));
+  }
+
+  /**
+   * Returns whether {@code retain_snapshot} makes a transaction of {@link #begin} a long snapshot.
+   */
+  boolean retainsSnapshot(@Nullable Boolean isReadOnly) {
     SessionSettings settings = state.getSettings();
-    if (!settings.retainsSnapshot
-        || settings.readsPrimaries
-        || readCut.isSet()
-        || session != null
-        || isLost()
-        || !state.hasAccess(AccessLevel.READ_ONLY)) {
-      return false;
-    }
-    return isOpen()
-        ? kind == Kind.READ_ONLY && !hasSharedLocks
-        : !settings.isAutocommit && (isReadOnly() || !state.hasAccess(AccessLevel.READ_WRITE));
+    return settings.retainsSnapshot
+        && !settings.readsPrimaries
+        && !readCut.isSet()
+        && chooseMode(isReadOnly) == Mode.READ_ONLY
+        && state.hasAccess(AccessLevel.READ_ONLY);
+  }
+
+  /** Returns whether {@link #beginLongSnapshot} must precede the next read. */
+  boolean needsLongSnapshot() {
+    return retainsSnapshot(null)
+        && session == null
+        && !hasSharedLocks
+        && !refusesReads()
+        && (isOpen() || !state.getSettings().isAutocommit);
   }
 
   /** {@code isReadOnly} is as in {@link #begin}, and matters only to a chained transaction. */
   void beginLongSnapshot(@Nullable Boolean isReadOnly, Callback<Long> callback) {
-    acquirePermit(state.server.longSnapshotPermits);
-    begin(isReadOnly);
-    kind = Kind.LONG_SNAPSHOT;
+    BudgetReservation permit = acquirePermit(state.server.longSnapshotPermits);
+    Callback<Long> onAttached =
+        Callback.of(
+            position -> {
+              heldPermits = permit;
+              openTransaction(Mode.LONG_SNAPSHOT, isReadOnly);
+              if (state.connection.isClosed()) {
+                reset();
+              }
+              callback.onSuccess(position);
+            },
+            error -> {
+              permit.releaseAll();
+              callback.onFailure(error);
+            });
     Catalog cached = state.getCatalog();
     minPosition = Math.max(state.getPosition(), cached.getPosition());
     state.loop.cluster.openLongSnapshot(
         new CutOptions(minPosition, state.getSettings().maxStalenessNanos, createCutOwner()),
         Callback.of(
-            snapshot -> attachLongSnapshot(snapshot, cached, callback),
-            error -> endWithError(error, callback)));
+            snapshot -> attachLongSnapshot(snapshot, cached, onAttached), onAttached::onFailure));
   }
 
   /** The cut of {@code snapshot} includes {@code cached}, and possibly later DDL. */
@@ -243,15 +284,12 @@ public final class TransactionState {
           snapshotCatalog = catalog;
           isPinned = true;
           state.raisePosition(snapshot.getPosition());
-          if (state.connection.isClosed()) {
-            clearTransaction();
-          }
           callback.onSuccess(state.getPosition());
         };
     Consumer<DatabaseException> onFailure =
         error -> {
           snapshot.close();
-          endWithError(error, callback);
+          callback.onFailure(error);
         };
     int shard = state.loop.loop.getRandom().nextInt(state.loop.cluster.getShardCount());
     CatalogReader.readCatalog(snapshot, shard, cached, Callback.of(onCatalog, onFailure));
@@ -269,7 +307,7 @@ public final class TransactionState {
     if (access == Plan.Access.WRITE && isReadOnly()) {
       throw createReadOnlyError();
     }
-    if (access == Plan.Access.LOCK && isOpen() && kind != Kind.READ_WRITE) {
+    if (access == Plan.Access.LOCK && isOpen() && !phase.hasMode(Mode.READ_WRITE)) {
       prepareSharedLocks();
     }
     if (readsPrimaries()) {
@@ -279,6 +317,9 @@ public final class TransactionState {
     if (isQuery && !hasFixedCut() && plan.sessionValues().contains(SessionValue.POSITION_TOKEN)) {
       throw SqlError.TRANSACTION_IN_PROGRESS.toException(
           "position_token can't cover the rows of its own statement; read it in the next one");
+    }
+    if (access == Plan.Access.WRITE) {
+      applyEvent(Step.WRITE);
     }
     ShardSession current = session == null ? openSession(writes, catalog) : session;
     ShardSession subset =
@@ -290,7 +331,6 @@ public final class TransactionState {
           "position_token is newer than this transaction's snapshot; start a new transaction");
     }
     state.countStatement(transaction != null);
-    hasWritten |= access == Plan.Access.WRITE;
     startStatement(current, Footprints.findFootprint(plan));
     return subset == null ? current : subset;
   }
@@ -307,12 +347,12 @@ public final class TransactionState {
    * Joins the transaction, and returns the batch that takes its snapshot, or null if none is due.
    */
   @Nullable Consumer<Callback<Boolean>> beginDictionaryRead(DictionaryAccess access) {
-    if (access == DictionaryAccess.NONE || isLost() || rollbacks.isUnacknowledged()) {
+    if (access == DictionaryAccess.NONE || phase instanceof Failed) {
       return null;
     }
     joinTransaction();
     if (!isOpen()) {
-      clearTransaction();
+      releaseResources();
       return null;
     }
     boolean hasSnapshotPerStatement =
@@ -363,13 +403,13 @@ public final class TransactionState {
     if (isOpen()) {
       isPinned = session != null;
     } else {
-      clearTransaction();
+      releaseResources();
     }
   }
 
   /**
    * Undoes the statement that has begun. Returns true if it can run again as if for the first time,
-   * in which case the caller does that or calls {@link RollbackErrors#reportFailure}.
+   * in which case the caller does that or calls {@link #reportFailure}.
    *
    * @param isClosed whether {@link #interruptStatement} closed the session
    */
@@ -380,8 +420,7 @@ public final class TransactionState {
       return !hasSentRows;
     }
     if (isClosed || (transaction != null && !transaction.isActive())) {
-      closeSession();
-      lossCause = error;
+      applyEvent(new SessionLoss(error));
     } else {
       isPinned = true;
       if (transaction != null) {
@@ -417,32 +456,44 @@ public final class TransactionState {
         && Arrays.stream(ClusterError.values()).noneMatch(error::hasCode);
   }
 
-  /** Returns whether the open transaction may write, or else the one that a query would open. */
-  boolean isReadWrite() {
-    return isOpen()
-        ? kind == Kind.READ_WRITE
-        : !state.getSettings().isAutocommit
-            && !isReadOnly()
-            && state.hasAccess(AccessLevel.READ_WRITE);
+  /**
+   * Ends a command that has failed, and returns the error for the client.
+   *
+   * @param statement as in {@link StatementClass#classifyStatement}
+   */
+  DatabaseException reportFailure(DatabaseException error, @Nullable Statement statement) {
+    Failure failure =
+        new Failure(
+            error,
+            StatementClass.classifyStatement(statement, hasRequestedCommit, state),
+            !state.getSettings().isAutocommit && chooseMode(null) == Mode.READ_WRITE);
+    DatabaseException converted = TransactionErrors.convertError(phase, failure);
+    applyEvent(failure);
+    if (!isOpen() && hasOpenedSession) {
+      releaseResources();
+    }
+    return converted;
   }
 
-  /**
-   * Ends an autocommit statement that has failed, and the open transaction if {@code isRollback}.
-   */
-  void endAfterFailure(boolean isRollback) {
-    if (isOpen() ? isRollback : hasOpenedSession) {
-      clearTransaction();
+  /** A driver queues EXECUTE only after PREPARE has succeeded, which can be behind its ROLLBACK. */
+  void checkPrepare(Statement statement) {
+    boolean isRefused =
+        refusesReads()
+            || (phase.hasStage(Stage.READ_ONLY)
+                && state.getSettings().isAutocommit
+                && !(statement instanceof Select));
+    if (isRefused
+        && StatementClass.classifyStatement(statement, false, state) == StatementClass.ROWS) {
+      throw TransactionErrors.createRefusal(phase);
     }
   }
 
-  /** Opens a transaction whose next statement, COMMIT or BEGIN gets 1213. */
-  void beginLost(DatabaseException cause) {
-    begin(null);
-    lossCause = cause;
+  private boolean refusesReads() {
+    return TransactionTransitions.isRefused(phase, Step.READ, state.getSettings().isAutocommit);
   }
 
   boolean isLost() {
-    return lossCause != null;
+    return phase.hasStage(Stage.UNREPORTED);
   }
 
   /** Fails the operation that is waiting on primaries, and keeps the transaction. */
@@ -460,58 +511,61 @@ public final class TransactionState {
   }
 
   public void commit(Callback<Long> callback) {
-    rollbacks.recordCommitAttempt();
-    checkNotLost();
-    rollbacks.checkCommit();
-    if (transaction != null) {
-      Consumer<Long> onCommit =
-          position -> {
-            state.raisePosition(position);
-            rollbacks.recordCommit(hasWritten);
-            clearTransaction();
-            callback.onSuccess(position);
-          };
-      Consumer<DatabaseException> onFailure =
-          error -> {
-            // Otherwise RollbackErrors ends the transaction, since it needs to know its kind.
-            if (!error.isRollback()) {
-              clearTransaction();
-            }
-            callback.onFailure(error);
-          };
-      transaction.commit(Callback.of(onCommit, onFailure));
-      return;
-    }
-    clearTransaction();
-    callback.onSuccess(state.getPosition());
+    sendCommit(Step.REQUEST_COMMIT, TransactionCharacteristics.OF_SESSION, callback);
   }
 
-  /** Commits for BEGIN and SET autocommit, which pass the characteristics on, as in MySQL. */
+  /** Commits for AND CHAIN and SET autocommit, which pass the characteristics on, as in MySQL. */
   public void commitKeepingCharacteristics(Callback<Long> callback) {
-    TransactionCharacteristics kept = characteristics;
-    commit(
-        Callback.of(
-            position -> {
-              characteristics = kept;
-              callback.onSuccess(position);
-            },
-            callback::onFailure));
+    sendCommit(Step.REQUEST_COMMIT, characteristics, callback);
   }
 
-  /** Ends the transaction at the client's request, and rolls back what is not committed. */
-  void end() {
-    rollbacks.clearRollback();
-    clearTransaction();
+  void commitForBegin(Callback<Long> callback) {
+    sendCommit(Step.REQUEST_COMMIT_FOR_BEGIN, characteristics, callback);
+  }
+
+  private void sendCommit(Step request, TransactionCharacteristics next, Callback<Long> callback) {
+    applyEvent(request);
+    Consumer<Long> onCommit =
+        position -> {
+          state.raisePosition(position);
+          endTransaction(Step.FINISH_COMMIT);
+          characteristics = next;
+          callback.onSuccess(position);
+        };
+    Consumer<DatabaseException> onFailure =
+        error -> {
+          if (!error.isRollback()) {
+            endTransaction(Step.ABANDON_COMMIT);
+          }
+          callback.onFailure(error);
+        };
+    if (transaction == null) {
+      onCommit.accept(state.getPosition());
+    } else {
+      transaction.commit(Callback.of(onCommit, onFailure));
+    }
+  }
+
+  void rollBack() {
+    endTransaction(Step.ROLLBACK);
+  }
+
+  /** Rolls back, and forgets a failed transaction. */
+  void reset() {
+    endTransaction(Step.RESET);
+  }
+
+  /** Savepoints and characteristics can also precede the transaction. */
+  private void endTransaction(Step step) {
+    applyEvent(step);
+    releaseResources();
   }
 
   /** Idempotent. */
-  private void clearTransaction() {
-    kind = Kind.AUTOCOMMIT;
+  private void releaseResources() {
     characteristics = TransactionCharacteristics.OF_SESSION;
     hasOpenedSession = false;
-    hasWritten = false;
     hasSharedLocks = false;
-    lossCause = null;
     savepoints.clear();
     catalogChecks.endTransaction();
     if (heldPermits != null) {
@@ -522,18 +576,15 @@ public final class TransactionState {
   }
 
   void createSavepoint(String name) {
-    if (isLost()) {
-      // TypeORM answers an error with ROLLBACK, and then commits each later nested transaction.
-      return;
-    }
-    if (isOpen() || !state.getSettings().isAutocommit) {
+    applyEvent(Step.SAVEPOINT);
+    if (phase instanceof Active || !(state.getSettings().isAutocommit || isLost())) {
       savepoints.add(name, transaction == null ? Savepoints.START : transaction.createSavepoint());
     }
   }
 
   void rollbackToSavepoint(String name) {
-    checkNotLost();
-    if (rollbacks.tryResumeTransaction()) {
+    applyEvent(Step.ROLLBACK_TO_SAVEPOINT);
+    if (TransactionTransitions.acceptsAnySavepoint(phase, state.getSettings().isAutocommit)) {
       return;
     }
     int id = savepoints.removeAfter(name);
@@ -543,7 +594,7 @@ public final class TransactionState {
   }
 
   void releaseSavepoint(String name) {
-    checkNotLost();
+    applyEvent(Step.RELEASE_SAVEPOINT);
     savepoints.removeFrom(name);
   }
 
@@ -557,18 +608,9 @@ public final class TransactionState {
   }
 
   private void joinTransaction() {
-    checkNotLost();
-    rollbacks.checkTableAccess();
+    applyEvent(Step.READ);
     if (!isOpen() && !state.getSettings().isAutocommit) {
       begin(null);
-    }
-  }
-
-  /** Without this error, a client that retried one statement would commit half a transaction. */
-  private void checkNotLost() {
-    DatabaseException cause = lossCause;
-    if (cause != null) {
-      throw RollbackErrors.createRepeatedError(cause);
     }
   }
 
@@ -588,8 +630,8 @@ public final class TransactionState {
       if (refusal != null) {
         throw refusal;
       }
-      if (heldPermits == null && (kind == Kind.READ_WRITE || hasSharedLocks)) {
-        acquirePermit(state.server.transactionPermits);
+      if (heldPermits == null && (phase.hasMode(Mode.READ_WRITE) || hasSharedLocks)) {
+        heldPermits = acquirePermit(state.server.transactionPermits);
       }
       transaction =
           cluster.beginTransaction(
@@ -647,18 +689,13 @@ public final class TransactionState {
     }
   }
 
-  private void endWithError(DatabaseException error, Callback<Long> callback) {
-    clearTransaction();
-    callback.onFailure(error);
-  }
-
-  private void acquirePermit(SharedBudget permits) {
+  private BudgetReservation acquirePermit(SharedBudget permits) {
     BudgetReservation reservation = new BudgetReservation(permits, state::getBudgetOwner);
     if (!reservation.tryReserve(1)) {
       throw ClusterError.OVERLOADED.toException(
           "Router is overloaded: it has reached its limit of " + permits.getPurpose());
     }
-    heldPermits = reservation;
+    return reservation;
   }
 
   private CutOwner createCutOwner() {

@@ -13,8 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Any client can have queued statements before it reads the error that ended their transaction. */
 class QueuedStatementsTest extends SessionFixture {
@@ -138,9 +136,6 @@ class QueuedStatementsTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F153: SAVEPOINT succeeds, so its chained write follows ROLLBACK",
-      withExceptions = AssertionFailedError.class)
   void savepointThenWriteAroundRollbackCommitsNothing() throws SQLException {
     causeConflict();
     boolean hasSavepoint = tryExecute("SAVEPOINT typeorm_1");
