@@ -106,6 +106,7 @@ final class TransactionTransitions {
           phase instanceof CommitRefused(DatabaseException cause)
               ? new Failed(Stage.UNREPORTED, cause, 0)
               : phase;
+      case Step.FINISH_COMMIT -> phase;
       case Step _, Failure _, SessionLoss _ -> TransactionPhase.IDLE;
     };
   }

@@ -143,7 +143,32 @@ class QueuedStatementsTest extends SessionFixture {
     if (hasSavepoint) {
       tryExecute(INCREMENT);
     }
+    assertThat(queryRow(server.connect(), TOTAL)).isEqualTo("60");
+  }
+
+  /** The second list of statements is a transaction of a pool that never sends BEGIN. */
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN;COMMIT", "SET autocommit = 0;ROLLBACK;SET autocommit = 1"})
+  void pendingNestedTransactionIsRefusedUntilNextTransaction(String statements)
+      throws SQLException {
+    causeConflict();
+    execute(connection, "SAVEPOINT typeorm_1", "ROLLBACK", "ROLLBACK");
+    assertFails(connection, "COMMIT", 1213);
+    assertFails(connection, INCREMENT, 1213);
+    execute(connection, statements.split(";", -1));
+    execute(connection, INCREMENT);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  /** Without the rollback, the write would have had error 1792. */
+  @Test
+  void writeOfRolledBackReadOnlyTransactionIsRefused() throws SQLException {
+    execute(connection, "START TRANSACTION READ ONLY");
+    cluster.failures.add(ClusterError.NOT_FRESH);
+    assertFails(connection, TOTAL, 9001);
+    assertFails(connection, INCREMENT, 1213);
     assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+    execute(connection, "COMMIT", INCREMENT);
   }
 
   @Test

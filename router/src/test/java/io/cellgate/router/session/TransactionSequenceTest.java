@@ -42,7 +42,6 @@ class TransactionSequenceTest extends SessionFixture {
         }
       }
     }
-    System.out.println("STATES " + states.size());
     for (TransactionPhase.Stage stage : TransactionPhase.Stage.values()) {
       assertThat(states).anyMatch(state -> state.contains("stage=" + stage));
     }
