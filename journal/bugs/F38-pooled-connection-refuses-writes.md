@@ -20,3 +20,6 @@ A second attempt took a query for the end of a batch. But MariaDB Connector/J ac
 single statements. A batch whose sender pauses between them also has the same timing. So every rule that admits the later write also lets some batch commit in part.
 
 Until F85, `COM_PING` ended the refusal. But an asynchronous driver can queue a ping between two writes.
+
+The [state machine](../transaction-phases.md) changed none of this. The later borrower's write is the sequence `BEGIN, WRITE_REFUSED, WRITE` of `TransactionSequenceTest`, which must store nothing.
+The fix of F153 and the refusal of writes after a read-only rollback each add a case in which a borrower is refused.

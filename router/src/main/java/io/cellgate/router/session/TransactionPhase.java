@@ -8,8 +8,6 @@ import org.jspecify.annotations.Nullable;
  * journal/transaction-phases.md.
  */
 sealed interface TransactionPhase {
-  TransactionPhase IDLE = new Idle();
-
   /** Where an open transaction runs. */
   enum Mode {
     READ_WRITE,
@@ -34,7 +32,9 @@ sealed interface TransactionPhase {
   }
 
   /** No transaction is open. */
-  record Idle() implements TransactionPhase {}
+  enum Idle implements TransactionPhase {
+    INSTANCE
+  }
 
   /** The running statement has committed writes, and the client does not know that yet. */
   record Committed() implements TransactionPhase {}

@@ -22,6 +22,7 @@ import io.cellgate.router.session.TransactionEvent.SessionLoss;
 import io.cellgate.router.session.TransactionEvent.Step;
 import io.cellgate.router.session.TransactionPhase.Active;
 import io.cellgate.router.session.TransactionPhase.Failed;
+import io.cellgate.router.session.TransactionPhase.Idle;
 import io.cellgate.router.session.TransactionPhase.Mode;
 import io.cellgate.router.session.TransactionPhase.Stage;
 import io.cellgate.router.variables.SessionSettings;
@@ -49,7 +50,7 @@ public final class TransactionState {
 
   private final SessionState state;
   private final Savepoints savepoints;
-  private TransactionPhase phase = TransactionPhase.IDLE;
+  private TransactionPhase phase = Idle.INSTANCE;
   private @Nullable BudgetReservation heldPermits;
 
   /** Has no null component while a transaction is open, so that SET SESSION cannot change it. */

@@ -107,7 +107,7 @@ final class TransactionTransitions {
               ? new Failed(Stage.UNREPORTED, cause, 0)
               : phase;
       case Step.FINISH_COMMIT -> phase;
-      case Step _, Failure _, SessionLoss _ -> TransactionPhase.IDLE;
+      case Step _, Failure _, SessionLoss _ -> Idle.INSTANCE;
     };
   }
 
@@ -126,8 +126,8 @@ final class TransactionTransitions {
       case Step.WRITE -> new Active(active.mode(), true, active.earlierRollback());
       case Step.REQUEST_COMMIT_FOR_BEGIN ->
           active.hasWrites() ? active : new Active(active.mode(), false, null);
-      case Step.FINISH_COMMIT -> active.hasWrites() ? new Committed() : TransactionPhase.IDLE;
-      case Step.ABANDON_COMMIT, Step.ROLLBACK, Step.RESET -> TransactionPhase.IDLE;
+      case Step.FINISH_COMMIT -> active.hasWrites() ? new Committed() : Idle.INSTANCE;
+      case Step.ABANDON_COMMIT, Step.ROLLBACK, Step.RESET -> Idle.INSTANCE;
       case SessionLoss(DatabaseException cause) -> new Failed(Stage.UNREPORTED, cause, 0);
       case Failure failure when causesRollback(failure) -> {
         Stage stage = isInReadWriteTransaction(active, failure) ? Stage.REPORTED : Stage.READ_ONLY;
@@ -149,7 +149,7 @@ final class TransactionTransitions {
               stage == Stage.READ_ONLY && mode != Mode.READ_WRITE ? null : failed.cause());
       case Step.REQUEST_COMMIT ->
           switch (stage) {
-            case READ_ONLY -> TransactionPhase.IDLE;
+            case READ_ONLY -> Idle.INSTANCE;
             case RESUMED -> failed.withStage(Stage.REPORTED);
             case UNREPORTED, REPORTED, AFTER_COMMIT, NESTED_PENDING -> failed;
           };
@@ -159,14 +159,14 @@ final class TransactionTransitions {
             case RESUMED -> failed.withStage(Stage.REPORTED);
             // If this BEGIN fails too, its error must not invite a retry of what has committed.
             case AFTER_COMMIT ->
-                TransactionErrors.hasCommitted(failed) ? new Committed() : TransactionPhase.IDLE;
-            case REPORTED, READ_ONLY, NESTED_PENDING -> TransactionPhase.IDLE;
+                TransactionErrors.hasCommitted(failed) ? new Committed() : Idle.INSTANCE;
+            case REPORTED, READ_ONLY, NESTED_PENDING -> Idle.INSTANCE;
           };
       case Step.ROLLBACK ->
           isAutocommit && savepointCount > 0
               ? failed.withStage(Stage.NESTED_PENDING)
-              : TransactionPhase.IDLE;
-      case Step.RESET -> TransactionPhase.IDLE;
+              : Idle.INSTANCE;
+      case Step.RESET -> Idle.INSTANCE;
       case Step.SAVEPOINT -> new Failed(stage, failed.cause(), savepointCount + 1);
       case Step.ROLLBACK_TO_SAVEPOINT ->
           acceptsAnySavepoint(failed, isAutocommit)

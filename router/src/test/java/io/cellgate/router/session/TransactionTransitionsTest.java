@@ -10,6 +10,7 @@ import io.cellgate.router.session.TransactionEvent.SessionLoss;
 import io.cellgate.router.session.TransactionEvent.Step;
 import io.cellgate.router.session.TransactionPhase.Active;
 import io.cellgate.router.session.TransactionPhase.Committed;
+import io.cellgate.router.session.TransactionPhase.Idle;
 import io.cellgate.router.session.TransactionPhase.Mode;
 import io.cellgate.router.session.TransactionPhase.Stage;
 import java.util.ArrayDeque;
@@ -43,7 +44,7 @@ class TransactionTransitionsTest {
   @Test
   void nothingCommitsBetweenRollbackAndEndOfTransaction() {
     long choiceCount = 2L * EVENTS.size();
-    assertThat(checkSequences(new State(TransactionPhase.IDLE, false), MAX_LENGTH))
+    assertThat(checkSequences(new State(Idle.INSTANCE, false), MAX_LENGTH))
         .isEqualTo(Math.powExact(choiceCount, MAX_LENGTH));
   }
 

@@ -1,0 +1,43 @@
+# A session's transaction as one state machine
+
+**Problem.** Drivers discard errors and queue statements, so the rest of a rolled back transaction can arrive after its error. Each fix (N14, F85, F103, F107, F134, F135) added a flag.
+`RollbackErrors` had six fields, `TransactionState` three more, and each class called the other. One fix caused another bug (F153), and no test covered the combinations.
+
+## Design
+
+`TransactionPhase` is the state, `TransactionEvent` the input, and `TransactionTransitions` has the pure functions over them. `TransactionErrors` chooses the error. `TransactionState` applies events,
+and releases locks, snapshot and savepoints whenever the phase leaves `Active`. `StatementClass` classifies a command once, when it fails.
+
+| Phase | Autocommit read | Autocommit write | `COMMIT` | `BEGIN` | `ROLLBACK` |
+|---|---|---|---|---|---|
+| `Failed`, `UNREPORTED` | 1213 | 1213 | 1213, ends it | 1213 once | Ends it |
+| `REPORTED` | 1213 | 1213 | 1213, ends it | Ends it | Ends it |
+| `RESUMED` | 1213 | 1213 | 1213, ends it | 1213 once | Ends it |
+| `READ_ONLY` | Runs | 1213 | Ends it | Ends it | Ends it |
+| `AFTER_COMMIT` | 9004 or 9007 | The same | The same | Ends it | Ends it |
+| `NESTED_PENDING` | 1213 | 1213 | 1213 | Ends it | Keeps it |
+
+`ROLLBACK` leads to `NESTED_PENDING` if a savepoint that followed the failure is unmatched. With autocommit off, a statement after `REPORTED` opens an `Active` transaction that cannot commit.
+
+| Option | Why not |
+|---|---|
+| One failed state that refuses everything until `ROLLBACK`, as in PostgreSQL | MySQL's clients retry from `BEGIN`, send `SHOW WARNINGS` after an error, and react badly to a failed `SAVEPOINT` (F134) |
+| Closing the connection at each rollback | A known rollback would become an unknown outcome |
+| Ending `NESTED_PENDING` at a second `ROLLBACK` | One of several nested transactions can send it while another still writes |
+| Matching savepoints by name | It needs budgeted memory, and a count refuses at least as much for clients that nest |
+
+## What changed for clients
+
+- F153 is fixed. A synchronous client that sends `SAVEPOINT` and then `ROLLBACK` after 1213 pays for it, with refusals until its next transaction.
+- Writing the table showed that a write queued in a rolled back `READ ONLY` transaction committed, where it would have had 1792. It is now refused.
+- Error 1213 of a `SHOW` or `SELECT GET_LOCK` rolls back, since drivers act on that code whatever its SQLSTATE is.
+- In `AFTER_COMMIT`, no error has class 40.
+- A long snapshot opens its transaction only once it has its cut. So if `retain_snapshot` fails at a first read without class 40, the transaction stays open.
+
+## Tests
+
+`TransactionTransitionsTest` checks all sequences of six events, with autocommit on or off at each. `TransactionSequenceTest` runs sequences of up to six of 23 commands and faults on a real session,
+follows each with a write and two commits, and compares the stored rows with what the client meant to be one transaction. Both merge the sequences that reach one state. That is exact for the pure machine.
+For the real session it assumes that the phase, autocommit, and whether a snapshot and a savepoint exist determine what follows. It reached 461 states.
+
+[F38](bugs/F38-pooled-connection-refuses-writes.md) stays open, since its fix would contradict these tests.
