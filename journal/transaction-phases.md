@@ -41,3 +41,6 @@ follows each with a write and two commits, and compares the stored rows with wha
 For the real session it assumes that the phase, autocommit, and whether a snapshot and a savepoint exist determine what follows. It reached 461 states.
 
 [F38](bugs/F38-pooled-connection-refuses-writes.md) stays open, since its fix would contradict these tests.
+
+On a local cluster of two shards, TypeORM 0.3.31 ran a debit that conflicts beside a nested transaction with the credit. With b02c3719 the credit committed alone in 3 of 3 runs, and now in none of 3.
+The pool's next autocommit query got 1213, and its next transaction succeeded.
