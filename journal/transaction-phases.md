@@ -14,6 +14,7 @@ and releases locks, snapshot and savepoints whenever the phase leaves `Active`. 
 | `REPORTED` | 1213 | 1213 | 1213, ends it | Ends it | Ends it |
 | `RESUMED` | 1213 | 1213 | 1213, ends it | 1213 once | Ends it |
 | `READ_ONLY` | Runs | 1213 | Ends it | Ends it | Ends it |
+| `READ_ONLY_UNREPORTED` | 1213 once | 1213 | 1213, ends it | 1213 once | Ends it |
 | `AFTER_COMMIT` | 9004 or 9007 | The same | The same | Ends it | Ends it |
 | `NESTED_PENDING` | 1213 | 1213 | 1213 | Ends it | Keeps it |
 
@@ -38,9 +39,22 @@ and releases locks, snapshot and savepoints whenever the phase leaves `Active`. 
 
 `TransactionTransitionsTest` checks all sequences of six events, with autocommit on or off at each. `TransactionSequenceTest` runs sequences of up to six of 23 commands and faults on a real session,
 follows each with a write and two commits, and compares the stored rows with what the client meant to be one transaction. Both merge the sequences that reach one state. That is exact for the pure machine.
-For the real session it assumes that the phase, autocommit, and whether a snapshot and a savepoint exist determine what follows. It reached 461 states.
+For the real session it assumes that the phase, autocommit, and whether a snapshot and a savepoint exist determine what follows.
 
 [F38](bugs/F38-pooled-connection-refuses-writes.md) stays open, since its fix would contradict these tests.
 
 On a local cluster of two shards, TypeORM 0.3.31 ran a debit that conflicts beside a nested transaction with the credit. With b02c3719 the credit committed alone in 3 of 3 runs, and now in none of 3.
 The pool's next autocommit query got 1213, and its next transaction succeeded.
+
+## Review
+
+A second model read the change and found three faults:
+
+- `UNREPORTED` did not record the access mode. After an error that followed rows, a read-only transaction became `REPORTED`, which refuses a pool's reads too. `READ_ONLY_UNREPORTED` now leads to `READ_ONLY`.
+- In `READ_ONLY`, a `BEGIN` that failed outside class 40 left the reads that followed under autocommit.
+- With `retain_snapshot`, a read-write transaction whose account had just lost its write rights became a long snapshot, and could leak its permit.
+
+It then ran 20 forms of nested TypeORM transactions and 12 pipelined mysql2 sequences around a conflict, on a local cluster of two shards. None committed in part.
+
+Two more rules that would narrow F38 were rejected. `SET SESSION TRANSACTION READ WRITE`, which pools send on return, is valid inside a read-only transaction, so it proves no end.
+A refused statement does not end `NESTED_PENDING`, because a nested transaction can have queued several.

@@ -9,7 +9,7 @@ After a plain conflict it did so before these fixes too. After a 1213 that follo
 
 **Cause.** `SAVEPOINT` succeeds after the rollback, so the write that is chained to it is queued behind `ROLLBACK`, where it looks like a new statement.
 
-**Why no answer fixes it.** Each answer to that `SAVEPOINT` lets some client commit in part:
+**Why no answer alone fixes it.** Each answer to that `SAVEPOINT` lets some client commit in part:
 
 | Answer | Client |
 |---|---|

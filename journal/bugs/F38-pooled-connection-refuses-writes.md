@@ -2,7 +2,7 @@
 
 Verdict: open. Test: `PooledRollbackTest.autocommitWriteSucceedsWithoutPing`
 
-Known issue: if `START TRANSACTION` on a connection with autocommit on fails, or its transaction ends in 1213, and the client sends no `ROLLBACK`, its reads and writes of tables get 1213, and so do those of a pool's later borrowers, until a transaction starts or the connection is reset. After `ROLLBACK TO`, their first transaction gets 1213 too. No data is lost. Send `ROLLBACK` after every error. TypeORM can omit it after nested transactions: call `runner.manager.transaction` on a `QueryRunner`, and after an error `runner.query('ROLLBACK')` before `release()`.
+Known issue: if `START TRANSACTION` on a connection with autocommit on fails, or its transaction ends in 1213, and the client sends no `ROLLBACK`, its reads and writes of tables get 1213, and so do those of a pool's later borrowers, until a transaction starts or the connection is reset. After `ROLLBACK TO`, their first transaction gets 1213 too. After a read-only transaction, only writes are refused. If a nested transaction began after the error and is still open, `ROLLBACK` does not end the refusal. No data is lost. Send `ROLLBACK` after every error. TypeORM can omit it after nested transactions: call `runner.manager.transaction` on a `QueryRunner`, and after an error `runner.query('ROLLBACK')` before `release()`.
 
 Found by a model tester of this round's fixes, with HikariCP and MariaDB Connector/J: 30 of 30 later writes failed.
 

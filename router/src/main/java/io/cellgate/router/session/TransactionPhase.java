@@ -19,6 +19,8 @@ sealed interface TransactionPhase {
   enum Stage {
     /** It is open, because the client has not seen the error. BEGIN is refused once. */
     UNREPORTED,
+    /** As {@link #UNREPORTED}, for a read-only transaction. {@link #READ_ONLY} follows it. */
+    READ_ONLY_UNREPORTED,
     /** It has failed, but more of its statements can be queued. */
     REPORTED,
     /** As {@link #REPORTED}, for a read-only transaction. Only writes are refused. */
@@ -49,7 +51,12 @@ sealed interface TransactionPhase {
    *     error has ended, and cannot commit
    */
   record Active(Mode mode, boolean hasWrites, @Nullable DatabaseException earlierRollback)
-      implements TransactionPhase {}
+      implements TransactionPhase {
+    /** Returns whether this is a read-write transaction, or may be the remainder of one. */
+    boolean isReadWrite() {
+      return mode == Mode.READ_WRITE || earlierRollback != null;
+    }
+  }
 
   /**
    * The client's transaction was rolled back or did not begin, and can have more statements.
@@ -67,7 +74,11 @@ sealed interface TransactionPhase {
    * Returns whether the transaction is open, or the client has had no error that says otherwise.
    */
   default boolean isOpen() {
-    return this instanceof Active || hasStage(Stage.UNREPORTED);
+    return this instanceof Active || isUnreported();
+  }
+
+  default boolean isUnreported() {
+    return hasStage(Stage.UNREPORTED) || hasStage(Stage.READ_ONLY_UNREPORTED);
   }
 
   default boolean hasMode(Mode expected) {

@@ -248,6 +248,7 @@ public final class TransactionState {
     return retainsSnapshot(null)
         && session == null
         && !hasSharedLocks
+        && !phase.hasMode(Mode.READ_WRITE)
         && !refusesReads()
         && (isOpen() || !state.getSettings().isAutocommit);
   }
@@ -494,7 +495,7 @@ public final class TransactionState {
   }
 
   boolean isLost() {
-    return phase.hasStage(Stage.UNREPORTED);
+    return phase.isUnreported();
   }
 
   /** Fails the operation that is waiting on primaries, and keeps the transaction. */

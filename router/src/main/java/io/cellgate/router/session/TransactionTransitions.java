@@ -1,8 +1,5 @@
 package io.cellgate.router.session;
 
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.router.session.TransactionEvent.Begin;
@@ -36,7 +33,7 @@ final class TransactionTransitions {
       return false;
     }
     Stage stage = failed.stage();
-    boolean isAssumedOpen = stage == Stage.UNREPORTED || stage == Stage.RESUMED;
+    boolean isAssumedOpen = failed.isUnreported() || stage == Stage.RESUMED;
     return switch (step) {
       // The result of a read can make the client queue a write behind its ROLLBACK. With autocommit
       // off, the read opens a transaction that cannot commit.
@@ -47,7 +44,7 @@ final class TransactionTransitions {
       case WRITE -> true;
       case REQUEST_COMMIT -> stage != Stage.READ_ONLY;
       case REQUEST_COMMIT_FOR_BEGIN -> isAssumedOpen;
-      case ROLLBACK_TO_SAVEPOINT, RELEASE_SAVEPOINT -> stage == Stage.UNREPORTED;
+      case ROLLBACK_TO_SAVEPOINT, RELEASE_SAVEPOINT -> failed.isUnreported();
       // TypeORM answers an error with ROLLBACK, and then commits each later nested transaction.
       case SAVEPOINT -> false;
       case START_STATEMENT,
@@ -82,9 +79,9 @@ final class TransactionTransitions {
   /** Returns whether the statement of {@code failure} belongs to a read-write transaction. */
   static boolean isInReadWriteTransaction(TransactionPhase phase, Failure failure) {
     if (phase instanceof Active active) {
-      return active.mode() == Mode.READ_WRITE || active.earlierRollback() != null;
+      return active.isReadWrite();
     }
-    return phase.isOpen()
+    return phase.hasStage(Stage.UNREPORTED)
         || (failure.opensReadWrite()
             && (failure.statement() == StatementClass.ROWS
                 || failure.statement() == StatementClass.UNKNOWN));
@@ -128,9 +125,11 @@ final class TransactionTransitions {
           active.hasWrites() ? active : new Active(active.mode(), false, null);
       case Step.FINISH_COMMIT -> active.hasWrites() ? new Committed() : Idle.INSTANCE;
       case Step.ABANDON_COMMIT, Step.ROLLBACK, Step.RESET -> Idle.INSTANCE;
-      case SessionLoss(DatabaseException cause) -> new Failed(Stage.UNREPORTED, cause, 0);
+      case SessionLoss(DatabaseException cause) ->
+          new Failed(
+              active.isReadWrite() ? Stage.UNREPORTED : Stage.READ_ONLY_UNREPORTED, cause, 0);
       case Failure failure when causesRollback(failure) -> {
-        Stage stage = isInReadWriteTransaction(active, failure) ? Stage.REPORTED : Stage.READ_ONLY;
+        Stage stage = active.isReadWrite() ? Stage.REPORTED : Stage.READ_ONLY;
         yield reportRollback(new Failed(stage, failure.error(), 0), failure, true, isAutocommit);
       }
       case Step _, Failure _ -> active;
@@ -151,11 +150,11 @@ final class TransactionTransitions {
           switch (stage) {
             case READ_ONLY -> Idle.INSTANCE;
             case RESUMED -> failed.withStage(Stage.REPORTED);
-            case UNREPORTED, REPORTED, AFTER_COMMIT, NESTED_PENDING -> failed;
+            case UNREPORTED, READ_ONLY_UNREPORTED, REPORTED, AFTER_COMMIT, NESTED_PENDING -> failed;
           };
       case Step.REQUEST_COMMIT_FOR_BEGIN ->
           switch (stage) {
-            case UNREPORTED -> failed;
+            case UNREPORTED, READ_ONLY_UNREPORTED -> failed;
             case RESUMED -> failed.withStage(Stage.REPORTED);
             // If this BEGIN fails too, its error must not invite a retry of what has committed.
             case AFTER_COMMIT ->
@@ -176,9 +175,11 @@ final class TransactionTransitions {
                   Math.max(0, savepointCount - 1))
               : failed;
       case Step.DISCARD_ERROR ->
-          stage == Stage.REPORTED || stage == Stage.READ_ONLY
-              ? failed.withStage(Stage.UNREPORTED)
-              : failed;
+          switch (stage) {
+            case REPORTED -> failed.withStage(Stage.UNREPORTED);
+            case READ_ONLY -> failed.withStage(Stage.READ_ONLY_UNREPORTED);
+            case UNREPORTED, READ_ONLY_UNREPORTED, RESUMED, AFTER_COMMIT, NESTED_PENDING -> failed;
+          };
       case Failure failure -> failAgain(failed, failure, isAutocommit);
       case Step _, SessionLoss _ -> failed;
     };
@@ -197,22 +198,21 @@ final class TransactionTransitions {
   }
 
   private static TransactionPhase failAgain(Failed failed, Failure failure, boolean isAutocommit) {
+    if (failed.hasStage(Stage.READ_ONLY) && failure.statement().opensTransaction()) {
+      return failed.withStage(Stage.REPORTED);
+    }
     if (!causesRollback(failure)) {
       return failed;
     }
     return switch (failed.stage()) {
       case AFTER_COMMIT -> failed;
       case NESTED_PENDING -> isAutocommit ? failed : reportRollback(failed, failure, false, false);
-      case UNREPORTED ->
-          failure.statement() == StatementClass.SAVEPOINT_CLEANUP
-              ? failed
-              : reportRollback(failed.withStage(Stage.REPORTED), failure, true, isAutocommit);
-      case READ_ONLY ->
-          reportRollback(
-              isInReadWriteTransaction(failed, failure) ? failed.withStage(Stage.REPORTED) : failed,
-              failure,
-              false,
-              isAutocommit);
+      case UNREPORTED, READ_ONLY_UNREPORTED, READ_ONLY -> {
+        Stage stage = isInReadWriteTransaction(failed, failure) ? Stage.REPORTED : Stage.READ_ONLY;
+        yield failed.isUnreported() && failure.statement() == StatementClass.SAVEPOINT_CLEANUP
+            ? failed
+            : reportRollback(failed.withStage(stage), failure, failed.isUnreported(), isAutocommit);
+      }
       case REPORTED, RESUMED -> reportRollback(failed, failure, false, isAutocommit);
     };
   }

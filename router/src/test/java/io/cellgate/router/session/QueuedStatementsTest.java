@@ -163,12 +163,29 @@ class QueuedStatementsTest extends SessionFixture {
   /** Without the rollback, the write would have had error 1792. */
   @Test
   void writeOfRolledBackReadOnlyTransactionIsRefused() throws SQLException {
-    execute(connection, "START TRANSACTION READ ONLY");
-    cluster.failures.add(ClusterError.NOT_FRESH);
-    assertFails(connection, TOTAL, 9001);
+    failReadOnlyTransaction();
     assertFails(connection, INCREMENT, 1213);
     assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
     execute(connection, "COMMIT", INCREMENT);
+  }
+
+  /** After KILL QUERY, the driver may have discarded the error, so one statement repeats it. */
+  @Test
+  void readSucceedsAfterRepeatedErrorOfReadOnlyTransaction() throws SQLException {
+    String kill = "KILL QUERY " + queryRow(connection, "SELECT CONNECTION_ID()");
+    failReadOnlyTransaction();
+    execute(server.connect(), kill);
+    assertFails(connection, TOTAL, 1213);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+    assertFails(connection, INCREMENT, 1213);
+  }
+
+  @Test
+  void failedBeginAfterReadOnlyRollbackRefusesReadAndCommit() throws SQLException {
+    failReadOnlyTransaction();
+    assertFails(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ WRITE", 1235);
+    assertFails(connection, TOTAL, 1213);
+    assertFails(connection, "COMMIT", 1213);
   }
 
   @Test
@@ -239,6 +256,12 @@ class QueuedStatementsTest extends SessionFixture {
     assertFails(connection, "COMMIT", error.getCode());
     assertThat(queryRow(server.connect(), "SELECT COUNT(*) FROM stock")).isEqualTo("3");
     execute(connection, "ROLLBACK", INCREMENT);
+  }
+
+  private void failReadOnlyTransaction() throws SQLException {
+    execute(connection, "START TRANSACTION READ ONLY");
+    cluster.failures.add(ClusterError.NOT_FRESH);
+    assertFails(connection, TOTAL, 9001);
   }
 
   private void causeConflict() throws SQLException {
