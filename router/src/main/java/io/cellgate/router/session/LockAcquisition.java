@@ -2,6 +2,7 @@ package io.cellgate.router.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
@@ -125,6 +126,9 @@ final class LockAcquisition implements Cancellable {
         sessionId,
         Callback.of(
             _ -> respond.run(),
-            _ -> locks.closeConnection("its router could not end its wait for '" + name + "'")));
+            _ ->
+                locks.closeConnection(
+                    ClusterError.INTERRUPTED,
+                    "its router could not end its wait for '" + name + "'")));
   }
 }

@@ -130,12 +130,13 @@ final class NamedLocks {
 
   /** Closes the connection and returns false if a lock may have expired, as during a pause. */
   boolean checkLeases() {
-    if (locks.isEmpty()) {
-      return true;
-    }
+    return locks.isEmpty() || checkLeases(ClusterError.INTERRUPTED);
+  }
+
+  private boolean checkLeases(ClusterError code) {
     for (Map.Entry<String, HeldLock> lock : locks.entrySet()) {
       if (getProofTime() - lock.getValue().validUntilTime >= 0) {
-        closeAfterExpiry(lock.getKey());
+        closeAfterExpiry(code, lock.getKey());
         return false;
       }
     }
@@ -172,7 +173,8 @@ final class NamedLocks {
             fencedTransaction = transaction;
             callback.onSuccess(true);
           } else {
-            closeConnection("another connection has taken one of its named locks");
+            closeConnection(
+                ClusterError.INTERRUPTED, "another connection has taken one of its named locks");
             callback.onFailure(ClusterClient.createInterruptedError());
           }
         };
@@ -184,13 +186,14 @@ final class NamedLocks {
     return ClusterTime.getCurrent(state.loop.cluster, state.loop.loop).proofTime();
   }
 
+  /** A commit can be in flight at any renewal, so its error must not deny that commit. */
   private void scheduleRenewal() {
     renewalTimer.cancel();
     renewalTimer =
         state.loop.loop.schedule(
             RENEWAL_INTERVAL_NANOS,
             () -> {
-              if (!locks.isEmpty() && checkLeases()) {
+              if (!locks.isEmpty() && checkLeases(ClusterError.OUTCOME_UNKNOWN)) {
                 scheduleRenewal();
                 Map.copyOf(locks).forEach(this::renewLock);
               }
@@ -214,19 +217,19 @@ final class NamedLocks {
                   if (isOwnedBy(holder, held.owner)) {
                     held.validUntilTime = startTime + VALIDITY_NANOS;
                   } else if (held.equals(locks.get(name))) {
-                    closeAfterExpiry(name);
+                    closeAfterExpiry(ClusterError.OUTCOME_UNKNOWN, name);
                   }
                 },
                 _ -> held.isRenewing = false));
   }
 
-  private void closeAfterExpiry(String name) {
-    closeConnection("its router could not renew the lock '" + name + "'");
+  private void closeAfterExpiry(ClusterError code, String name) {
+    closeConnection(code, "its router could not renew the lock '" + name + "'");
   }
 
-  void closeConnection(String reason) {
+  void closeConnection(ClusterError code, String reason) {
     state.connection.closeWithError(
-        ClusterError.INTERRUPTED.toException("The connection is closed, because " + reason));
+        code.toException("The connection is closed, because " + reason));
   }
 
   NamedLockStore getStore() {

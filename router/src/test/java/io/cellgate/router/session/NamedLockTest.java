@@ -92,6 +92,16 @@ class NamedLockTest extends SessionFixture {
     assertThatThrownBy(() -> Sql.execute(connection, TOTAL)).isInstanceOf(SQLException.class);
   }
 
+  @Test
+  void expiryDuringCommitReportsUnknownOutcome() throws SQLException {
+    Connection holder = server.connect();
+    Sql.execute(holder, "DO GET_LOCK('job', 0)", "BEGIN", INCREMENT);
+    cluster.onUnacknowledgedCommit =
+        () -> cluster.missedNanos.addAndGet(NamedLockStore.LEASE.toNanos());
+    Sql.assertFails(holder, "COMMIT", 9004);
+    assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 4})
   void exactlyOneWaitOfACycleFails(int connectionCount) throws SQLException {

@@ -84,6 +84,9 @@ final class ObservedCluster implements Cluster {
   /** Each fails one COMMIT. */
   final Queue<ClusterError> commitFailures = new ConcurrentLinkedQueue<>();
 
+  /** If not null, it runs after each successful COMMIT, whose caller then gets no result. */
+  volatile Runnable onUnacknowledgedCommit;
+
   /** While true, a batch waits until it is cancelled, as if for a lock. */
   volatile boolean blocksBatches;
 
@@ -224,7 +227,9 @@ final class ObservedCluster implements Cluster {
     public void commit(Callback<Long> callback) {
       ClusterError failure = commitFailures.poll();
       if (failure == null) {
-        getTransaction().commit(callback);
+        Runnable hook = onUnacknowledgedCommit;
+        getTransaction()
+            .commit(hook == null ? callback : Callback.of(_ -> hook.run(), callback::onFailure));
       } else {
         session.close();
         callback.onFailure(failure.toException("injected"));
