@@ -41,4 +41,23 @@ The generator therefore also writes an equivalent query without those forms, and
 | `DifferentialIT`, seeds 9000 to 9199 | 100,000 | 5 |
 
 One of the five was a wrong value, and is fixed: a `CAST` to an integer rounded `UNIX_TIMESTAMP` in a branch of `CASE` (9188). That range was not run again.
-By reading, the others are of kinds that the manual states: a warning (9066), two types (9175, 9181), and MySQL's `BETWEEN` of bounds that are equal only in the connection's collation (9199).
+The others were run again and reduced. `differences.txt` has the warning (9066) and the type of a malformed parameter (9175).
+`mysql-defects.txt` has `NULLIF(1.0, bigint)` (9181), and `BETWEEN` of bounds that are equal only in the connection's collation (9199).
+
+## Found by a second model
+
+It compared the merged code with the release and with MySQL 8.4.2.
+
+| Fault | Fix |
+|---|---|
+| New refusals failed statements that the release answered as MySQL does: `NULLIF` as a date, a parameter beside a `DATETIME`, and an empty parameter in `BETWEEN` | Removed, or limited to the values that differed |
+| The joins of all operands of a `UNION` added up to its depth, so 100 joins of three tables were error 1473 | Each operand has its own depth |
+| A `UNION` of 2,000 constant rows was refused | A separate limit of 10,000, planned in 0.5 s |
+| A `DELETE` joined to a view whose `IN` subquery reads the target was error 1443 | Accepted, as in MySQL |
+| A `UNION` of 16 joins, each of 61 tables and 960 conditions, held an event loop for 9 s | A limit on the total size of the joins. One such join still takes 1 s |
+
+The times are single runs on an overloaded machine.
+
+**Wrong guess.** The search for a join order was taken for the cause of those 9 s, which were measured with a budget on it. Most of the time is in the steps that examine every condition, so the budget was removed.
+
+**Still refused.** `NULL + INTERVAL` is now a string, so `GREATEST` beside a date, `TIME` and `EXTRACT` refuse it, as they already refused a quoted date in its position.

@@ -25,4 +25,8 @@ In the last run, 163 results needed a hint. `nested_values.txt` has a case for e
 
 **Wrong guess.** Every remaining difference was taken for another plan's result. The first row disproved that: `SELECT SUM(n / 7) * 100 ... GROUP BY id ORDER BY 1` rounds under every plan that was tried.
 
-**Not generated.** Joins of three or more tables, and `INSERT ... SELECT`, which has only the cases of `nested_values.txt`.
+**Three and four tables.** A second model generated these. No plan gave 2 of 2,500 results: MySQL does not read a `LEFT JOIN`'s table in advance after another one of several rows.
+With that rule in `SingleRowJoin`, none of 5,000 differed, nor any of 2,500 further statements on one or two tables.
+
+**`INSERT ... SELECT`.** No hint gave 5 of 91 results. Three are fixed: the target also counts inside a materialized derived table, and reading it rounds the arguments of a single group.
+MySQL gives the other two with `NO_SEMIJOIN` (`mysql-plans.txt`). Further cases showed that derived tables of one row are not buffered (`InsertRounding`).

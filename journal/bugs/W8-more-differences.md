@@ -57,8 +57,8 @@ No finite run can end this suspicion. Mixed types are still generated only one o
 
 | Form | Outcome |
 |---|---|
-| `CAST(IF(c, n / 3, 'text') AS DOUBLE)`, and the same with a `FLOAT`; quotients beside `DISTINCT`, grouped by two tables | MySQL's value, in `values.txt` |
-| `n BETWEEN ? AND 2.7` with `2.5x`; `NULLIF(?, datetime)` | Error 1235 |
+| `CAST(IF(c, n / 3, 'text') AS DOUBLE)`, and the same with a `FLOAT`; quotients beside `DISTINCT`, grouped by two tables; `NULLIF(?, datetime)` | MySQL's value, in `values.txt` |
+| `n BETWEEN ? AND 2.7` with `2.5x` | Error 1235 |
 | `CAST(IF(c, time_column, ?) AS SIGNED)` | Was already error 1235. Its expected failure accepted any other outcome, and so had hidden that |
 | The last bit of `EXP` and `POW`; differences in only a type, a warning or an error | Stated in the manual. `differences.txt` records the outcome on both servers, so a change on either fails |
 

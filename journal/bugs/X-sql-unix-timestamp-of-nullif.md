@@ -1,6 +1,6 @@
 # X-sql: UNIX_TIMESTAMP of NULLIF of date arithmetic keeps fractional seconds
 
-Verdict: fixed. Test: `DocumentedDifferenceIT.bothServersGiveTheRecordedOutcomes`
+Verdict: fixed. Test: `MySqlDefectIT.cellgateGivesTheResultOfTheEquivalentStatement`
 
 As first reported: `UNIX_TIMESTAMP(NULLIF(s + INTERVAL 1 DAY, ...))` keeps the fractional seconds of a string `s`, where MySQL rounds them. Add `ROUND` if you need whole seconds.
 
@@ -10,4 +10,6 @@ The cause was not investigated, and no fix was tried.
 ## Resolution
 
 The difference was wider. MySQL's results are those of reading every `NULLIF` as an integer when it needs a date: `DATE(NULLIF(s, ''))` is `NULL` for valid text, and 23:59:59.7 in a `DATETIME(6)` becomes the next day.
-Date functions and casts now refuse a `NULLIF` of text or fractional seconds, and name `IF(a = b, NULL, a)`, on which both servers agree. Comparisons and assignments agreed, and are unchanged.
+So is a comparison with a date column. That is a defect of MySQL: cellgate gives MySQL's result for `IF(a = b, NULL, a)`, and the manual says so.
+
+**Failed attempt.** Refusing these forms with 1235 failed `DATE(NULLIF(s, ''))`, which applications send, and `DATE(NULLIF(datetime6, ...))`, on which both servers agree except in the last half second of a day. It was undone.

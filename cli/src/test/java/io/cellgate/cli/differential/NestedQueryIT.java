@@ -62,6 +62,9 @@ class NestedQueryIT {
         queryCount, refusals.size(), mismatches.size(), mysqlDefects.size());
     assertThat(mismatches.stream().limit(5)).isEmpty();
     assertThat((long) refusals.size()).as("refused queries").isLessThanOrEqualTo(queryCount / 100);
+    assertThat((long) mysqlDefects.size())
+        .as("queries that differ from MySQL's default plan")
+        .isLessThanOrEqualTo(queryCount / 100);
   }
 
   private long runSeed(long seed, TestCluster cluster, MySqlServer server) throws IOException {

@@ -327,11 +327,6 @@ public final class Binder {
                 type,
                 keepsDateBranches ? Coercions.convertDateChoice(value, type) : value);
     Coercions.checkConvertible(operand.type(), type);
-    if (type.getFamily().isNumber()) {
-      Coercions.checkNoDateParameterChoice(operand);
-    } else if (type.getFamily().isTemporal()) {
-      coercions.checkTemporalSource(operand);
-    }
     if (type.getFamily() == TypeFamily.FLOATING_POINT) {
       Coercions.checkNoTimeParameter(operand);
     }

@@ -5,9 +5,7 @@ import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -19,30 +17,6 @@ final class Coercions {
 
   private static final Set<Operator> DATE_CHOICES =
       Set.of(Operator.CASE, Operator.COALESCE, Operator.ANY_VALUE);
-
-  /** By identity, since NULLIF is bound as the CASE that defines it. */
-  private final Set<BoundExpression> lossyNullIfCalls =
-      Collections.newSetFromMap(new IdentityHashMap<>());
-
-  /** Notes that {@code call} is a NULLIF of {@code value}. */
-  void recordNullIf(Call call, BoundExpression value) {
-    if (value.type().getFamily().isStringOrBytes()
-        || (value.type().getFamily().isTemporal() && value.type().scale() > 0)) {
-      lossyNullIfCalls.add(call);
-    }
-  }
-
-  /**
-   * MySQL reads a NULLIF as a date or time through an integer, which loses text and fractional
-   * seconds.
-   */
-  void checkTemporalSource(BoundExpression operand) {
-    if (lossyNullIfCalls.contains(
-        isCaseInAnotherCollation(operand) ? operand.getOperands().getFirst() : operand)) {
-      throw SqlError.unsupported(
-          "NULLIF(a, b) of text or fractional seconds as a date or time; write IF(a = b, NULL, a)");
-    }
-  }
 
   /**
    * Returns {@code operand} as a value of the family, and for strings the collation, of {@code
@@ -86,9 +60,6 @@ final class Coercions {
     checkConvertible(source, type);
     if (type.getFamily().isNumber()) {
       checkNoTimeParameter(operand);
-      checkNoDateParameterChoice(operand);
-    } else if (type.getFamily().isTemporal()) {
-      checkTemporalSource(operand);
     }
     if (type.getFamily().isNumber() && hasDateBranch(operand, DATE_CHOICES)) {
       // MySQL's number has the digits of a time in some contexts only.
@@ -260,19 +231,16 @@ final class Coercions {
     }
   }
 
-  /** MySQL gives a date that is sent for such a parameter no digits of a time. */
-  static void checkNoDateParameterChoice(BoundExpression operand) {
-    if (operand instanceof Call call && DATE_CHOICES.contains(call.operator())) {
-      for (BoundExpression branch :
-          call.operator() == Operator.CASE ? Logic.getBranches(call) : call.operands()) {
-        BoundExpression value = unwrapBranch(branch);
-        if (value instanceof ParameterSlot && value.type().kind() == TypeKind.DATETIME) {
-          throw SqlError.unsupported(
-              "a choice between a parameter and a DATETIME as a number; CAST the parameter");
-        }
-        checkNoDateParameterChoice(value);
-      }
-    }
+  /**
+   * Returns the DATE that was sent for a DATETIME parameter of a choice, or else {@code branch}.
+   */
+  static BoundExpression unwrapDateParameter(BoundExpression branch) {
+    return branch instanceof Call call
+            && call.operator() == Operator.CONVERT
+            && call.operands().getFirst() instanceof ParameterSlot parameter
+            && parameter.type().kind() == TypeKind.DATE
+        ? parameter
+        : branch;
   }
 
   static boolean isTimeParameter(BoundExpression operand) {
@@ -293,12 +261,8 @@ final class Coercions {
 
   /** Returns {@code operand} as a number that is only tested for zero and NULL. */
   BoundExpression convertCondition(BoundExpression operand) {
-    boolean isAnyValueOfDateChoice =
-        operand instanceof Call call
-            && call.operator() == Operator.ANY_VALUE
-            && hasDateBranch(call, DATE_CHOICES);
     // The truth value does not depend on how many digits of the date MySQL reads.
-    return isAnyValueOfDateChoice || isDateArithmeticOnText(operand)
+    return hasDateBranch(operand, DATE_CHOICES) || isDateArithmeticOnText(operand)
         ? Call.of(Operator.CONVERT, SqlType.DOUBLE, operand)
         : toNumber(operand);
   }

@@ -279,15 +279,8 @@ final class ComparisonBinder {
 
   /** Binds BETWEEN, whose operands are the value and its two bounds. */
   Call bindBetween(List<BoundExpression> operands) {
-    List<BoundExpression> unified = unifyCollations(operands);
+    List<BoundExpression> unified = unifyCollations(IntegerKeys.refuseFractions(operands));
     BoundExpression value = countRepetition(unified.getFirst());
-    if (operands.stream().anyMatch(IntegerKeys::isMalformedInteger)
-        && operands.stream()
-            .anyMatch(operand -> operand.type().getFamily() != TypeFamily.INTEGER)) {
-      // MySQL then reads the fraction of the text too.
-      throw SqlError.unsupported(
-          "a malformed integer parameter in BETWEEN with other types; send a number");
-    }
     if (isString(value) && hasMixedTypes(unified.stream().skip(1))) {
       throw SqlError.unsupported("a string BETWEEN bounds of different types");
     }

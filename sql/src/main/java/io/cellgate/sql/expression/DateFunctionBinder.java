@@ -119,8 +119,7 @@ final class DateFunctionBinder {
   }
 
   /** Is a call even if it changes nothing, so that the result is not described as a column. */
-  private Call bindConversion(BoundExpression value, SqlType type) {
-    coercions.checkTemporalSource(value);
+  private static Call bindConversion(BoundExpression value, SqlType type) {
     Coercions.checkConvertible(value.type(), type);
     return Call.of(Operator.CAST, type, value);
   }
@@ -169,7 +168,6 @@ final class DateFunctionBinder {
         sign > 0
             ? number
             : Call.of(Operator.NEGATE, SqlType.ofDecimal(number.type().scale()), number);
-    coercions.checkTemporalSource(date);
     BoundExpression start =
         date.type().getFamily() == TypeFamily.STRING || date.type().kind() == TypeKind.NULL
             ? coercions.toText(date)
@@ -229,7 +227,6 @@ final class DateFunctionBinder {
   }
 
   private Call bindUnixTime(BoundExpression value) {
-    coercions.checkTemporalSource(value);
     if (value.type().getFamily() == TypeFamily.BYTES) {
       throw SqlError.unsupported("UNIX_TIMESTAMP of a binary string");
     }

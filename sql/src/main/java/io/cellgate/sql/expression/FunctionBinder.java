@@ -132,20 +132,13 @@ final class FunctionBinder {
       throw SqlError.unsupported(
           "NULLIF of a string, floating-point or unsigned constant and a BIGINT or TIME column; add a CAST");
     }
-    if (value instanceof ParameterSlot
-        && value.type().kind() == TypeKind.DATETIME
-        && arguments.get(1).type().getFamily() == TypeFamily.DATETIME) {
-      // MySQL returns a date that is sent for this parameter without a time.
-      throw SqlError.unsupported("NULLIF of a parameter and a DATETIME; CAST the parameter");
-    }
     // MySQL makes a date or time a string here.
     boolean isText = value.type().getFamily().isTemporal() || value.type().equals(SqlType.YEAR);
-    Call call =
-        bindCase(
-            List.of(comparisons.bindComparison(Operator.EQUAL, value, arguments.get(1))),
-            List.of(new Constant(null, isText ? SqlType.STRING : SqlType.NULL), value));
-    coercions.recordNullIf(call, value);
-    return call;
+    return bindCase(
+        List.of(comparisons.bindComparison(Operator.EQUAL, value, arguments.get(1))),
+        List.of(
+            new Constant(null, isText ? SqlType.STRING : SqlType.NULL),
+            Coercions.unwrapDateParameter(value)));
   }
 
   /** MySQL's rules for GREATEST of mixed types differ between versions, so they are refused. */

@@ -11,9 +11,11 @@ import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ParameterInference {
   private static final SqlType DECIMAL = SqlType.ofDecimal(SqlType.MAX_SCALE);
+  private static final Set<String> CHOICE_FUNCTIONS =
+      Set.of("IF", "COALESCE", "IFNULL", "NULLIF", "ANY_VALUE");
 
   /**
    * Derived from a NULL literal. It is the only CHAR parameter, and MySQL describes it as bytes.
@@ -37,6 +41,7 @@ public final class ParameterInference {
   private final SqlType[] describedTypes;
   private final ParameterSignature.Mode[] modes;
   private final Map<Integer, List<Integer>> siblings = new HashMap<>();
+  private final Set<Integer> branchIndexes = new HashSet<>();
 
   public ParameterInference(int parameterCount) {
     types = new SqlType[parameterCount];
@@ -55,7 +60,8 @@ public final class ParameterInference {
         IntStream.range(0, types.length).<BoundExpression>mapToObj(this::getSlot).toList(),
         List.of(describedTypes),
         List.of(modes),
-        Map.copyOf(siblings));
+        Map.copyOf(siblings),
+        Set.copyOf(branchIndexes));
   }
 
   static boolean isDerivedFromNull(BoundExpression operand) {
@@ -120,6 +126,7 @@ public final class ParameterInference {
   void inferOperands(Expression node, Function<Expression, SqlType> getType) {
     assignType(node, getDefaultType(node));
     shareType(getTypeOperands(node), getType, node instanceof Expression.Binary);
+    recordBranches(node);
     switch (node) {
       case Expression.Unary(Expression.UnaryOperator operator, Parameter(int index))
           when operator == Expression.UnaryOperator.NEGATE -> {
@@ -159,6 +166,17 @@ public final class ParameterInference {
       }
       case Expression.Call call -> inferArguments(call, getType);
       default -> {}
+    }
+  }
+
+  private void recordBranches(Expression node) {
+    if (node instanceof Expression.Case
+        || (node instanceof Expression.Call call && CHOICE_FUNCTIONS.contains(call.name()))) {
+      for (Expression branch : getTypeOperands(node)) {
+        if (branch instanceof Parameter(int index)) {
+          branchIndexes.add(index);
+        }
+      }
     }
   }
 

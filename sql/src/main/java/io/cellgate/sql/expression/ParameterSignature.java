@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,9 @@ public final class ParameterSignature {
 
   /** By index, the parameters of the same operator, if it has no other source of a type. */
   private final Map<Integer, List<Integer>> siblings;
+
+  /** The parameters that a CASE, COALESCE or the like can return. */
+  private final Set<Integer> branchIndexes;
 
   /** How a parameter gets its type. */
   enum Mode {
@@ -83,11 +87,13 @@ public final class ParameterSignature {
       List<BoundExpression> slots,
       List<SqlType> describedTypes,
       List<Mode> modes,
-      Map<Integer, List<Integer>> siblings) {
+      Map<Integer, List<Integer>> siblings,
+      Set<Integer> branchIndexes) {
     this.slots = slots;
     this.describedTypes = describedTypes;
     this.modes = modes;
     this.siblings = siblings;
+    this.branchIndexes = branchIndexes;
   }
 
   /** Returns the types that PREPARE reports, from which drivers choose how to send each value. */
@@ -205,7 +211,7 @@ public final class ParameterSignature {
             });
       }
     }
-    return new ParameterSignature(newSlots, describedTypes, newModes, siblings);
+    return new ParameterSignature(newSlots, describedTypes, newModes, siblings, branchIndexes);
   }
 
   /**
@@ -318,6 +324,12 @@ public final class ParameterSignature {
     }
     if (mode == Mode.INHERITED || mode == Mode.INHERITED_TEXT || !usesDerivedTypes) {
       return new ParameterSlot(index, getActualType(value));
+    }
+    if (value instanceof LocalDate
+        && derived.kind() == TypeKind.DATETIME
+        && branchIndexes.contains(index)) {
+      // MySQL keeps it a DATE, which has no digits of a time as a number or in NULLIF.
+      return Call.of(Operator.CONVERT, derived, new ParameterSlot(index, SqlType.DATE));
     }
     if (!isText(value)) {
       return slots.get(index);

@@ -14,13 +14,22 @@ final class DepthLimit {
 
   /** Parses a child of the current node. */
   <T> T descend(Supplier<T> parseChild) {
+    return parseSibling(() -> {
+      depth++;
+      addParent();
+      T child = parseChild.get();
+      depth--;
+      return child;
+    });
+  }
+
+  /** Parses a subtree whose operators have none of the earlier subtrees as an operand. */
+  <T> T parseSibling(Supplier<T> parseSubtree) {
     int outerDeepest = deepest;
-    deepest = depth++;
-    addParent();
-    T child = parseChild.get();
-    depth--;
+    deepest = depth;
+    T subtree = parseSubtree.get();
     deepest = Math.max(deepest, outerDeepest);
-    return child;
+    return subtree;
   }
 
   /** Records that the subtree parsed so far became the operand of a left-associative operator. */

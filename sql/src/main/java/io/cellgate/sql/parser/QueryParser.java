@@ -182,7 +182,7 @@ final class QueryParser {
   private Select parseQueryTerm() {
     tokens.refuse("TABLE", "the statement TABLE");
     tokens.refuse("VALUES", "the statement VALUES");
-    return tokens.isAt("(") ? parseSubquery() : parseBlock();
+    return tokens.isAt("(") ? parseSubquery() : depthLimit.parseSibling(this::parseBlock);
   }
 
   private Select parseBlock() {

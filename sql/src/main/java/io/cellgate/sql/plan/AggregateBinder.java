@@ -11,6 +11,7 @@ import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ final class AggregateBinder {
   private final QueryContext context;
   private final FromBinder from;
   private final List<Aggregate> aggregates = new ArrayList<>();
+  private final Map<Aggregate, Integer> slotsByAggregate = new HashMap<>();
   private final List<Integer> aggregateSlots = new ArrayList<>();
   private final Map<Integer, List<BoundExpression>> groupingCalls = new LinkedHashMap<>();
 
@@ -69,15 +71,15 @@ final class AggregateBinder {
     if (!argumentSlots.isEmpty() && !argumentSlots.intersects(from.getGroup().getSlots())) {
       throw SqlError.unsupported("an aggregate of an enclosing query");
     }
-    if (!aggregates.contains(aggregate)) {
+    Integer slot = slotsByAggregate.get(aggregate);
+    if (slot == null) {
+      slot = context.slots().allocateSlot();
+      slotsByAggregate.put(aggregate, slot);
       aggregates.add(aggregate);
-      aggregateSlots.add(context.slots().allocateSlot());
+      aggregateSlots.add(slot);
       SelectList.checkItemCount(aggregates.size());
     }
-    return ColumnSlot.ofValues(
-            aggregateSlots.get(aggregates.indexOf(aggregate)),
-            aggregate.getType(),
-            List.of(aggregate.argument()))
+    return ColumnSlot.ofValues(slot, aggregate.getType(), List.of(aggregate.argument()))
         .toComputedValue();
   }
 

@@ -7,7 +7,6 @@ import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.type.TypeKind;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Follows MySQL where the result of an aggregate depends on how its plan computes it. */
 final class AggregateRules {
@@ -97,23 +96,18 @@ final class AggregateRules {
    * only row MySQL reads in advance, by a unique key, does not count.
    */
   private static boolean needsJoinedRows(List<BoundExpression> groupKeys, JoinGroup group) {
-    BitSet constantSlots = new BitSet();
-    int keyTableCount = 0;
-    for (JoinGroup.JoinedTable joined : group.getJoinedTables()) {
-      var keys =
-          new FixedKeys(
-              joined.table(),
-              joined.conditions(),
-              value -> Expressions.findColumnSlots(Stream.of(value)).allMatch(constantSlots::get));
-      if (keys.hasUniqueKey()) {
-        constantSlots.or(joined.table().getSlots());
-      } else if (Expressions.findColumnSlots(groupKeys.stream())
-              .anyMatch(joined.table()::containsSlot)
-          && (joined.isOuter() || ++keyTableCount > 1)) {
-        return true;
-      }
-    }
-    return false;
+    BitSet keySlots =
+        SlotSets.subtract(
+            SlotSets.of(
+                Expressions.findColumnSlots(groupKeys.stream())
+                    .mapToInt(Integer::intValue)
+                    .toArray()),
+            SingleRowJoin.findConstantSlots(group));
+    List<JoinGroup.JoinedTable> keyTables =
+        group.getJoinedTables().stream()
+            .filter(joined -> joined.table().getSlots().intersects(keySlots))
+            .toList();
+    return keyTables.size() > 1 || keyTables.stream().anyMatch(JoinGroup.JoinedTable::isOuter);
   }
 
   /**

@@ -61,6 +61,8 @@ final class FromBinder {
     if (where != null) {
       addCondition(where, context.createResolver(scope, "where clause"), group);
     }
+    // The filters include those of merged tables, and the count those of outer joins.
+    slots.countJoin(group.getTables().size(), Math.max(group.filters.size(), conjunctCount));
     group.simplifyOuterJoins();
   }
 
@@ -303,7 +305,7 @@ final class FromBinder {
     if (namedTables.stream().anyMatch(other -> other.hasName(qualifiedName))) {
       throw SqlError.DUPLICATE_ALIAS.toException("Not unique table/alias: '" + alias + "'");
     }
-    context.binder().getExpansion().countColumns(table.definition().columns().size());
+    context.binder().getExpansion().countTable(table.definition().columns().size());
     namedTables.add(slots.addTable(alias, table, indexes, derivedColumns));
     return namedTables.getLast();
   }

@@ -13,7 +13,6 @@ import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
-import io.cellgate.sql.expression.UnionTypes;
 import io.cellgate.sql.program.ColumnAssignment;
 import io.cellgate.sql.program.EntryProgram;
 import io.cellgate.sql.program.GuardedTable;
@@ -44,6 +43,9 @@ final class InsertPlanner {
 
   /** Null until an assignment needs a value of another table. */
   private @Nullable SourceValues sourceValues;
+
+  /** Whether the query of INSERT ... SELECT names the target table, at any depth. */
+  private boolean readsTarget;
 
   InsertPlanner(Statement.Insert insert, StatementBinder binder) {
     this.insert = insert;
@@ -112,7 +114,9 @@ final class InsertPlanner {
   private List<ColumnAssignment> bindSelectedRow(List<Integer> columns, Select query) {
     QueryContext context = QueryContext.ofStatement(binder, null);
     QueryBlock block = QueryBinder.bindStatement(query, context);
-    boolean isBuffered = isBuffered(block, context.slots());
+    // The first reference is the target itself.
+    readsTarget = binder.countReferences(table.definition().id()) > 1;
+    InsertRounding rounding = new InsertRounding(block, readsTarget);
     List<BoundExpression> outputs = block.outputs();
     if (outputs.size() != columns.size()) {
       throw SqlError.VALUE_COUNT_MISMATCH.toException(
@@ -125,26 +129,9 @@ final class InsertPlanner {
                 placeholders.add(
                     outputs.get(index).isConstant()
                         ? outputs.get(index)
-                        : bindSelectedValue(index, outputs.get(index), isBuffered)))
+                        : rounding.roundValue(new ColumnSlot(index, outputs.get(index).type()))))
             .toList();
     return bindRow(columns, values, placeholders);
-  }
-
-  private static BoundExpression bindSelectedValue(
-      int index, BoundExpression output, boolean isBuffered) {
-    ColumnSlot value = new ColumnSlot(index, output.type());
-    return isBuffered ? UnionTypes.roundQuotient(value) : value;
-  }
-
-  /** Returns whether the outputs of {@code block} pass through one of MySQL's temporary tables. */
-  private boolean isBuffered(QueryBlock block, SlotTable slots) {
-    long targetId = table.definition().id();
-    boolean readsTarget =
-        block.group.getTables().stream().anyMatch(source -> source.getDefinition().id() == targetId)
-            || slots.getSubqueryTables().stream().anyMatch(source -> source.tableId() == targetId);
-    return (!block.windows.isEmpty()
-            || (!block.isGrouped() && (!block.isStreamed() || readsTarget)))
-        && !SingleRowJoin.hasOnlyConstantTables(block.group);
   }
 
   /**
@@ -179,7 +166,7 @@ final class InsertPlanner {
   private @Nullable WriteSource planSource() {
     Select query = insert.query() == null ? null : orderByPrimaryKey(insert.query());
     if (sourceValues == null || sourceValues.getItems().isEmpty()) {
-      return query == null ? null : WriteSource.plan(query, binder, false);
+      return query == null ? null : planQuery(query);
     }
     Select select =
         query == null
@@ -201,7 +188,14 @@ final class InsertPlanner {
       throw SqlError.unsupported(
           "SELECT DISTINCT whose ON DUPLICATE KEY UPDATE reads other tables; use a derived table");
     }
-    return WriteSource.plan(select, binder, query == null);
+    return planQuery(select);
+  }
+
+  private WriteSource planQuery(Select select) {
+    if (readsTarget) {
+      binder.markBuffered(select);
+    }
+    return WriteSource.plan(select, binder, insert.query() == null);
   }
 
   /** As in MySQL, an update cannot read the columns of a query with groups or a set operation. */

@@ -47,6 +47,7 @@ final class JoinedModifyPlanner {
 
   static Plan planDelete(Statement.Delete delete, StatementBinder binder) {
     JoinedModifyPlanner planner = new JoinedModifyPlanner(delete.tables(), delete.where(), binder);
+    planner.values.allowTargetsInJoinedViews();
     delete
         .targets()
         .forEach(name -> planner.addTarget(getTarget(planner.values.getScope(), name), "DELETE"));

@@ -14,12 +14,13 @@ import java.util.function.Supplier;
 
 /**
  * Estimates and limits the memory of a plan that the length of its statement does not account for:
- * views, repeated common tables, and the columns of each table.
+ * views, repeated common tables, and each table with its columns.
  */
 final class PlanExpansion {
   private static final long MAX_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
   private static final int BYTES_PER_CHARACTER = 64;
   private static final int BYTES_PER_NODE = 128;
+  private static final int BYTES_PER_TABLE = 1024;
   private static final int BYTES_PER_COLUMN = 128;
 
   private final Set<Select> boundDefinitions = Collections.newSetFromMap(new IdentityHashMap<>(0));
@@ -39,8 +40,8 @@ final class PlanExpansion {
     return boundDefinitions.add(definition) ? binding.get() : bindCopy(binding);
   }
 
-  void countColumns(int columnCount) {
-    addBytes(BYTES_PER_COLUMN * columnCount);
+  void countTable(int columnCount) {
+    addBytes(BYTES_PER_TABLE + BYTES_PER_COLUMN * columnCount);
   }
 
   void countNode(Expression node) {

@@ -71,6 +71,12 @@ final class QueryBlock implements BoundQuery {
               "ORDER BY contains an aggregate function and applies to the result of a non-aggregated query");
     }
     aggregateSlots = aggregateBinder.getSlots();
+    if (groupKeys.isEmpty()
+        && context.binder().isBuffered(select)
+        && !SingleRowJoin.hasOnlyConstantTables(group)) {
+      // The temporary table computes the only group, as it does unordered ones.
+      aggregates.replaceAll(Aggregate::withRoundedArgument);
+    }
     RollupBinder rollupBinder = new RollupBinder(hasRollup ? groupKeys : List.of(), slots);
     rollup =
         rollupBinder.createRollup(

@@ -20,9 +20,12 @@ final class SingleRowJoin {
   /** The tables without a constant unique key. */
   private final List<JoinGroup.JoinedTable> remaining;
 
+  private final List<JoinGroup.JoinedTable> outerTables;
+
   private SingleRowJoin(JoinGroup group) {
     List<BoundExpression> equalities = selectEqualities(group.filters);
     remaining = new ArrayList<>(group.getJoinedTables());
+    outerTables = remaining.stream().filter(JoinGroup.JoinedTable::isOuter).toList();
     boolean hasChanged = true;
     while (hasChanged) {
       hasChanged = addFixedSlots(equalities) || remaining.removeIf(this::addIfConstant);
@@ -31,6 +34,11 @@ final class SingleRowJoin {
 
   static boolean hasOnlyConstantTables(JoinGroup group) {
     return new SingleRowJoin(group).remaining.isEmpty();
+  }
+
+  /** Returns the columns of the tables that MySQL reads in advance. */
+  static BitSet findConstantSlots(JoinGroup group) {
+    return new SingleRowJoin(group).constantSlots;
   }
 
   /** Returns whether the equalities of {@code group} give each of {@code values} one value. */
@@ -59,11 +67,12 @@ final class SingleRowJoin {
 
   private boolean addIfConstant(JoinGroup.JoinedTable joined) {
     BitSet extendedSlots = SlotSets.unite(constantSlots, joined.table().getSlots());
-    // The right side of a LEFT JOIN depends on every table in its ON.
+    // The right side of a LEFT JOIN depends on every table in its ON, and on earlier right sides.
     boolean isConstant =
         (!joined.isOuter()
-                || Expressions.findColumnSlots(joined.conditions().stream())
-                    .allMatch(extendedSlots::get))
+                || (Expressions.findColumnSlots(joined.conditions().stream())
+                        .allMatch(extendedSlots::get)
+                    && followsOnlyConstantOuterTables(joined.table())))
             && new FixedKeys(
                     joined.table(), selectEqualities(joined.conditions()), this::isConstant)
                 .hasUniqueKey();
@@ -71,6 +80,12 @@ final class SingleRowJoin {
       constantSlots.or(extendedSlots);
     }
     return isConstant;
+  }
+
+  private boolean followsOnlyConstantOuterTables(BoundTable table) {
+    return outerTables.stream()
+        .mapToInt(outer -> outer.table().firstSlot())
+        .allMatch(slot -> slot >= table.firstSlot() || constantSlots.get(slot));
   }
 
   /** Omits IS NULL, which several rows of a unique key can satisfy. */

@@ -28,6 +28,13 @@ import org.jspecify.annotations.Nullable;
 /** The slots of one SELECT and of all its nested queries: their columns and computed values. */
 final class SlotTable {
   private static final int MAX_TABLE_COUNT = 1024;
+  private static final int MAX_CONSTANT_ROW_COUNT = 10_000;
+
+  /** Admits the largest single join, which has 61 tables and 1,024 conjuncts. */
+  private static final int MAX_JOIN_SIZE = 80_000;
+
+  /** The search for a join order costs as much for a table as this many conjuncts. */
+  private static final long CONJUNCTS_PER_TABLE = 4;
 
   private final Map<Integer, BoundColumn> columns = new HashMap<>();
   private final Map<Integer, BoundSubquery> subqueries = new LinkedHashMap<>();
@@ -41,6 +48,8 @@ final class SlotTable {
   private final Set<BoundExpression> mergedColumns = new HashSet<>();
   private int slotCount;
   private int tableCount;
+  private int constantRowCount;
+  private long joinSize;
 
   private record OpenQuery(int firstSlot, BitSet outerSlots) {}
 
@@ -62,19 +71,33 @@ final class SlotTable {
       GuardedTable table,
       List<IndexDefinition> indexes,
       List<BoundExpression> derivedColumns) {
-    if (++tableCount > MAX_TABLE_COUNT) {
+    // Only the table of a SELECT without FROM has no columns.
+    if (table.definition().columns().isEmpty()) {
+      if (++constantRowCount > MAX_CONSTANT_ROW_COUNT) {
+        throw SqlError.unsupported(
+            "more than %d SELECTs without FROM in a statement; split it, or use INSERT with VALUES"
+                .formatted(MAX_CONSTANT_ROW_COUNT));
+      }
+    } else if (++tableCount > MAX_TABLE_COUNT) {
       throw SqlError.unsupported(
-          "more than "
-              + MAX_TABLE_COUNT
-              + " tables or SELECTs without one in a statement; split it, or use INSERT with VALUES");
+          "more than " + MAX_TABLE_COUNT + " tables in a statement; split it");
     }
     BoundTable bound = new BoundTable(alias, table, slotCount, false, indexes, derivedColumns);
     bound.getColumns().forEach(column -> columns.put(allocateSlot(), column));
     return bound;
   }
 
+  /** Limits the time of planning, in which each step of a join examines each conjunct. */
+  void countJoin(int joinedTableCount, int conjunctCount) {
+    joinSize += (joinedTableCount - 1L) * (conjunctCount + CONJUNCTS_PER_TABLE * joinedTableCount);
+    if (joinSize > MAX_JOIN_SIZE) {
+      throw SqlError.unsupported(
+          "joins with a total size above %d in one statement; split it".formatted(MAX_JOIN_SIZE));
+    }
+  }
+
   GuardedTable storeInlineTable(TableSource.Inline inline) {
-    return InlineTables.storeTable(inline, tableCount, inlineRows);
+    return InlineTables.storeTable(inline, tableCount + constantRowCount, inlineRows);
   }
 
   NavigableMap<byte[], byte[]> getInlineRows() {

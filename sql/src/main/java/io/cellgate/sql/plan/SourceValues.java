@@ -51,6 +51,11 @@ final class SourceValues {
     addTarget(table, table.name(), "INSERT");
   }
 
+  /** MySQL lets a subquery of a joined view read a DELETE's target, if it becomes a semijoin. */
+  void allowTargetsInJoinedViews() {
+    context.slots().getSubqueryTables().removeIf(table -> table.viewName() != null);
+  }
+
   /** Adds {@code node} to the selected values, the first of which is in {@code firstSlot}. */
   ColumnSlot addValue(Expression node, int firstSlot) {
     BoundExpression value = bindInSource(node, "field list", (_, _) -> {});

@@ -5,6 +5,7 @@ import io.cellgate.sql.ast.Expression.Parameter;
 import io.cellgate.sql.ast.Expression.SystemVariable;
 import io.cellgate.sql.ast.Expression.UserVariable;
 import io.cellgate.sql.ast.LockFunction;
+import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.catalog.TableGuard;
@@ -41,6 +42,7 @@ final class StatementBinder {
   private boolean readsViews;
   private Collation literalCollation;
   private @Nullable List<String> resolvedNames;
+  private @Nullable Select bufferedQuery;
 
   /** {@code inference} is null unless the binding only derives the types of parameters. */
   StatementBinder(PlanContext context, @Nullable ParameterInference inference) {
@@ -124,6 +126,20 @@ final class StatementBinder {
       readsViews = true;
     }
     return view;
+  }
+
+  /** Notes that MySQL puts the result of {@code query} in a temporary table before it writes. */
+  void markBuffered(Select query) {
+    bufferedQuery = query;
+  }
+
+  boolean isBuffered(Select query) {
+    return query.equals(bufferedQuery);
+  }
+
+  /** Returns how often the statement has named the table {@code tableId} so far. */
+  long countReferences(long tableId) {
+    return tables.stream().filter(table -> table.definition().id() == tableId).count();
   }
 
   /** Only the plan tree checks the version of a view. */
