@@ -25,7 +25,7 @@ The patch added plan trees, spilling, global indexes and views on 8202c94. This 
 | F143, F157 | The bound for global backfills | `IndexBuildTest` |
 | N34 | A tree never released surplus locks. Now the first locking scan does, unless another has started. A scan through a global index no longer does, since the range included its entries | `QueryFootprintTest` |
 | W12 | An export by index repeated a row with an orphaned entry | `OrphanedEntryTest` |
-| Pages of tombstones, shared catalog objects, the budget of folding | `StatisticsScan`, views and `FoldingProgram` lacked them. The last also kept two fields that threads could mix | None; by reading |
+| Pages of tombstones, shared catalog objects, the budget of folding | `StatisticsScan`, views and `FoldingProgram` lacked them. The last also kept two fields that threads could mix | `PageCostTest`, `CatalogRefreshTest`, `FoldingProgramTest` |
 
 ## Statements that ended a router
 
@@ -56,3 +56,15 @@ The reproduction with 40,000 rows took 0.7 s on a busy machine, where it had exc
 
 A script compared 35 forms of joined write, `INSERT ... SELECT` and change of global indexes with MySQL 8.4.2, on tables of 4 to 9,400 rows around the sizes of batches and pages, with errors in late rows,
 in and outside transactions. All 1,262 statements agreed, 139 of them with an error. Another 82 change one table under two names, and got 1235.
+
+## Review by a second model
+
+| Check, on real processes | Result |
+|---|---|
+| Random upserts of 3 to 1,500 rows beside MySQL 8.4.2, and an insert beside a waiting upsert | Three faults, recorded in [M401](bugs/M401-upsert-with-explicit-and-generated-ids.md). The earlier script had at most 6 rows, too few to reach 16 repetitions |
+| 1,391 upserts after those fixes | Two differed. An upsert from a query reported an explicit id where MySQL reports 0, which is fixed. One left a gap like that of a repeated statement; three replays did not. Both primaries moved during that run, which is a likely but unconfirmed cause |
+| 30 views after each of 25 DDL and `SET` statements, and after a dump and restore | MySQL's rows, except the documented 1356 for `SELECT * ... UNION` over a view that gained a column. Four of the statements are unsupported |
+| Two builds whose b02c3719 router was killed, then an upgrade | Both indexes were dropped; rows and earlier indexes were intact. b02c3719 never resumes, reads or enforces such an index either |
+| Upserts, deletes and global index builds on three routers, with a router and a node killed | No repeated id or unique value in 5,253 reads; 23 builds matched their table |
+
+`CandidateIndex` filled a `HashMap` inside a program that threads may share. A node has a program cache for each thread, so only the new test met it.

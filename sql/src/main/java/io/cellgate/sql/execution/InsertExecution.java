@@ -149,7 +149,7 @@ final class InsertExecution extends WriteExecution {
 
   private StatementResult createResult() {
     boolean isIdVisible = RowIdColumn.getFirstVisibleColumn(table) == 0;
-    return outcome.toResult(isIdVisible ? ids : null, !program.isStrict(), insert.hasQuery());
+    return outcome.toResult(isIdVisible ? ids : null, program, insert.hasQuery());
   }
 
   /** Returns the number of shards. */

@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.InsertResult;
 import io.cellgate.sql.program.InsertResult.Action;
 import io.cellgate.sql.program.InsertResult.Conflict;
@@ -86,7 +87,7 @@ final class InsertOutcome {
   }
 
   /** {@code ids} is null unless the table has a visible AUTO_INCREMENT column. */
-  StatementResult toResult(@Nullable InsertIds ids, boolean ignoresErrors, boolean hasQuery) {
+  StatementResult toResult(@Nullable InsertIds ids, InsertProgram program, boolean hasQuery) {
     long writtenCount = rowCount;
     long deletedCount = 0;
     long updatedCount = 0;
@@ -100,7 +101,9 @@ final class InsertOutcome {
     }
     long generatedId = ids == null ? 0 : ids.findFirstGeneratedId(this);
     long insertId = generatedId;
-    if (ids != null && generatedId == 0 && writtenCount > 0 && failure == null) {
+    // For an upsert from a query, MySQL resets each row before it reads the value.
+    boolean reportsLastId = generatedId == 0 && !(hasQuery && program.update() != null);
+    if (ids != null && reportsLastId && writtenCount > 0 && failure == null) {
       Conflict lastConflict = conflictsByIndex.get(rowCount - 1);
       insertId =
           lastConflict == null || lastConflict.action() == Action.IGNORED
@@ -108,7 +111,7 @@ final class InsertOutcome {
               : lastConflict.id();
     }
     StatementResult.InsertCounts counts =
-        ignoresErrors
+        !program.isStrict()
             ? new StatementResult.InsertCounts(
                 rowCount, rowCount - writtenCount, rowCount - writtenCount)
             : new StatementResult.InsertCounts(

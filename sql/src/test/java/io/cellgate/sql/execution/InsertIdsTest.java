@@ -154,6 +154,17 @@ class InsertIdsTest {
             DatabaseException.class, error -> assertThat(StatementIds.isRefusal(error)).isTrue());
   }
 
+  /** The expected ids are those of MySQL 8.4.2. */
+  @ParameterizedTest
+  @CsvSource({"'', 10", "ON DUPLICATE KEY UPDATE id = 20, 0"})
+  void insertFromQueryReportsExplicitIdUnlessItIsAnUpsert(String clause, long expectedId) {
+    TestStatement insert = database.create("INSERT INTO t SELECT 10, 10 " + clause, null);
+
+    database.finish(insert);
+
+    assertThat(insert.result.lastInsertId()).isEqualTo(expectedId);
+  }
+
   /** The explicit id is a duplicate only in the first run. The ids are those of MySQL 8.4.2. */
   @Test
   void oneIdConflictDoesNotCauseARepetitionForEachLaterRow() {
