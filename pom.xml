@@ -115,8 +115,10 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- One JVM for every 8 cores, and at least one. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
-            <jqwik.database>target/jqwik-database</jqwik.database>
+            <jqwik.database>target/jqwik-database-${surefire.forkNumber}</jqwik.database>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
           </systemPropertyVariables>
         </configuration>
