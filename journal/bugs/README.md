@@ -1,7 +1,7 @@
 # Bugs
 
 Model testers found these in 8202c94 and in its fixes. N is a bug with a reproduction on 8202c94. L, W, S, C, B and T come from older notes: lost data, wrong answers, security, crashes,
-broken promises and suspect tests. F is a later find of a tester, and X one that was made while fixing another.
+broken promises and suspect tests. F is a later find of a tester, X one that was made while fixing another, and M one from [the merge](../merge.md) or later.
 
 Of 337 files, 264 are fixed, 32 are open, 4 were not reproduced, and 37 break no promise.
 
@@ -17,7 +17,7 @@ Of 337 files, 264 are fixed, 32 are open, 4 were not reproduced, and 37 break no
 | [N8](N8-two-replacements-of-one-node.md) | Two replacements of one node split its shard's quorum | fixed | `NodeIdentityIT` |
 | [N9](N9-outdated-file-revives-replaced-node.md) | A restart with an outdated file revives a replaced node | fixed | `PeerRegistryTest` |
 | [N10](N10-dump-exits-with-0-after-refusal.md) | After one refusal, a dump exits with 0 and is empty or inconsistent | fixed | `DumpSnapshotTest` |
-| [N11](N11-gtid-option-dumps-nothing.md) | `mysqldump --set-gtid-purged=ON` exits with 0 and has no table | open | `DumpExitCodeIT` |
+| [N11](N11-gtid-option-dumps-nothing.md) | `mysqldump --set-gtid-purged=ON` exits with 0 and has no table | breaks no promise | `ClientDefectIT` |
 | [N12](N12-cache-misses-resolved-commit.md) | The cache returns half of a transfer | fixed | `CacheScenarioTest`, `ChangeIndexTest` |
 | [N13](N13-parameters-described-as-strings.md) | PREPARE describes every parameter as a string | fixed | `ValuesIT`, `DifferentialIT` |
 | [N14](N14-batch-continues-after-rollback.md) | A JDBC batch continues after a rollback | fixed | `DriverRollbackTest` |
@@ -92,8 +92,8 @@ Of 337 files, 264 are fixed, 32 are open, 4 were not reproduced, and 37 break no
 | [W3](W3-read-misses-router-write-in-failover.md) | A read misses its router's write in a failover | fixed | `RouterWritesScenarioTest` |
 | [W6](W6-surplus-locks.md) | A LIMIT over several shards locks rows that it does not return | breaks no promise | `QueryFootprintTest` |
 | [W7](W7-documented-run-fails.md) | The documented run of 100,000 statements differs from MySQL | fixed | `DifferentialIT`, `ValuesIT` |
-| [W8](W8-more-differences.md) | Each new range of seeds finds more differences from MySQL | open | `OpenDifferenceIT` |
-| [W9](W9-mysql-contradicts-itself.md) | Results that differ from MySQL 8.4.2 are taken for its defects | open | `OpenDifferenceIT` |
+| [W8](W8-more-differences.md) | Each new range of seeds finds more differences from MySQL | fixed | `DocumentedDifferenceIT` |
+| [W9](W9-mysql-contradicts-itself.md) | Results that differ from MySQL 8.4.2 are taken for its defects | fixed | `MySqlDefectIT` |
 | [W10](W10-listed-differences.md) | The manual lists differences from MySQL | fixed | `RowNumberTest`, `ValuesIT`, `MySqlDefectIT` |
 | [W11](W11-next-id-after-failed-update.md) | The next id after a failed UPDATE is not MySQL's | fixed | `IdCounterTest` |
 | [W12](W12-data-of-the-first-release.md) | Data from 711bf83 stays wrong until an operator acts | fixed | `OrphanedEntryTest`, `IdCounterTest` |
@@ -110,7 +110,7 @@ Of 337 files, 264 are fixed, 32 are open, 4 were not reproduced, and 37 break no
 | [C16](C16-outcomes-accumulate.md) | With over 65,536 transactions in doubt, commit outcomes accumulate | fixed | `ResolveReportsTest` |
 | [C17](C17-statements-poll-shards-without-primary.md) | Statements poll each shard without a primary | breaks no promise |  |
 | [C18](C18-primaries-lost-under-cpu-starvation.md) | Primaries are lost with no fault under CPU starvation | breaks no promise |  |
-| [C19](C19-large-commit-holds-the-loop.md) | A large commit holds the event loop of all shards of a node | open | `ShardStateTest` |
+| [C19](C19-large-commit-holds-the-loop.md) | A large commit holds the event loop of all shards of a node | fixed | `ShardStateTest` |
 | [C20](C20-translated-errno.md) | With translated system messages, EIO is not recognized | fixed | `MediaErrorIT` |
 | [C21](C21-abandoned-index-build.md) | A unique index whose rebuild fails refuses new keys until an operator acts | fixed | `CatalogRepairTest` |
 | [C22](C22-lost-client-with-unread-result.md) | A lost client with an unread result holds its locks for 5 minutes | fixed | `PeerLivenessTest`, `StalledClientTest` |
@@ -190,7 +190,7 @@ Of 337 files, 264 are fixed, 32 are open, 4 were not reproduced, and 37 break no
 | [F56](F56-kill-reaches-another-router.md) | Behind a load balancer, a query timeout gives an error for a write that commits | fixed | `RemoteKillIT`, `ConnectionIdsTest` |
 | [F57](F57-open-duplicate-blocks-all-ddl.md) | One open transaction blocks all DDL, whose 1205 hides an implicit commit | fixed | `ImplicitCommitErrorTest`, `OpenDuplicateIT` |
 | [F58](F58-long-having-does-not-yield.md) | A long HAVING still holds a router's event loop | fixed | `EvaluationCostTest` |
-| [F59](F59-local-transaction-state-skips-commit.md) | With useLocalTransactionState=true, Connector/J skips COMMIT and ROLLBACK | open | `StoredResultTest` |
+| [F59](F59-local-transaction-state-skips-commit.md) | With useLocalTransactionState=true, Connector/J skips COMMIT and ROLLBACK | breaks no promise | `ClientDefectIT` |
 | [F60](F60-dump-without-autocommit-does-not-restore.md) | A dump with `--no-autocommit` does not restore a large table | open | `LargeRestoreIT` |
 | [F61](F61-certificates-reports-unusable-files.md) | `certificates` exits with 0 and leaves certificates that the authority does not verify | fixed | `CertificateIssuerTest` |
 | [F62](F62-drain-reports-unreached-process.md) | `drain` exits with 0 although a selected process did not answer | fixed | `DrainIT` |
@@ -219,7 +219,7 @@ Of 337 files, 264 are fixed, 32 are open, 4 were not reproduced, and 37 break no
 | [F91](F91-dead-connections-abort-restarted-router.md) | The dead connections of a router roll back transactions of its next process | fixed | `RequestBuffersTest` |
 | [F92](F92-abandoned-history-wins-election.md) | One node from an abandoned history erases or stops four verified replicas | fixed | `AbandonedHistoryTest` |
 | [F93](F93-restore-repeats-generated-ids.md) | After all nodes are restored, running routers generate duplicate ids | fixed | `RestoredCounterIT` |
-| [F94](F94-router-pause-rolls-back-readers.md) | A router's pause of 1.3 s gives 1213 to transactions that have only read | open | `RouterPauseScenarioTest` |
+| [F94](F94-router-pause-rolls-back-readers.md) | A router's pause of 1.3 s gives 1213 to transactions that have only read | fixed | `RouterPauseScenarioTest` |
 | [F95](F95-export-worker-resumes-without-option.md) | A worker above 0 resumes an earlier export without `--resume` | fixed | `ExportWorkerRestartIT` |
 | [F96](F96-down-misses-process-with-moved-directory.md) | `cluster down` exits with 0 and leaves a node running whose directory was moved | fixed | `MovedDirectoryIT` |
 | [F97](F97-root-start-after-crash-blocks-service-account.md) | A start as root after a crash blocks the service account | fixed | `DataDirectoryTest` |
@@ -271,7 +271,7 @@ Of 337 files, 264 are fixed, 32 are open, 4 were not reproduced, and 37 break no
 | [F150](F150-upsert-generates-an-id-that-it-assigned.md) | An upsert generates an id that its earlier row has assigned | fixed | `InsertIdsTest` |
 | [F151](F151-failed-insert-exhausts-its-routers-ids.md) | A failed INSERT in a transaction exhausts its router's ids | open | `InsertIdsTest` |
 | [F152](F152-rollback-reported-after-commit.md) | After a snapshot that failed with 9007, the next statement reports a rollback | fixed | `QueuedStatementsTest` |
-| [F153](F153-concurrent-nested-transaction.md) | A nested transaction that is not awaited commits after the ROLLBACK | open | `QueuedStatementsTest` |
+| [F153](F153-concurrent-nested-transaction.md) | A nested transaction that is not awaited commits after the ROLLBACK | fixed | `QueuedStatementsTest` |
 | [F154](F154-forced-recovery-refuses-converted-logs.md) | after an upgrade, force-recovery refuses intact logs of one history | fixed | `ConsensusTest` |
 | [F155](F155-medium-frame-waits-for-slow-site.md) | Small reads from a third site wait for a slow site | fixed | `RequestBuffersTest` |
 | [F156](F156-upsert-loses-a-row-after-an-updated-id.md) | An upsert loses a row after an update has stored an explicit id | fixed | `InsertIdsTest` |
@@ -332,18 +332,22 @@ Of 337 files, 264 are fixed, 32 are open, 4 were not reproduced, and 37 break no
 | [X-session](X-session-savepoint-error-ends-lost-transaction.md) | After a failed SAVEPOINT, the rest of a lost transaction commits | fixed | `SavepointAfterRollbackTest` |
 | [X-session](X-session-savepoint-names-keep-accents.md) | ROLLBACK TO chooses another savepoint than MySQL | fixed | `SavepointNameTest` |
 | [X-session](X-session-show-warnings-looks-like-rollback.md) | SHOW WARNINGS reports a rollback after a committed write | fixed | `ConnectionMemoryTest` |
-| [X-sql](X-sql-date-choice-with-parameter-or-alias.md) | CAST of a choice of dates adds the digits of a time to a parameter or an alias | open | `OpenDifferenceIT` |
+| [X-sql](X-sql-date-choice-with-parameter-or-alias.md) | CAST of a choice of dates adds the digits of a time to a parameter or an alias | fixed | `DocumentedDifferenceIT` |
 | [X-sql](X-sql-fractional-datetime-lookup.md) | An indexed DATETIME equals a value with fractional seconds only in MySQL | breaks no promise | `MySqlDefectIT` |
 | [X-sql](X-sql-nullif-as-number-in-another-collation.md) | NULLIF of a date is its year as a number, in another collation of the connection | fixed | `ValuesIT` |
-| [X-sql](X-sql-quotients-depend-on-plan.md) | Grouped quotients are rounded in other plans than in MySQL | open | `OpenDifferenceIT` |
+| [X-sql](X-sql-quotients-depend-on-plan.md) | Grouped quotients are rounded in other plans than in MySQL | fixed | `MySqlDefectIT`, `ScriptComparisonIT` |
 | [X-sql](X-sql-test-fails-without-mysql.md) | `bin/mvn verify` fails without MySQL | fixed | `OpenDifferenceIT` |
-| [X-sql](X-sql-unix-timestamp-of-nullif.md) | UNIX_TIMESTAMP of NULLIF of date arithmetic keeps fractional seconds | open | `OpenDifferenceIT` |
+| [X-sql](X-sql-unix-timestamp-of-nullif.md) | UNIX_TIMESTAMP of NULLIF of date arithmetic keeps fractional seconds | fixed | `DocumentedDifferenceIT` |
 | [X-sql](X-sql-values-of-leads.md) | LOCATE, a TIME beside a variable, and skipped ids differ from MySQL | fixed | `ValuesIT` |
 | [X-sql](X-sql-values-of-seeds.md) | Eight forms from the differential test give other values or types than MySQL | fixed | `ValuesIT` |
 | [X-status](X-status-index-out-of-range.md) | A message with a shard or replica index that is out of range halts the process | fixed | `MalformedMessageIT` |
 | [X-status](X-status-stopped-replica-is-starting.md) | A replica that stays stopped is reported as starting | fixed | `HistoryConflictIT` |
 | [X-verify](X-verify-default-rate-overloads-256-shards.md) | `verify` at its default rate fails on 256 shards | breaks no promise |  |
 | [X-verify](X-verify-outage-of-unwritten-shard.md) | On 256 shards, `verify` reports an outage of a shard that it did not write to | fixed | `VerifyCoverageIT` |
+| [M401](M401-upsert-with-explicit-and-generated-ids.md) | An upsert with explicit and generated ids stores other rows than MySQL | fixed | `InsertIdsTest` |
+| [M501](M501-lock-expiry-denies-commit.md) | A write that committed gets error 1317 when its named lock expires | fixed | `NamedLockTest` |
+| [M601](M601-reader-continues-in-another-history.md) | A reader continues on a primary whose history lacks what it read | fixed | `RestoredShardScenarioTest`, `ForcedRecoveryScenarioTest` |
+| [M602](M602-statement-spans-restore.md) | One statement on primaries reads two states across a restore of all nodes | fixed | `RestoredShardScenarioTest` |
 
 ## Entries in another's file
 
@@ -356,12 +360,6 @@ C2, C3, C6 and C12 were seen on 711bf83, and no longer showed when a model teste
 ## Leads
 
 Seen once, or by reading. None has been reproduced as a bug of its own. The leads that were tried have X files.
-
-**Could lose data or answer wrongly**
-- By reading, one statement that spans a restore of all nodes is not covered by F160, and F161's exception still applies to a shard that was restored to a time before its first forced recovery.
-- 36 of 2,400 random upserts that mix explicit and generated ids differ from MySQL. In the seven that were read, an explicit id lay among those to be generated, and the router generated higher ones.
-- `LEFT JOIN ... AND line = ?` with `'2.5'` matched a row only in MySQL. `UNIX_TIMESTAMP(@s + INTERVAL 1 DAY)` lacks MySQL's `.000000`, and `COALESCE(dt, NULL + INTERVAL 1 DAY)` adds it.
-- In MySQL, `SHOW TABLES` appears to take the transaction's snapshot and to consume `SET TRANSACTION READ ONLY`; 6 of 600 random sessions differed after it.
 
 **Could crash, hang or refuse**
 - [node-allocations.md](../node-allocations.md) and [router-allocations.md](../router-allocations.md) list what is charged to no budget.
