@@ -24,6 +24,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Starts, stops and signals a cluster's processes on this machine. Calls block. */
@@ -53,11 +54,8 @@ public final class ProcessLauncher {
     return pids;
   }
 
-  /** With a shared data directory, the pid in the lock file can be one of another machine. */
   public boolean isRunningHere(String id) {
-    return findHandles(List.of(id)).stream()
-        .flatMap(handle -> handle.info().commandLine().stream())
-        .anyMatch(commandLine -> commandLine.contains(id));
+    return !findHandles(List.of(id)).isEmpty();
   }
 
   /**
@@ -255,17 +253,41 @@ public final class ProcessLauncher {
 
   private void waitUntilStopped(Collection<String> ids, Duration timeout) {
     Polling.waitUntilResolved(
-        "processes did not stop", timeout, () -> List.copyOf(findPids(ids).keySet()));
+        "processes did not stop",
+        timeout,
+        () ->
+            findPids(ids).keySet().stream()
+                .map(id ->
+                    isRunningHere(id)
+                        ? id
+                        : id + ": its lock is held from another machine or container")
+                .toList());
   }
 
+  /**
+   * With a shared data directory, the pid in a lock file can be one of another machine or
+   * container, and belong to an unrelated process here.
+   */
   private List<ProcessHandle> findHandles(Collection<String> ids) {
-    return findPids(ids).values().stream().flatMap(pid -> ProcessHandle.of(pid).stream()).toList();
+    return findPids(ids).entrySet().stream()
+        .flatMap(entry ->
+            ProcessHandle.of(entry.getValue())
+                .filter(handle -> hasIdOption(handle, entry.getKey()))
+                .stream())
+        .toList();
+  }
+
+  private static boolean hasIdOption(ProcessHandle handle, String id) {
+    Pattern option = Pattern.compile(" --id[ =]" + Pattern.quote(id) + "( |$)");
+    return handle.info().commandLine().filter(option.asPredicate()).isPresent();
   }
 
   /** Java has no API for these signals. The shell's builtin exists where /bin/kill may not. */
   private void sendSignal(String signal, Collection<String> ids) {
     String pids =
-        findPids(ids).values().stream().map(String::valueOf).collect(Collectors.joining(" "));
+        findHandles(ids).stream()
+            .map(handle -> Long.toString(handle.pid()))
+            .collect(Collectors.joining(" "));
     if (pids.isEmpty()) {
       return;
     }

@@ -72,6 +72,10 @@ final class Supervisor {
 
     LOGGER.info(
         "{} is listening on {}", process.id(), Hosts.formatAddress(process.host(), process.port()));
+    // SIGTERM would otherwise leave no trace in a node's log.
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> LOGGER.info("{} is shutting down", process.id()), "shutdown"));
   }
 
   /** Runs about once a second. */
