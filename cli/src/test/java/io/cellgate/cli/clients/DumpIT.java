@@ -152,23 +152,24 @@ class DumpIT {
 
   @Test
   void dumpOfMySqlWithGtidsIsRestored() throws Exception {
-    mysql.runScript(
-        """
-        SET GLOBAL enforce_gtid_consistency = ON;
-        SET GLOBAL gtid_mode = OFF_PERMISSIVE; SET GLOBAL gtid_mode = ON_PERMISSIVE; SET GLOBAL gtid_mode = ON;
-        SET GLOBAL gtid_purged = '+3aebed99-0b2a-11f2-a1eb-02fc00000001:1-795';
-        CREATE DATABASE from_mysql; USE from_mysql;
-        """
-            + SCHEMA);
-    byte[] dump = mysql.createDump("--databases from_mysql");
-    mysql.runScript(
-        "SET GLOBAL gtid_mode = ON_PERMISSIVE; SET GLOBAL gtid_mode = OFF_PERMISSIVE; SET GLOBAL gtid_mode = OFF");
-    assertThat(new String(dump, UTF_8)).contains("GTID_PURGED");
+    try (MySqlServer server = new MySqlServer()) {
+      Server source = new Server(server.getPort(), "");
+      source.runScript(
+          """
+          SET GLOBAL enforce_gtid_consistency = ON;
+          SET GLOBAL gtid_mode = OFF_PERMISSIVE; SET GLOBAL gtid_mode = ON_PERMISSIVE; SET GLOBAL gtid_mode = ON;
+          SET GLOBAL gtid_purged = '+3aebed99-0b2a-11f2-a1eb-02fc00000001:1-795';
+          CREATE DATABASE from_mysql; USE from_mysql;
+          """
+              + SCHEMA);
+      byte[] dump = source.createDump("--databases from_mysql");
+      assertThat(new String(dump, UTF_8)).contains("GTID_PURGED");
 
-    cellgate.restoreDump(dump);
+      cellgate.restoreDump(dump);
 
-    cellgate.checkAndDrop("from_mysql");
-    mysql.checkAndDrop("from_mysql");
+      cellgate.checkAndDrop("from_mysql");
+      source.checkAndDrop("from_mysql");
+    }
   }
 
   /** The client alone decides this outcome, from {@code gtid_mode}. */

@@ -15,7 +15,7 @@ import java.sql.SQLException;
 import java.util.stream.Stream;
 
 /** A private MySQL 8.4 on loopback with default semantics: the reference for comparisons. */
-public final class MySqlServer {
+public final class MySqlServer implements AutoCloseable {
   /** Where .ci/install puts the server and its client programs. */
   public static final Path PROGRAM_DIRECTORY = Path.of("../.tools/mysql84/bin").toAbsolutePath();
 
@@ -25,12 +25,14 @@ public final class MySqlServer {
 
   private final Path directory = Files.createTempDirectory("cellgate-mysql-");
   private final int port = PortAllocator.reserveBlocks().nextPort("127.0.0.1");
+  private final Process process;
 
-  private MySqlServer() throws IOException {
+  /** Starts a server for a test that changes global variables. Others use {@link #getShared}. */
+  public MySqlServer() throws IOException {
     assertThat(startProcess("--initialize-insecure").onExit().join().exitValue())
         .as(this::readLog)
         .isZero();
-    Process process =
+    process =
         startProcess(
             "--socket=" + directory.resolve("socket"),
             "--bind-address=127.0.0.1",
@@ -43,7 +45,7 @@ public final class MySqlServer {
             "--max-connections=1000",
             "--default-time-zone=+00:00",
             "--innodb-flush-log-at-trx-commit=0");
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> destroy(process)));
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     Waiting.waitUntil(
         "MySQL accepts connections",
         () -> !process.isAlive() || readLog().contains("ready for connections"));
@@ -88,7 +90,8 @@ public final class MySqlServer {
         .start();
   }
 
-  private void destroy(Process process) {
+  @Override
+  public void close() {
     process.destroyForcibly().onExit().join();
     DurableFiles.deleteTree(directory);
   }
