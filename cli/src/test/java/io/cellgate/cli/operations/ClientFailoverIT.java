@@ -5,11 +5,11 @@ import static io.cellgate.cli.harness.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.local.PortAllocator;
 import io.cellgate.server.config.ProcessConfig;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Two applications in site a, with the settings that docs/clients.md gives for each. */
 class ClientFailoverIT {
   private static final String[] OTHER_ROUTERS = {"router-b-0", "router-c-0"};
+  private static final PortAllocator PROXY_PORTS = PortAllocator.reserveBlocks();
 
   private static TestCluster cluster;
 
@@ -133,10 +134,8 @@ class ClientFailoverIT {
 
   private int startProxy() throws IOException {
     InetAddress loopback = InetAddress.getLoopbackAddress();
-    int port;
-    try (ServerSocket socket = new ServerSocket(0, 1, loopback)) {
-      port = socket.getLocalPort();
-    }
+    // An outbound connection could take an ephemeral port before HAProxy binds it.
+    int port = PROXY_PORTS.nextPort(loopback.getHostAddress());
     Path file = directory.resolve("haproxy.cfg");
     Files.writeString(
         file,
