@@ -6,8 +6,10 @@ import io.cellgate.cli.harness.TestCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** One round of each schema scenario without faults, so that a mutant is caught quickly. */
+@Isolated("The verdict on availability would include the load of other tests on the shared cluster")
 class SchemaVerificationIT {
   @TempDir Path directory;
 
