@@ -48,6 +48,7 @@ class MalformedMessageIT {
   private final Map<String, Long> pids = cluster.getLauncher().findPids(config.getProcessIds());
   private final EventLoops loops = new EventLoops("test", 1, Throwable::printStackTrace);
   private final NettyEventLoop loop = loops.getLoops().getFirst();
+  private volatile boolean isSendingReports = true;
 
   @AfterEach
   void stopLoops() {
@@ -124,10 +125,14 @@ class MalformedMessageIT {
   /** A move can reach a node before the router, so these numbers are valid. */
   @Test
   void routerSurvivesReportsWithAnUnknownReplicaOrPrimary() throws Exception {
-    sendReportsUntilRefused(encodeReport(0, 99, 0), encodeReport(0, 0, 5), MALFORMED);
+    Notes.createTable(() -> cluster.connect("a"));
+    sendReportsUntilRefused(
+        /* clockPosition= */ 0, encodeReport(0, 99, 0), encodeReport(0, 0, 5), MALFORMED);
 
     assertThat(cluster.getStatus().routers()).allMatch(router -> router.process() != null);
-    cluster.connect("a").close();
+    // The reports name an unknown primary of a later term, which is believed while they last.
+    isSendingReports = false;
+    Notes.assertServing(() -> cluster.connect("a"));
   }
 
   private static byte[] encodeReport(int shard, int replicaNumber, int primaryNumber) {
@@ -142,11 +147,11 @@ class MalformedMessageIT {
   }
 
   private void assertRouterRefusesReport(byte[] report) throws Exception {
-    sendReportsUntilRefused(report);
+    sendReportsUntilRefused(/* clockPosition= */ Long.MAX_VALUE, report);
     Notes.createTable(() -> cluster.connect("a"));
   }
 
-  private void sendReportsUntilRefused(byte[]... reports) throws Exception {
+  private void sendReportsUntilRefused(long clockPosition, byte[]... reports) throws Exception {
     cluster.kill(nodeId);
     NettyNetwork network = new NettyNetwork(loop, config.createCredentials(nodeId));
     loop.execute(() ->
@@ -154,7 +159,9 @@ class MalformedMessageIT {
             Service.TRACKING,
             connection -> {
               for (byte[] report : reports) {
-                connection.send(writer -> writer.writeLong(Long.MAX_VALUE).writeRaw(report));
+                if (isSendingReports) {
+                  connection.send(writer -> writer.writeLong(clockPosition).writeRaw(report));
+                }
               }
               return createHandler(() -> {});
             }));
