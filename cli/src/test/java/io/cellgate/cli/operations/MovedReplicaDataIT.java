@@ -42,6 +42,23 @@ class MovedReplicaDataIT {
   }
 
   @Test
+  void nodeDoesNotStartWithTheEnginesOfAnotherNode() throws IOException {
+    try (TestCluster cluster = TestCluster.start(3)) {
+      cluster.kill("node-a-0", "node-b-0");
+      Path first = cluster.getProcessDirectory("node-a-0").resolve("state/replicas");
+      Path second = cluster.getProcessDirectory("node-b-0").resolve("state/replicas");
+      swapDirectories(first, second);
+
+      assertThatThrownBy(() -> cluster.getLauncher().startProcesses(List.of("node-a-0")))
+          .hasMessageContaining("has a log, but no replica's engine");
+
+      swapDirectories(first, second);
+      cluster.startStopped();
+      assertServesWithoutRebuild(cluster);
+    }
+  }
+
+  @Test
   void logOfAnotherShardIsRefusedAndKept() throws IOException {
     try (TestCluster cluster = TestCluster.start(2, NodeLayout.NODE_PER_REPLICA)) {
       cluster.kill("shard-0-c-0", "shard-1-c-0");
@@ -54,6 +71,23 @@ class MovedReplicaDataIT {
 
       swapDirectories(first, second);
       cluster.startStopped();
+      assertServesWithoutRebuild(cluster);
+    }
+  }
+
+  @Test
+  void restartFinishesADeletionThatACrashInterrupted() throws IOException {
+    try (TestCluster cluster = TestCluster.start(1)) {
+      Path engineDirectory = cluster.getEngineDirectory("shard-0-a-1");
+      cluster.runCommand("cluster", "add-node", "--site", "a").requireSuccess();
+      cluster.kill("node-a-1");
+      cluster.runCommand("cluster", "repair").requireSuccess();
+      Files.createFile(cluster.getProcessDirectory("node-a-1").resolve("state/no-engines"));
+      Files.move(engineDirectory, engineDirectory.resolveSibling("discarded"));
+
+      cluster.startStopped();
+
+      assertThat(engineDirectory.getParent()).isEmptyDirectory();
       assertServesWithoutRebuild(cluster);
     }
   }

@@ -74,6 +74,7 @@ class StorageErrorIT {
     "3, */state/replicas/shard-0-* " + ALL_CALLS,
     "3, *-c-0/state/replicas/shard-0-*/generation-* sync",
     "3, *-c-0/state/replicas/shard-0-* sync",
+    "3, */state/replicas list",
     "1, *-c-0/state/engine/generation-* sync"
   })
   void nodesThatStartInAnOutageServeAfterIt(int shardCount, String outage) throws Exception {

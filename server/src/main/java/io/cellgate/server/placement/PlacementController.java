@@ -88,7 +88,8 @@ public final class PlacementController {
   }
 
   /**
-   * A node that later loses its disk asks a majority, so it cannot start a deleted replica again.
+   * A node that later loses its disk asks a majority, so it starts no deleted replica while a
+   * majority runs.
    */
   private void deleteRetiredReplicas(PlacementExchange.Round round) {
     List<ReplicaSpec> deletable = DeletionRules.selectReplicas(round);

@@ -43,14 +43,21 @@ final class DamagedState {
     awaitingRebuild = true;
   }
 
-  /** Deletes the state and its earlier copies. A crash leaves all of the state or none. */
+  /**
+   * Deletes the state and its earlier copies. A crash leaves all of the state, or only what {@link
+   * #deleteDiscarded} deletes.
+   */
   void deleteAll() throws IOException {
-    DurableFiles.deleteTree(discardedDirectory);
+    Stream.of(discardedDirectory, damagedDirectory, rebuiltMarker)
+        .forEach(DurableFiles::deleteTree);
     if (CheckedFiles.isPresent(stateDirectory)) {
       Files.move(stateDirectory, discardedDirectory, StandardCopyOption.ATOMIC_MOVE);
     }
-    Stream.of(discardedDirectory, damagedDirectory, rebuiltMarker)
-        .forEach(DurableFiles::deleteTree);
+    deleteDiscarded();
+  }
+
+  void deleteDiscarded() {
+    DurableFiles.deleteTree(discardedDirectory);
   }
 
   boolean isAwaitingRebuild() {
@@ -59,7 +66,7 @@ final class DamagedState {
 
   void markRebuilt() {
     awaitingRebuild = false;
-    DurableFiles.deleteTree(discardedDirectory);
+    deleteDiscarded();
     try {
       Files.write(rebuiltMarker, new byte[0]);
     } catch (IOException e) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
+import io.cellgate.node.Replica;
 import io.cellgate.replication.NodeReplication;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
@@ -147,13 +148,14 @@ final class HostedReplicas {
   /** Runs about once a second, and at each change of {@code config}. */
   void reconcile(ClusterConfig config) throws IOException {
     for (ReplicaSpec spec : listStarted()) {
-      Long deletionNanoTime = deletionNanoTimes.get(spec.id());
-      if (deletionNanoTime != null
-          && System.nanoTime() - deletionNanoTime >= 0
-          && config.isRetired(spec)
+      if (config.isRetired(spec)
+          && (isDeletionDue(spec) || (hasSuccessor(spec, config) && isEmpty(spec)))
           && isDeletable(spec)) {
         stopRetired(spec);
       }
+    }
+    if (!hasReconciled()) {
+      listKnown().stream().filter(config::isRetired).forEach(engines::finishInterruptedDeletion);
     }
     boolean hasChanged = !config.equals(reconciledConfig);
     for (ReplicaSpec spec = stopped.poll(); spec != null; spec = stopped.poll()) {
@@ -164,6 +166,30 @@ final class HostedReplicas {
       startAddedReplicas(config);
       reconciledConfig = config;
     }
+  }
+
+  private boolean isDeletionDue(ReplicaSpec spec) {
+    Long deletionNanoTime = deletionNanoTimes.get(spec.id());
+    return deletionNanoTime != null && System.nanoTime() - deletionNanoTime >= 0;
+  }
+
+  /**
+   * Returns whether another replica waits for the log of the retired {@code spec}. The controller
+   * permits no deletion without a primary, whose election can need that replica's vote.
+   */
+  private boolean hasSuccessor(ReplicaSpec spec, ClusterConfig config) {
+    return config.getTopology().getReplicas(spec.shard()).stream()
+        .anyMatch(member -> member.nodeId().equals(nodeId));
+  }
+
+  /**
+   * Returns whether {@code spec} runs and never had an entry, as after a start on an empty disk.
+   */
+  private boolean isEmpty(ReplicaSpec spec) {
+    return loop.callAndWait(() -> {
+      Replica replica = node.getReplicas().get(spec.id());
+      return replica != null && replica.getStatus().replication().lastIndex() == 0;
+    });
   }
 
   /**

@@ -93,9 +93,11 @@ final class NodeEngines implements AutoCloseable {
    * Runs before the log is opened. Engines are created before the log, so a log without any means a
    * volume that is not mounted, unless a marker says that the node has none. Rebuilding {@code
    * expectedSpecs} one by one would delete their entries from that log.
+   *
+   * @param knownSpecs those of {@link #listKnown}. Other engines are on another node's volume
    */
-  void requireEnginesBesideLog(List<ReplicaSpec> expectedSpecs) {
-    if (!listEngineDirectories(stateDirectory).isEmpty()) {
+  void requireEnginesBesideLog(List<ReplicaSpec> expectedSpecs, List<ReplicaSpec> knownSpecs) {
+    if (knownSpecs.stream().anyMatch(this::isStored)) {
       return;
     }
     Path logDirectory = stateDirectory.resolve("log");
@@ -104,7 +106,7 @@ final class NodeEngines implements AutoCloseable {
         && listDirectory(logDirectory).stream().anyMatch(file -> file.toString().endsWith(".log"))
         && !CheckedFiles.isPresent(getNoEnginesMarker())) {
       throw new CommandException(
-          "%s has a log, but no replica's engine. Mount or restore 'replicas' there; if it is lost, delete %s to rebuild this node from its peers"
+          "%s has a log, but no replica's engine. Mount or restore this node's 'replicas' there; if it is lost, delete %s to rebuild this node from its peers"
               .formatted(stateDirectory, logDirectory));
     }
     DurableFiles.writeFile(getNoEnginesMarker(), "");
@@ -266,14 +268,20 @@ final class NodeEngines implements AutoCloseable {
    */
   void deleteEngine(ReplicaSpec spec) throws IOException {
     closeEngine(spec);
-    Path directory = getDirectory(stateDirectory, spec);
-    if (listEngineDirectories(stateDirectory).equals(List.of(directory))) {
+    if (listSpecs().stream().noneMatch(other -> !other.equals(spec) && isStored(other))) {
       DurableFiles.writeFile(getNoEnginesMarker(), "");
     }
-    new DamagedState(directory).deleteAll();
+    new DamagedState(getDirectory(stateDirectory, spec)).deleteAll();
     damagedStates.remove(spec);
     unownedSpecs.remove(spec);
     createdSpecs.remove(spec);
+  }
+
+  /** Deletes what a crash in {@link #deleteEngine} has left of the retired replica {@code spec}. */
+  void finishInterruptedDeletion(ReplicaSpec spec) {
+    if (!isStored(spec)) {
+      new DamagedState(getDirectory(stateDirectory, spec)).deleteDiscarded();
+    }
   }
 
   /** Records the end of each rebuild whose replica {@code isVerified}. */

@@ -263,10 +263,10 @@ public final class NodeProcess {
     Path rollbackRecordDirectory = context.directory().createRollbackRecordDirectory();
 
     List<ReplicaSpec> specs = topology.getHostedReplicas(nodeId);
-    engines.requireEnginesBesideLog(specs);
+    List<ReplicaSpec> knownSpecs = engines.listKnown(context.config(), nodeId);
+    engines.requireEnginesBesideLog(specs, knownSpecs);
     boolean createCluster = CheckedFiles.isPresent(creationMarker);
-    storedSpecs =
-        engines.listKnown(context.config(), nodeId).stream().filter(engines::isStored).toList();
+    storedSpecs = knownSpecs.stream().filter(engines::isStored).toList();
     // An earlier release stored no placement, and its replicas are the initial ones.
     if (createCluster || (!specs.isEmpty() && Set.copyOf(storedSpecs).equals(Set.copyOf(specs)))) {
       context.placement().markComplete();

@@ -101,7 +101,8 @@ final class PlacementAgent implements AutoCloseable {
   /**
    * Asks until a majority has nothing to add, which covers every replica that this node deleted. A
    * forced recovery needs empty nodes without that majority, hence the timeout. A deleted replica
-   * that then starts again is an empty disk to its shard, and is deleted once more.
+   * that then starts again is an empty disk to its shard, and {@link HostedReplicas} deletes it
+   * once more.
    */
   private void learnPlacement(ClusterAdmin admin) {
     long deadline = System.nanoTime() + MAJORITY_TIMEOUT_NANOS;

@@ -30,10 +30,24 @@ final class NodeEnginesTest {
   private void openEngines(long clusterId) {
     try (NodeEngines engines =
         new NodeEngines(state, clusterId, SPECS.size(), 8 << 20, new SlowDiskFault())) {
-      engines.requireEnginesBesideLog(SPECS);
+      engines.requireEnginesBesideLog(SPECS, SPECS);
       assertThat(engines.openAll(SPECS)).isEmpty();
       SPECS.forEach(engines::adoptEngine);
     }
+  }
+
+  private void deleteAllEngines() throws IOException {
+    try (NodeEngines engines =
+        new NodeEngines(state, CLUSTER_ID, 2, 8 << 20, new SlowDiskFault())) {
+      engines.openAll(SPECS);
+      for (ReplicaSpec spec : SPECS) {
+        engines.deleteEngine(spec);
+      }
+    }
+  }
+
+  private void createLogSegment() throws IOException {
+    Files.createFile(Files.createDirectory(state.resolve("log")).resolve("0000000000000001.log"));
   }
 
   private Path getDirectory(int shard) {
@@ -73,7 +87,7 @@ final class NodeEnginesTest {
 
   @Test
   void logWithoutAnyEngineIsRefusedAtEveryStart() throws IOException {
-    Files.createFile(Files.createDirectory(state.resolve("log")).resolve("0000000000000001.log"));
+    createLogSegment();
     Files.move(state.resolve("replicas"), state.resolve("unmounted"));
     assertRefused(CLUSTER_ID, "has a log, but no replica's engine");
     assertRefused(CLUSTER_ID, "has a log, but no replica's engine");
@@ -83,15 +97,20 @@ final class NodeEnginesTest {
   }
 
   @Test
+  void engineOfAnotherNodeDoesNotPreventTheMarkerOfTheLastDeletion() throws IOException {
+    createLogSegment();
+    Files.createDirectories(state.resolve("replicas/shard-0-b-0/engine"));
+
+    deleteAllEngines();
+
+    openEngines(CLUSTER_ID);
+    assertThat(getDirectory(0)).isNotEmptyDirectory();
+  }
+
+  @Test
   void nodeThatHasDeletedItsLastEngineStartsUntilItHasAnother() throws IOException {
-    Files.createFile(Files.createDirectory(state.resolve("log")).resolve("0000000000000001.log"));
-    try (NodeEngines engines =
-        new NodeEngines(state, CLUSTER_ID, 2, 8 << 20, new SlowDiskFault())) {
-      engines.openAll(SPECS);
-      for (ReplicaSpec spec : SPECS) {
-        engines.deleteEngine(spec);
-      }
-    }
+    createLogSegment();
+    deleteAllEngines();
     assertThat(NodeEngines.hasAnyEngine(state)).isFalse();
 
     openEngines(CLUSTER_ID);
