@@ -1,11 +1,13 @@
 # W2: A resumed machine trusts its leases until its wall clock is corrected
 
-Verdict: open. Test: `UndetectableFaultTest.leaseEndsInASuspensionThatStopsBothClocks`
+Verdict: fixed for one machine, open for two. Test: `SuspendedHostScenarioTest`, in which `twoHostsThatResumeTogetherGiveNoStaleRow` is expected to fail
 
-Found by a model, by reading. If a suspension stops both clocks, a replaced primary still has its lease when it resumes, a router answers from its cache for 800 ms, and a replica whose router was
-suspended with it answers for 5 s.
+A resumed machine kept its leases and freshness proofs if a suspension stopped both of its clocks. A model found that by reading.
+A replaced primary and a router's cache then answered for 800 ms, and a replica whose router was suspended with it for 5 s.
 
-**Why no fix exists.** With no clock advanced and no current message, a long suspension equals none. `CLOCK_BOOTTIME` does not help, since a hypervisor stops it too. Only a quorum round trip for each read, and no
-cache, would detect it.
+**Wrong guess.** This file used to say that only a quorum round trip for each read can detect that. One message from any other host is enough for one machine.
 
-Known issue: A machine that resumes from a suspension with an uncorrected wall clock can answer with stale rows for up to 5 s. Restart its processes instead of resuming them.
+**Fix.** No answer rests on the clocks of one host alone. [second-host.md](../second-host.md) has the rule, its cost, and why two machines have no fix.
+The old test asked the log for its lease with no message, which the log still believes that it has. The new ones read as a client does.
+
+Known issue: If two machines are suspended together and their wall clocks do not show it, they can answer with stale rows for up to 5 s after they resume. Restart their processes instead of resuming them.

@@ -505,6 +505,9 @@ public final class Replica {
             snapshotReads.handle(call, request, primary != null);
         case Request.GetChanges request -> call.reply(changeService.listChanges(request));
         case Request.GetLastPosition _ -> reads.sendLastPosition(call);
+        case Request.GetClock _ ->
+            call.reply(
+                reads.isReadable() ? new Reply.CurrentClock() : new Reply.Unavailable(false));
         case Request.RetainHistory retain -> engineWriter.retainHistory(retain.snapshot());
         case Request.Committed committed ->
             state.recordCommit(committed.commitId(), committed.commitPosition());

@@ -10,6 +10,8 @@ import io.cellgate.simulation.cluster.Liveness;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.cluster.SimulatedExport;
+import io.cellgate.simulation.cluster.SimulatedNode;
+import io.cellgate.simulation.cluster.SimulatedRouter;
 import io.cellgate.simulation.fault.FaultInjector;
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.Gateway;
@@ -76,7 +78,24 @@ public final class SeedRun {
         .getCluster()
         .getNodes()
         .forEach(node -> node.getMachine().setCacheMissRate(missRate));
+    if (layoutRandom.nextBoolean()) {
+      shareHosts(layoutRandom);
+    }
     sessionsPerSecond = (10 << random.nextInt(4)) * Math.max(1, config.shardCount() / 32);
+  }
+
+  /** Puts each router on the host of a node in its site. */
+  private void shareHosts(SplittableRandom layoutRandom) {
+    SimulatedCluster cluster = simulation.getCluster();
+    for (SimulatedRouter router : cluster.getRouters()) {
+      List<SimulatedNode> nodes =
+          cluster.getNodes().stream()
+              .filter(node -> node.getMachine().getSite().equals(router.getMachine().getSite()))
+              .toList();
+      SimulatedNode node = nodes.get(layoutRandom.nextInt(nodes.size()));
+      scheduler.trace(router + " is on the host of " + node);
+      cluster.shareHost(router, node);
+    }
   }
 
   /** Returns {@code requested}, or one of {@code values} if it is {@link #RANDOM}. */

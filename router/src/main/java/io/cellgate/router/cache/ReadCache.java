@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * the freshness of C. See journal/read-cache.md.
  */
 public final class ReadCache {
+  /** A result that is fresh enough for a read that began before {@code expiryProofTime}. */
+  public record Hit(Reply.Rows rows, long expiryProofTime) {}
+
   private final ClusterClient client;
   private final ResultStore results;
   private final ChangeIndex changes;
@@ -31,7 +34,7 @@ public final class ReadCache {
   }
 
   /** Returns the result of {@code request} at the cut {@code position}, or null. */
-  public Reply.@Nullable Rows find(ShardRequest request, long position) {
+  public @Nullable Hit find(ShardRequest request, long position) {
     if (!results.accepts(request)) {
       return null;
     }
@@ -55,9 +58,11 @@ public final class ReadCache {
         : !isUnchanged(shard, window, keyHashes, position, resultPosition)) {
       return null;
     }
-    return new Reply.Rows(
-        new Page(result.readRaw(result.getRemaining()), null),
-        new Reply.ReadSet(keyHashes, window.recoveryEpoch()));
+    return new Hit(
+        new Reply.Rows(
+            new Page(result.readRaw(result.getRemaining()), null),
+            new Reply.ReadSet(keyHashes, window.recoveryEpoch())),
+        window.expiryProofTime());
   }
 
   private static boolean isInDoubtAtFloor(Window window, int[] keyHashes) {

@@ -76,6 +76,7 @@ public final class ClusterClient implements Cluster {
   private final DirectCommits directCommits;
   private final ReadCache readCache;
   private final StrongCuts strongCuts;
+  private final ClockChecks clockChecks;
   private final ProgressWaiters progressWaiters;
   private final LatencyProber prober = new LatencyProber(this);
   private final ClientMetrics metrics;
@@ -96,6 +97,7 @@ public final class ClusterClient implements Cluster {
     this.transactions = new OpenTransactions(this);
     this.directCommits = new DirectCommits(this, loop.nanoTime());
     this.slowCalls = new SlowCallDetector(loop);
+    this.clockChecks = new ClockChecks(this);
     this.strongCuts = new StrongCuts(this);
     this.metrics = ClientMetrics.register(monitor.getCounters());
     COUNTER_BY_ERROR_CODE.values().forEach(monitor.getCounters()::getCounter);
@@ -296,6 +298,10 @@ public final class ClusterClient implements Cluster {
 
   public StrongCuts getStrongCuts() {
     return strongCuts;
+  }
+
+  public ClockChecks getClockChecks() {
+    return clockChecks;
   }
 
   ReadCache getReadCache() {

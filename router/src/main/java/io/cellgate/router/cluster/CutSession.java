@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
@@ -13,6 +14,7 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
+import io.cellgate.router.cache.ReadCache;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.List;
@@ -269,15 +271,45 @@ final class CutSession implements ShardSession {
             && !longSnapshot
             && maxStalenessNanos == Cluster.MAX_STALENESS_NANOS
             && policy.allowsCache();
-    Reply.Rows cached = cacheable ? client.getReadCache().find(request, target.position()) : null;
-    if (cached != null) {
-      client.getMetrics().cachedReads().increment();
-      if (readListener != null) {
-        readListener.onRead(request.shard(), "cache", target.position());
-      }
-      callback.accept(cached);
-      return;
+    ReadCache.Hit hit = cacheable ? client.getReadCache().find(request, target.position()) : null;
+    if (hit == null) {
+      sendToReplica(request, target, cacheable, callback);
+    } else {
+      answerFromCache(request, target, hit, callback);
     }
+  }
+
+  /**
+   * The proof of {@code hit} must outlast all time that a second host shows this one to have
+   * missed.
+   */
+  private void answerFromCache(
+      ShardRequest request,
+      ReplicaCall.Target target,
+      ReadCache.Hit hit,
+      Consumer<Reply> callback) {
+    PositionClock clock = client.getMonitor().getClock();
+    client
+        .getClockChecks()
+        .checkClock(isCurrent -> {
+          long startProofTime = target.startNanoTime() + clock.getMissedNanos();
+          if (!isCurrent || startProofTime - hit.expiryProofTime() >= 0) {
+            sendToReplica(request, target, /* cacheable= */ true, callback);
+            return;
+          }
+          client.getMetrics().cachedReads().increment();
+          if (readListener != null) {
+            readListener.onRead(request.shard(), "cache", target.position());
+          }
+          callback.accept(hit.rows());
+        });
+  }
+
+  private void sendToReplica(
+      ShardRequest request,
+      ReplicaCall.Target target,
+      boolean cacheable,
+      Consumer<Reply> callback) {
     if (cacheMissError != null && position == 0) {
       callback.accept(new Reply.Failed(cacheMissError));
       return;

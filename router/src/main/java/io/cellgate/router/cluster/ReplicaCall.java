@@ -10,6 +10,7 @@ import io.cellgate.core.shard.Cluster;
 import io.cellgate.router.routing.ShardRoute.Rank;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -215,17 +216,19 @@ public final class ReplicaCall {
     if (isTimed) {
       links.getLatency(replicaIndex).recordSend(now);
     }
-    links
-        .getLink(replicaIndex)
-        .call(
-            request,
-            reply -> {
-              if (isRead) {
-                client.getProber().recordReply(links.getLatency(replicaIndex), isTimed, now, reply);
-                client.getProber().considerProbe(links, reply, createRequest);
-              }
-              onReply(reply, replicaIndex);
-            });
+    Consumer<Reply> callback =
+        reply -> {
+          if (isRead) {
+            client.getProber().recordReply(links.getLatency(replicaIndex), isTimed, now, reply);
+            client.getProber().considerProbe(links, reply, createRequest);
+          }
+          onReply(reply, replicaIndex);
+        };
+    if (maxStalenessNanos == Request.ReadOptions.UNCHECKED) {
+      links.getLink(replicaIndex).call(request, callback);
+    } else {
+      client.getClockChecks().callAfterCheck(links.getLink(replicaIndex), request, callback);
+    }
   }
 
   /** A strong read or a tight bound on staleness can wait for the primary at any cut. */

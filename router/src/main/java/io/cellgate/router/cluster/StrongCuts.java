@@ -213,12 +213,15 @@ public final class StrongCuts {
       }
       outstandingCount++;
       lastSendNanoTime = loop.nanoTime();
-      primary.call(
-          new Request.GetLastPosition(),
-          reply -> {
-            outstandingCount--;
-            onReply.accept(reply);
-          });
+      client
+          .getClockChecks()
+          .callAfterCheck(
+              primary,
+              new Request.GetLastPosition(),
+              reply -> {
+                outstandingCount--;
+                onReply.accept(reply);
+              });
     }
   }
 }

@@ -51,6 +51,7 @@ final class PrimaryCall {
   private final Consumer<Reply> callback;
   private @Nullable Long deadlineNanoTime;
   private boolean isDeadlineExtended;
+  private boolean isClockChecked;
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
   PrimaryCall(
@@ -78,6 +79,10 @@ final class PrimaryCall {
       retryOrFail();
       return;
     }
+    if (!isClockChecked && client.getClockChecks().isCheckRequired(link)) {
+      client.getClockChecks().checkClock(this::onClockChecked);
+      return;
+    }
     if (!link.equals(participant.link)) {
       backoffNanos = MIN_BACKOFF_NANOS;
       if (participant.isOpened()) {
@@ -94,6 +99,18 @@ final class PrimaryCall {
     }
     long sendNanoTime = client.getLoop().nanoTime();
     link.call(request, reply -> onReply(reply, commitId, sendNanoTime));
+  }
+
+  private void onClockChecked(boolean isCurrent) {
+    isClockChecked = isCurrent;
+    if (isCurrent) {
+      send();
+    } else {
+      retryUntilTimeout(
+          _ -> send(),
+          ClusterError.NO_PRIMARY,
+          "has no primary whose lease a second host confirms");
+    }
   }
 
   private void onReply(Reply reply, @Nullable TransactionId commitId, long sendNanoTime) {

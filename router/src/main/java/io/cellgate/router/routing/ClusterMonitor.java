@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -41,6 +42,7 @@ public final class ClusterMonitor {
   }
 
   private final RouterSpec spec;
+  private final HostDirectory hosts;
   private final EventLoop loop;
   private final PositionClock clock;
   private final Counters counters;
@@ -79,15 +81,19 @@ public final class ClusterMonitor {
   private volatile boolean isRecovering;
   private volatile long resolveDelayNanos;
 
+  /** {@code hostByProcessId} names the machine of a process. Any thread may call it. */
   public ClusterMonitor(
       Topology topology,
       RouterSpec spec,
+      UnaryOperator<String> hostByProcessId,
       EventLoop loop,
       Network network,
       PositionClock clock,
       Counters counters) {
     this.topology = topology;
     this.spec = spec;
+    this.hosts =
+        new HostDirectory(spec.id(), id -> hostByProcessId.apply(topology.getProcessId(id)));
     this.loop = loop;
     this.clock = clock;
     this.counters = counters;
@@ -247,6 +253,10 @@ public final class ClusterMonitor {
 
   public Topology getTopology() {
     return topology;
+  }
+
+  public HostDirectory getHosts() {
+    return hosts;
   }
 
   public String getSite() {

@@ -17,7 +17,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -55,6 +57,10 @@ public final class ClusterConfig {
   private final List<ProcessConfig> routers;
   private final List<ProcessConfig> nodes;
   private final Map<String, ProcessConfig> processesById = new LinkedHashMap<>();
+
+  /** A router asks for each request. */
+  private final Map<String, String> machineNamesById = new ConcurrentHashMap<>();
+
   private final Map<String, ReplicaSpec> replicasById = new HashMap<>();
   private final Topology topology;
 
@@ -276,6 +282,21 @@ public final class ClusterConfig {
 
   public @Nullable ReplicaSpec findReplica(String id) {
     return replicasById.get(id);
+  }
+
+  /**
+   * Returns a name that the processes of one machine share, or null for an unknown {@code
+   * processId}. On loopback each process counts as a machine.
+   */
+  public @Nullable String findMachineName(String processId) {
+    ProcessConfig process = processesById.get(processId);
+    if (process == null) {
+      return null;
+    }
+    return machineNamesById.computeIfAbsent(
+        processId,
+        _ ->
+            Hosts.isLoopback(process.host()) ? processId : process.host().toLowerCase(Locale.ROOT));
   }
 
   public ProcessConfig getProcess(String id) {

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +63,7 @@ public final class RouterProcess {
             new ClusterMonitor(
                 config.getTopology(),
                 context.process().toRouterSpec(),
+                processId -> getMachineName(context, processId),
                 controlLoop,
                 controlNetwork,
                 clock,
@@ -126,6 +128,16 @@ public final class RouterProcess {
       Thread.sleep(Duration.ofSeconds(1));
     }
     LOGGER.info("Stopping, because this router is being removed from the cluster");
+  }
+
+  /** A removed process may have been on this router's machine, so it counts as one that is. */
+  private static String getMachineName(ProcessContext context, String processId) {
+    ClusterConfig config = context.getCurrentConfig();
+    String name = config.findMachineName(processId);
+    return name != null
+        ? name
+        : Objects.requireNonNullElse(
+            config.findMachineName(context.process().id()), context.process().host());
   }
 
   private static boolean isLeaving(ProcessContext context) {

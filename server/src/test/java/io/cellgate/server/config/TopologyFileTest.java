@@ -49,6 +49,19 @@ class TopologyFileTest {
   }
 
   @Test
+  void processesShareAMachineOnlyOutsideLoopback() throws IOException {
+    List<String> processIds = config.getProcessIds("a");
+    assertThat(processIds).map(config::findMachineName).containsOnly("a1.example", "a2.example");
+
+    String edited =
+        text.replaceAll("a(\\d)\\.example", "127.0.1.$1")
+            .replaceAll("b(\\d)\\.example", "127.0.2.$1")
+            .replaceAll("c(\\d)\\.example", "127.0.3.$1");
+    ClusterConfig local = TopologyFile.read(Files.writeString(config.getFile(), edited));
+    assertThat(processIds).map(local::findMachineName).isEqualTo(processIds);
+  }
+
+  @Test
   void keepsVersionAndChecksumOfFilesWithANodePerReplica() throws IOException {
     TopologyFile.write(TestConfigs.createConfig(directory, 2, NodeLayout.NODE_PER_REPLICA));
     assertThat(Files.readString(config.getFile()))

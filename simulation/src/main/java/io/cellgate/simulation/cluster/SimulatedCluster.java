@@ -14,6 +14,8 @@ import io.cellgate.simulation.runtime.SimulatedNetwork;
 import io.cellgate.simulation.workload.Gateway;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +44,7 @@ public final class SimulatedCluster {
   private List<HostedReplica> replicas = List.of();
   private Map<Integer, List<HostedReplica>> replicasByShard = Map.of();
   private final List<SimulatedRouter> routers = new ArrayList<>();
+  private final Map<String, String> hostsByRouterId = new HashMap<>();
 
   /** Creates the machines. No process runs until {@link Member#start}. */
   public SimulatedCluster(ClusterConfig config, Scheduler scheduler, SplittableRandom random) {
@@ -80,6 +83,40 @@ public final class SimulatedCluster {
     nodes.add(new SimulatedNode(this, machine, random.split()));
     nodes.getLast().start();
     return nodes.getLast();
+  }
+
+  /** Puts {@code router} on the host of {@code node}. Only suspensions then hit them together. */
+  public void shareHost(SimulatedRouter router, SimulatedNode node) {
+    hostsByRouterId.put(router.getMachine().getId(), node.getMachine().getId());
+  }
+
+  /** Returns the members on the host of {@code member}, including itself. */
+  public List<Member> getHostMembers(Member member) {
+    return getMembers().stream().filter(other -> getHost(other).equals(getHost(member))).toList();
+  }
+
+  String getHost(String processId) {
+    return hostsByRouterId.getOrDefault(processId, processId);
+  }
+
+  private String getHost(Member member) {
+    return getHost(member.getMachine().getId());
+  }
+
+  /** Returns the most suspended time that the positions of two different hosts both lack. */
+  long getSharedSuspensionNanos() {
+    Map<String, Long> nanosByHost = new HashMap<>();
+    for (Member member : getMembers()) {
+      long nanos = member.getMachine().getSuspensionLagNanos();
+      if (nanos > 0) {
+        nanosByHost.merge(getHost(member), nanos, Math::max);
+      }
+    }
+    return nanosByHost.values().stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(1)
+        .findFirst()
+        .orElse(0L);
   }
 
   public SimulatedPlacement getPlacement() {

@@ -80,7 +80,13 @@ public final class SimulatedRouter extends Member {
             .openEndpoint(spec.id());
     ClusterMonitor monitor =
         new ClusterMonitor(
-            cluster.getTopology(), spec, process, network, clock, cluster.getCounters());
+            cluster.getTopology(),
+            spec,
+            cluster::getHost,
+            process,
+            network,
+            clock,
+            cluster.getCounters());
     program =
         new Program(
             new Gateway(
@@ -104,6 +110,7 @@ public final class SimulatedRouter extends Member {
     for (Member member : cluster.getMembers()) {
       maxNanos = Math.max(maxNanos, member.getMachine().getUndetectableNanos());
     }
-    return Math.min(maxNanos, getMachine().getPositionLagNanos());
+    return Math.min(
+        Math.min(maxNanos, getMachine().getPositionLagNanos()), cluster.getSharedSuspensionNanos());
   }
 }

@@ -77,7 +77,10 @@ final class Faults {
       case COMMIT_STEP -> injectAtCommitStep(durationNanos);
       case SUSPENSION ->
           applyToEach(
-              targets.drawMembers(),
+              targets.drawMembers().stream()
+                  .flatMap(member -> cluster.getHostMembers(member).stream())
+                  .distinct()
+                  .toList(),
               member -> member.getMachine().suspend(/* keepsWallClock= */ random.nextBoolean()));
       case WALL_CLOCK_STEP -> stepWallClocks();
       case REVERTED_MACHINE -> applyToEach(targets.drawNodes(), this::revertLater);

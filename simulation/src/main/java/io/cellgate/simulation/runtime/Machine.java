@@ -24,6 +24,7 @@ public final class Machine {
   private boolean powered = true;
   private long undetectableNanos;
   private long positionLagNanos;
+  private long suspendedNanos;
   private long resumeTime;
   private boolean hasReadMessage;
   private @Nullable SimulatedProcess process;
@@ -62,6 +63,7 @@ public final class Machine {
       resetClock();
     }
     undetectableNanos = 0;
+    suspendedNanos = 0;
     // Until it reads a message, a new process's positions show nothing about the time before it.
     positionLagNanos = scheduler.getTime();
     hasReadMessage = false;
@@ -147,6 +149,7 @@ public final class Machine {
         rewindClock(missedNanos, keepsWallClock);
         long wallStepNanos = Math.clamp(wallClockOffset - oldWallClockOffset, 0, missedNanos);
         undetectableNanos = oldUndetectableNanos + missedNanos - wallStepNanos;
+        suspendedNanos += missedNanos;
         positionLagNanos = oldPositionLagNanos + missedNanos;
         resumeTime = scheduler.getTime();
         suspended.setSuspended(false);
@@ -181,6 +184,11 @@ public final class Machine {
     return !hasReadMessage || scheduler.getTime() - resumeTime < MAX_PROOF_AGE_NANOS
         ? positionLagNanos
         : 0;
+  }
+
+  /** Returns the part of {@link #getPositionLagNanos} that is not due to the process's start. */
+  public long getSuspensionLagNanos() {
+    return Math.min(suspendedNanos, getPositionLagNanos());
   }
 
   /**

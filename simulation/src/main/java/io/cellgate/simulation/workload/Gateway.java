@@ -7,8 +7,8 @@ import java.util.function.LongSupplier;
 /**
  * A running router, as its clients see it.
  *
- * @param undetectableNanos the suspended time that a process does not know of, and that this
- *     router's requests cannot show it
+ * @param undetectableNanos the time for which two hosts were suspended, which a process does not
+ *     know of, and which this router's requests cannot show it
  */
 public record Gateway(
     SimulatedProcess process, ClusterClient cluster, LongSupplier undetectableNanos) {}

@@ -1,9 +1,7 @@
 package io.cellgate.simulation.replication;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.replication.EntryId;
 import io.cellgate.simulation.replication.SimulatedReplica.Backup;
 import io.cellgate.simulation.replication.SimulatedReplica.MachineSnapshot;
@@ -123,38 +121,6 @@ final class UndetectableFaultTest {
     shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::start);
     shard.runFor(10_000);
     requirePromise(shard.getPrimaryIndex() < 0, "replicas without the write elect no primary");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "W1: a step back of the wall clock cancels the evidence of a suspension",
-      withExceptions = BrokenPromiseException.class)
-  void leaseEndsInASuspensionDuringWhichTheWallClockIsSetBack() {
-    SimulatedReplica primary = shard.getReplica(0);
-    long suspendTime = shard.scheduler.getTime();
-    Cancellable suspension = suspendUntilReplaced(primary, /* keepsWallClock= */ true);
-    suspension.cancel();
-    // The machine has run no task yet, so to it the step is part of the suspension.
-    primary.machine.stepWallClock(
-        suspendTime - shard.scheduler.getTime() - SECONDS.toNanos(1) / 10);
-    requirePromise(!primary.log.hasLease(), "a replaced primary has no lease");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "W2: no clock of a resumed machine shows the suspension until it is corrected",
-      withExceptions = BrokenPromiseException.class)
-  void leaseEndsInASuspensionThatStopsBothClocks() {
-    SimulatedReplica primary = shard.getReplica(0);
-    suspendUntilReplaced(primary, /* keepsWallClock= */ false).cancel();
-    requirePromise(!primary.log.hasLease(), "a replaced primary has no lease");
-  }
-
-  private Cancellable suspendUntilReplaced(SimulatedReplica primary, boolean keepsWallClock) {
-    shard.isolate(List.of(primary));
-    Cancellable suspension = primary.machine.suspend(keepsWallClock);
-    shard.waitUntil("another primary", () -> shard.getPrimaryIndex() > 0);
-    return suspension;
   }
 
   @Test

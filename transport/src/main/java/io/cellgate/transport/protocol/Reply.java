@@ -20,6 +20,7 @@ public sealed interface Reply extends Message {
       case ChangeBatch.TAG -> new ChangeBatch(reader.readList(Changes::readFrom));
       case Reached.TAG -> new Reached(reader.readVarLong(), reader.readVarLong());
       case LastPosition.TAG -> new LastPosition(reader.readLong());
+      case CurrentClock.TAG -> new CurrentClock();
       case Released.TAG -> new Released();
       case TooOld.TAG -> new TooOld(reader.readLong());
       case Failed.TAG -> new Failed(DatabaseException.readFrom(reader));
@@ -170,6 +171,16 @@ public sealed interface Reply extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeLong(position);
+    }
+  }
+
+  /** The frame's position is that of a process that has heard from a primary since its start. */
+  record CurrentClock() implements Reply {
+    static final int TAG = 72;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG);
     }
   }
 

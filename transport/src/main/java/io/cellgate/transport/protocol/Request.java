@@ -45,6 +45,7 @@ public sealed interface Request extends Message {
       case GetOutcome.TAG ->
           new GetOutcome(ReadOptions.readFrom(reader), TransactionId.readFrom(reader));
       case GetLastPosition.TAG -> new GetLastPosition();
+      case GetClock.TAG -> new GetClock();
       case InDoubt.TAG -> InDoubt.readFields(reader);
       case Committed.TAG -> new Committed(TransactionId.readFrom(reader), reader.readLong());
       case Execute.TAG -> Execute.readFields(reader);
@@ -377,6 +378,19 @@ public sealed interface Request extends Message {
    */
   record GetLastPosition() implements Request {
     static final int TAG = 70;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG);
+    }
+  }
+
+  /**
+   * Asks a replica for its clock. Answered at once, by {@link Reply.CurrentClock} if it holds a
+   * freshness proof, and otherwise by {@link Reply.Unavailable}.
+   */
+  record GetClock() implements Request {
+    static final int TAG = 72;
 
     @Override
     public void writeTo(ByteWriter writer) {

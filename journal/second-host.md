@@ -1,0 +1,57 @@
+# No answer rests on the clocks of one host
+
+**Problem.** Leases and freshness proofs expire on a monotonic clock, which a hypervisor stops with its guest. If the wall clock does not show the suspension either
+([W1](bugs/W1-wall-clock-set-back-in-suspension.md), [W2](bugs/W2-resumed-before-clock-correction.md)), only a message does: it carries its sender's position, and `PositionClock` counts the jump as missed time.
+A read from a node on another host was therefore nearly safe already. Three kinds of answer involved no current message:
+
+| Answer | Rule now |
+|---|---|
+| A cache hit | It waits for a reply from another host, to a request sent after the read began. Its proof must outlast all time that the clock has missed by then |
+| A replica or primary on the router's host | The request is sent after such a reply, and so carries a current position |
+| Any node, asked by a router that has just started and has heard only from that node | Requests wait until two hosts have replied |
+
+Only a replica with a freshness proof replies, since a process that has just started has an old position. Later pages and retained snapshots are not checked for freshness, and need no reply.
+`ClockChecks` has the rule. All checks in one iteration of an event loop share a request, to the host that answered first last time. After 4 ms or a refusal it asks up to three hosts of its site, and 8 ms later two of other sites.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Ask the second host beside the read of a local node, and check afterwards | Not built. It saves a round trip within the site, but every reply would have to carry the remaining validity of its lease or proof, and a batch on a primary cannot simply be repeated |
+| Repeat a read whenever the clock has jumped | Positions jump by microseconds all the time, so a read might never end |
+| Always ask several hosts | Not built. Two to five times the messages, to save 4 ms once after a host stops |
+| Hold back whole links | A rollback could overtake the request that it cancels |
+| **Check first, at the three callers (chosen)** | Nodes check exactly what they did before |
+
+## Cost
+
+| Case | Added latency |
+|---|---|
+| A read or write on another host | None, and no message (`readFromAnotherHostNeedsNoCheck`) |
+| A cache hit, or a request to a node on the router's host | One round trip within the site |
+| The same, with no second host in the site | One round trip between sites: 40 to 45 ms in the simulator. A deployment with one host per site pays it on every read |
+
+On loopback each process counts as a host, so benchmarks pay for cache hits, but not for nodes on the router's host. Suspending such a machine stops the whole cluster, in which nothing is then written.
+
+## What remains
+
+**Two machines that stop together**, such as guests of one hypervisor, and then reach only each other. Their clocks agree, and every message between them is new. Those are exactly the inputs of a site
+that was cut off a moment ago, which must answer for 5 s. No rule that stays within the site can tell the two apart once all of its hosts stop together. The number of copies does not matter, since none of them is asked.
+
+| Rejected fix | Cost |
+|---|---|
+| Replies from two other hosts | Covers two machines and not three. With three hosts in a site, one failure sends every check to another site |
+| A reply from another site | 40 ms for every read, and no reads in a site that is cut off |
+| A quorum round trip | The same, and load on the primaries for every read |
+| `CLOCK_BOOTTIME` | It gains only the sleep time that the guest's kernel sees. A hypervisor stops it too |
+
+Three narrower cases are known by reading, and have no test:
+
+- **Accounts and named locks** are checked on the router's clock alone. Rows are never stale, but the first statements after a resume can run with revoked rights. A check before every statement would cost every read a round trip.
+- **A position that has jumped on one host only** hides a suspension of up to that length, until it spreads. A new primary jumps by at most a lease, and reports within 200 ms.
+- **Two names for one machine** in the topology file count as two hosts.
+
+## The simulator
+
+It used to excuse whatever time a process could not know of. It now excuses at most the time that two different hosts have both missed. In half of the seeds each router shares a node's host, and is suspended with it.
+The log's own check of leases keeps its exception, since a resumed primary still believes in its lease until a request arrives.

@@ -1,0 +1,88 @@
+package io.cellgate.router.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.router.routing.HostDirectory;
+import io.cellgate.router.routing.ShardRoute.Rank;
+import io.cellgate.transport.protocol.NodeLink;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the replicas that one event loop's {@link ClockChecks} ask, at most one on each host. */
+final class ClockSources {
+  private static final int MAX_LOCAL_SOURCES = 3;
+  private static final int MAX_REMOTE_SOURCES = 2;
+
+  /** Choosing visits every replica, so a choice lasts this long. */
+  private static final long LIST_LIFETIME_NANOS = MILLISECONDS.toNanos(100);
+
+  /** {@code isLocal} is whether it is in the router's site. */
+  record Source(NodeLink link, boolean isLocal, boolean isResponsive) {}
+
+  private final ClusterClient client;
+  private final HostDirectory hosts;
+  private List<Source> sources = List.of();
+  private long expiryNanoTime;
+  private @Nullable Source preferredSource;
+
+  ClockSources(ClusterClient client) {
+    this.client = client;
+    this.hosts = client.getMonitor().getHosts();
+    this.expiryNanoTime = client.getLoop().nanoTime();
+  }
+
+  /** Returns the source that answered the last round first, if that is in the router's site. */
+  @Nullable Source findPreferredSource() {
+    return preferredSource == null || preferredSource.link().isBackingOff()
+        ? null
+        : preferredSource;
+  }
+
+  void recordFirstReply(Source source) {
+    preferredSource = source.isLocal() ? source : null;
+  }
+
+  /** Returns a random choice, since reports do not show which hosts this router's links reach. */
+  List<Source> listSources() {
+    long now = client.getLoop().nanoTime();
+    if (now - expiryNanoTime >= 0) {
+      expiryNanoTime = now + LIST_LIFETIME_NANOS;
+      List<Source> candidates = listCandidates();
+      Collections.shuffle(candidates, client.getLoop().getRandom());
+      candidates.sort(Comparator.comparing(source -> !source.isResponsive()));
+      sources =
+          Stream.concat(
+                  candidates.stream().filter(Source::isLocal).limit(MAX_LOCAL_SOURCES),
+                  candidates.stream().filter(source -> !source.isLocal()).limit(MAX_REMOTE_SOURCES))
+              .toList();
+    }
+    return sources;
+  }
+
+  private List<Source> listCandidates() {
+    Map<String, Source> sourcesByHost = new LinkedHashMap<>();
+    for (int shard = 0; shard < client.getShardCount(); shard++) {
+      ShardLinks links = client.getLinks(shard);
+      List<ShardLinks.Member> members = links.getMembers();
+      for (int index = 0; index < members.size(); index++) {
+        ShardLinks.Member member = members.get(index);
+        String host = hosts.getHost(member.spec().id());
+        Rank rank = links.getRank(index, 0);
+        Source known = sourcesByHost.get(host);
+        if (rank != Rank.UNUSABLE
+            && (known == null || !known.isResponsive())
+            && !(hosts.hasConfirmedStart() && hosts.isRouterHost(host))) {
+          boolean isResponsive = rank != Rank.UNRESPONSIVE && !member.link().isBackingOff();
+          sourcesByHost.put(host, new Source(member.link(), member.isLocal(), isResponsive));
+        }
+      }
+    }
+    return new ArrayList<>(sourcesByHost.values());
+  }
+}

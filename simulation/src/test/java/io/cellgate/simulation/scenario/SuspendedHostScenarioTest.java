@@ -1,0 +1,192 @@
+package io.cellgate.simulation.scenario;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.simulation.cluster.HostedReplica;
+import io.cellgate.simulation.cluster.Member;
+import io.cellgate.simulation.cluster.SimulatedCluster;
+import io.cellgate.simulation.cluster.SimulatedNode;
+import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.workload.Operation.Kind;
+import io.cellgate.simulation.workload.SessionPlan;
+import io.cellgate.simulation.workload.SessionPlan.Mode;
+import io.cellgate.simulation.workload.SessionRecord;
+import io.cellgate.simulation.workload.Statement;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A client reads from a host that has just resumed, before any message shows the missed time. */
+final class SuspendedHostScenarioTest extends Scenario {
+  private static final int SUSPENSION_MILLIS = 9000;
+  private static final SessionPlan SCAN =
+      SessionPlan.create(Mode.CUT, Statement.create(Kind.SCAN, X));
+
+  /** Why the wall clock does not show the suspension. */
+  enum WallClock {
+    /** W1. */
+    SET_BACK,
+    /** W2. */
+    STOPPED
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void cacheOfAResumedRouterGivesNoStaleRow(WallClock wallClock) {
+    fillCache();
+    isolateMembers(getRouter("c"));
+    writeDuringSuspension(wallClock, getRouter("c"));
+
+    assertReadSeesWrite("c", planRead(Mode.CUT, X));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replicaOnTheRoutersHostGivesNoStaleRow(WallClock wallClock) {
+    suspendSharedHost(wallClock, "c", getNode(0, 4));
+
+    assertReadSeesWrite("c", SCAN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STOPPED, AUTOCOMMIT", "SET_BACK, AUTOCOMMIT", "STOPPED, STRONG_CUT"})
+  void replacedPrimaryOnTheRoutersHostGivesNoStaleRow(WallClock wallClock, Mode mode) {
+    suspendSharedHost(wallClock, "a", getNode(0, 0));
+
+    assertReadSeesWrite("a", planRead(mode, X));
+  }
+
+  @Test
+  void resumedHostThatReachesNoOtherRefusesReads() {
+    fillCache();
+    suspendSharedHost(WallClock.STOPPED, "c", getNode(0, 4));
+
+    assertFailedWith(run("c", planRead(Mode.CUT, X)), ClusterError.NOT_FRESH);
+  }
+
+  @Test
+  void newRouterDoesNotTakeItsClockFromOneResumedPrimary() {
+    getRouter("a").crash();
+    isolateMembers(getRouter("a"), getNode(0, 0));
+    writeDuringSuspension(WallClock.STOPPED, getNode(0, 0));
+    getRouter("a").start();
+    runForMillis(1);
+
+    assertReadSeesWrite("a", planRead(Mode.AUTOCOMMIT, X));
+  }
+
+  @Test
+  void nodeThatHasJustStartedConfirmsNoClock() {
+    HostedReplica replica = getReplica(0, 4);
+    assertThat(callDirectly(replica, new Request.GetClock())).isEqualTo(new Reply.CurrentClock());
+    isolateFromPeers(replica);
+    replica.getNode().crash();
+    replica.getNode().start();
+    runForMillis(500);
+
+    assertThat(callDirectly(replica, new Request.GetClock()))
+        .isEqualTo(new Reply.Unavailable(false));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W1, W2: two hosts that are suspended together confirm each other's clocks",
+      withExceptions = AssertionError.class)
+  void twoHostsThatResumeTogetherGiveNoStaleRow() {
+    isolateMembers(getRouter("c"), getNode(0, 4));
+    writeDuringSuspension(WallClock.STOPPED, getRouter("c"), getNode(0, 4));
+
+    assertReadSeesWrite("c", SCAN);
+  }
+
+  @Test
+  void readWaitsForAnotherSiteOnlyWhileItsOwnHasNoSecondHost() {
+    SimulatedNode node = getNode(0, 4);
+    cluster.shareHost(getRouter("c"), node);
+    assertThat(getDurationMillis(run("c", SCAN))).isLessThan(3);
+    List<Member> others =
+        cluster.getMembers("c").stream()
+            .filter(member -> !cluster.getHostMembers(node).contains(member))
+            .toList();
+    others.forEach(member -> addFault(member.pause()));
+    // The first check waits 12 ms for the paused hosts, and may have to open a connection.
+    assertThat(getDurationMillis(runUntilSuccessful("c", SCAN))).isBetween(52L, 75L);
+    assertThat(getDurationMillis(runUntilSuccessful("c", SCAN))).isBetween(40L, 45L);
+
+    heal();
+    assertThat(getDurationMillis(runUntilSuccessful("c", SCAN))).isLessThan(3);
+  }
+
+  @Test
+  void readFromAnotherHostNeedsNoCheck() {
+    long requestCount = getCounter("router_clock_requests_total");
+    assertThat(run("c", SCAN).getError()).isNull();
+    assertThat(run("c", planWrite(X)).getError()).isNull();
+
+    assertThat(getCounter("router_clock_requests_total")).isEqualTo(requestCount);
+  }
+
+  private long getCounter(String name) {
+    return cluster.getCounters().getCounter(name).sum();
+  }
+
+  private void fillCache() {
+    for (int round = 0; round < 100; round++) {
+      start("c", planRead(Mode.CUT, X));
+      runForMillis(2);
+    }
+    long hitCount = getCounter("router_reads_cached_total");
+    start("c", planRead(Mode.CUT, X));
+    runForMillis(2);
+    assertThat(getCounter("router_reads_cached_total")).isEqualTo(hitCount + 1);
+  }
+
+  private void suspendSharedHost(WallClock wallClock, String site, SimulatedNode node) {
+    cluster.shareHost(getRouter(site), node);
+    isolateMembers(getRouter(site), node);
+    writeDuringSuspension(wallClock, getRouter(site), node);
+  }
+
+  private void isolateMembers(Member... members) {
+    Set<Machine> machines = SimulatedCluster.getMachines(List.of(members));
+    addFault(
+        cluster
+            .getNetwork()
+            .partition(
+                (sender, receiver) -> machines.contains(sender) != machines.contains(receiver)));
+  }
+
+  /** Returns as {@code members} resume, more than 5 s after a write of {@link #X}. */
+  private void writeDuringSuspension(WallClock wallClock, Member... members) {
+    List<Machine> machines = Stream.of(members).map(Member::getMachine).toList();
+    List<Cancellable> suspensions =
+        machines.stream().map(machine -> machine.suspend(wallClock == WallClock.SET_BACK)).toList();
+    SessionRecord write = start("b", planWrite(X));
+    runForMillis(3500);
+    assertThat(write.isSuccessful()).isTrue();
+    runForMillis(SUSPENSION_MILLIS - 3500);
+    if (wallClock == WallClock.SET_BACK) {
+      machines.forEach(machine -> machine.stepWallClock(-MILLISECONDS.toNanos(SUSPENSION_MILLIS)));
+    }
+    suspensions.forEach(Cancellable::cancel);
+  }
+
+  /** The other hosts become reachable 400 ms after the read has begun. */
+  private void assertReadSeesWrite(String site, SessionPlan plan) {
+    SessionRecord read = start(site, plan);
+    runForMillis(400);
+    heal();
+    simulation.waitForSessions();
+    assertThat(countSeenWrites(read).getFirst()).isOne();
+  }
+}
