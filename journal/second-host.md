@@ -8,7 +8,7 @@ A read from a node on another host was therefore nearly safe already. Three kind
 |---|---|
 | A cache hit | It waits for a reply from another host, to a request sent after the read began. Its proof must outlast all time that the clock has missed by then |
 | A replica or primary on the router's host | The request is sent after such a reply, and so carries a current position |
-| Any node, asked by a router that has just started and has heard only from that node | Requests wait until two hosts have replied |
+| Any node, asked by a router that has just started or was cut off, and has heard only from that node | Requests wait until two hosts have replied |
 
 Only a replica with a freshness proof replies, since a process that has just started has an old position. Later pages and retained snapshots are not checked for freshness, and need no reply.
 `ClockChecks` has the rule. All checks in one iteration of an event loop share a request, to the host that answered first last time. After 4 ms or a refusal it asks up to three hosts of its site, and 8 ms later two of other sites.
@@ -45,11 +45,11 @@ that was cut off a moment ago, which must answer for 5 s. No rule that stays wit
 | A quorum round trip | The same, and load on the primaries for every read |
 | `CLOCK_BOOTTIME` | It gains only the sleep time that the guest's kernel sees. A hypervisor stops it too |
 
-Three narrower cases are known by reading, and have no test:
+Three narrower cases:
 
-- **Accounts and named locks** are checked on the router's clock alone. Rows are never stale, but the first statements after a resume can run with revoked rights. A check before every statement would cost every read a round trip.
-- **A position that has jumped on one host only** hides a suspension of up to that length, until it spreads. A new primary jumps by at most a lease, and reports within 200 ms.
-- **Two names for one machine** in the topology file count as two hosts.
+- **Accounts** are checked on the router's clock alone ([M604](bugs/M604-resumed-router-accepts-revoked-account.md)). So are the leases of named locks, which has no test.
+- **A position jump** that the router and its second host have both missed hides a suspension of that length ([M603](bugs/M603-position-jump-hides-suspension.md)).
+- **Two names for one machine** in the topology file count as two hosts. Two spellings of one address do not.
 
 ## The simulator
 

@@ -234,6 +234,27 @@ final class TopologyCommand {
               formatRanges(ports));
         });
     table.print(output);
+    config.getTopology().getSites().stream()
+        .filter(site -> lacksSecondHost(config, site))
+        .forEach(site ->
+            output.printf(
+                "Warning: all nodes of site %s share one host with a router, so each read through that router waits for a round trip to another site. Give the site three hosts with nodes, or put its routers on other hosts.%n",
+                site));
+  }
+
+  private static boolean lacksSecondHost(ClusterConfig config, String site) {
+    Map<Boolean, Set<String>> machinesByIsRouter =
+        config.getProcesses().stream()
+            .filter(process -> process.site().equals(site))
+            .collect(
+                Collectors.partitioningBy(
+                    ProcessConfig::isRouter,
+                    Collectors.mapping(
+                        process -> Objects.requireNonNull(config.findMachineName(process.id())),
+                        Collectors.toSet())));
+    Set<String> nodeMachines = machinesByIsRouter.getOrDefault(false, Set.of());
+    return nodeMachines.size() == 1
+        && machinesByIsRouter.getOrDefault(true, Set.of()).containsAll(nodeMachines);
   }
 
   private static String formatRanges(List<Integer> sortedPorts) {

@@ -6,6 +6,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,5 +47,28 @@ class UsageTest {
     assertThat(exitCode).isNotZero();
     assertThat(errors.toString()).contains(expectedMessage).doesNotContain("\tat ");
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void generateWarnsOfARouterWithNoSecondHostInItsSite() {
+    StringWriter output = new StringWriter();
+    int exitCode =
+        CellgateCommand.createCommandLine()
+            .setOut(new PrintWriter(output, true))
+            .execute(
+                "topology",
+                "generate",
+                "--site=a=a1",
+                "--site=b=b1,b2",
+                "--site=c=c1",
+                "--routers=c=c2",
+                "--shards=2",
+                "--output=" + directory.resolve("topology.json"));
+
+    assertThat(exitCode).isZero();
+    assertThat(output.toString().lines().filter(line -> line.startsWith("Warning")))
+        .singleElement()
+        .asString()
+        .contains("site a ", "round trip to another site");
   }
 }

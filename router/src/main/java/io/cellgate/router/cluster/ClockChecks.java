@@ -57,7 +57,7 @@ public final class ClockChecks {
    * follow a check. Otherwise the request itself gives the replica another host's position.
    */
   public boolean isCheckRequired(NodeLink link) {
-    return !hosts.hasConfirmedStart() || hosts.isRouterHost(hosts.getHost(link.getNodeId()));
+    return !isClockConfirmed() || hosts.isRouterHost(hosts.getHost(link.getNodeId()));
   }
 
   /** Like {@link NodeLink#call}, after a check if {@link #isCheckRequired}. */
@@ -83,18 +83,23 @@ public final class ClockChecks {
     nextRound.listeners.add(listener);
   }
 
+  private boolean isClockConfirmed() {
+    return hosts.isClockConfirmed(loop.nanoTime());
+  }
+
   private final class Round {
     final List<Listener> listeners = new ArrayList<>();
     private final List<NodeLink> awaitedLinks = new ArrayList<>(1);
     private final long deadlineNanoTime = loop.nanoTime() + TIMEOUT_NANOS;
     private Cancellable timer = Cancellable.NONE;
+    private @Nullable String firstHost;
     private boolean isHedged;
     private boolean isFinished;
 
     void startRound() {
       nextRound = null;
       ClockSources.Source preferred = sources.findPreferredSource();
-      if (preferred != null && hosts.hasConfirmedStart()) {
+      if (preferred != null && isClockConfirmed()) {
         sendRequest(preferred);
         timer = loop.schedule(LOCAL_HEDGE_DELAY_NANOS, this::askLocalSources);
       } else {
@@ -143,8 +148,12 @@ public final class ClockChecks {
         return;
       }
       String host = hosts.getHost(source.link().getNodeId());
-      hosts.recordCurrentClock(host);
-      if (hosts.hasConfirmedStart() && !hosts.isRouterHost(host)) {
+      if (firstHost == null) {
+        firstHost = host;
+      } else if (!firstHost.equals(host)) {
+        hosts.confirmClock(loop.nanoTime());
+      }
+      if (isClockConfirmed() && !hosts.isRouterHost(host)) {
         sources.recordFirstReply(source);
         finishRound(true);
       }

@@ -53,7 +53,7 @@ final class ClockSources {
     long now = client.getLoop().nanoTime();
     if (now - expiryNanoTime >= 0) {
       expiryNanoTime = now + LIST_LIFETIME_NANOS;
-      List<Source> candidates = listCandidates();
+      List<Source> candidates = listCandidates(hosts.isClockConfirmed(now));
       Collections.shuffle(candidates, client.getLoop().getRandom());
       candidates.sort(Comparator.comparing(source -> !source.isResponsive()));
       sources =
@@ -65,7 +65,8 @@ final class ClockSources {
     return sources;
   }
 
-  private List<Source> listCandidates() {
+  /** The router's own host can be one of the two that confirm its clock. */
+  private List<Source> listCandidates(boolean isClockConfirmed) {
     Map<String, Source> sourcesByHost = new LinkedHashMap<>();
     for (int shard = 0; shard < client.getShardCount(); shard++) {
       ShardLinks links = client.getLinks(shard);
@@ -77,7 +78,7 @@ final class ClockSources {
         Source known = sourcesByHost.get(host);
         if (rank != Rank.UNUSABLE
             && (known == null || !known.isResponsive())
-            && !(hosts.hasConfirmedStart() && hosts.isRouterHost(host))) {
+            && !(isClockConfirmed && hosts.isRouterHost(host))) {
           boolean isResponsive = rank != Rank.UNRESPONSIVE && !member.link().isBackingOff();
           sourcesByHost.put(host, new Source(member.link(), member.isLocal(), isResponsive));
         }

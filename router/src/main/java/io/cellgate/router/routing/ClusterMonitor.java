@@ -93,7 +93,8 @@ public final class ClusterMonitor {
     this.topology = topology;
     this.spec = spec;
     this.hosts =
-        new HostDirectory(spec.id(), id -> hostByProcessId.apply(topology.getProcessId(id)));
+        new HostDirectory(
+            spec.id(), id -> hostByProcessId.apply(topology.getProcessId(id)), loop.nanoTime());
     this.loop = loop;
     this.clock = clock;
     this.counters = counters;
@@ -297,6 +298,7 @@ public final class ClusterMonitor {
     updateHasAllReports();
     List<ShardRoute> previousRoutes = routes;
     routes = computeRoutes();
+    hosts.extendConfirmation(routes, loop.nanoTime());
     siteCut = computeSiteCut();
     updateWriteLimits();
     isRecovering = recoveryDetector.checkRecovery(routes, loop.nanoTime());

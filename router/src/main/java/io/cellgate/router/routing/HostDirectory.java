@@ -1,22 +1,27 @@
 package io.cellgate.router.routing;
 
-import java.util.concurrent.atomic.AtomicReference;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.cellgate.router.routing.ShardRoute.Rank;
+import java.util.List;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Which processes share a machine, and can so be suspended together, and which machines have set
- * this router's clock. Thread-safe. See journal/second-host.md.
+ * Which processes share a machine, and can so be suspended together, and whether this router's
+ * position clock has kept up with the other machines. Thread-safe. See journal/second-host.md.
  */
 public final class HostDirectory {
+  /** With the 400 ms after which a replica is unresponsive, this is no longer than a lease. */
+  private static final long CONFIRMATION_LIFETIME_NANOS = MILLISECONDS.toNanos(400);
+
   private final String routerId;
   private final UnaryOperator<String> hostById;
-  private final AtomicReference<@Nullable String> firstCurrentHost = new AtomicReference<>();
-  private volatile boolean hasConfirmedStart;
+  private volatile long expiryNanoTime;
 
-  HostDirectory(String routerId, UnaryOperator<String> hostById) {
+  HostDirectory(String routerId, UnaryOperator<String> hostById, long now) {
     this.routerId = routerId;
     this.hostById = hostById;
+    this.expiryNanoTime = now;
   }
 
   public String getHost(String replicaId) {
@@ -28,21 +33,34 @@ public final class HostDirectory {
   }
 
   /**
-   * Returns whether two hosts have set the clock since the router's start. It starts at an old
-   * position, and the first host may just have resumed.
+   * Returns whether two hosts have set the clock, and other hosts have reported ever since. After a
+   * start or a partition its position is old, and the first host may just have resumed.
    */
-  public boolean hasConfirmedStart() {
-    return hasConfirmedStart;
+  public boolean isClockConfirmed(long now) {
+    return now - expiryNanoTime < 0;
+  }
+
+  /** Records that replicas with freshness proofs on two hosts have just set the clock. */
+  public void confirmClock(long now) {
+    expiryNanoTime = now + CONFIRMATION_LIFETIME_NANOS;
   }
 
   /**
-   * Records that the clock has the position of a replica on {@code host} with a freshness proof.
+   * Extends a confirmation that has not expired, if {@code routes} show reports of another host.
    */
-  public void recordCurrentClock(String host) {
-    if (!hasConfirmedStart
-        && !firstCurrentHost.compareAndSet(null, host)
-        && !host.equals(firstCurrentHost.get())) {
-      hasConfirmedStart = true;
+  void extendConfirmation(List<ShardRoute> routes, long now) {
+    if (isClockConfirmed(now) && routes.stream().anyMatch(this::hasReportOfAnotherHost)) {
+      confirmClock(now);
     }
+  }
+
+  private boolean hasReportOfAnotherHost(ShardRoute route) {
+    for (int index = 0; index < route.specs().size(); index++) {
+      if (route.getReplica(index).rankIfReached().isBetterThan(Rank.UNRESPONSIVE)
+          && !isRouterHost(getHost(route.specs().get(index).id()))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The first router's periodic catalog refresh is stuck, and another router changes the accounts.
@@ -79,6 +80,18 @@ class AccountFreshnessTest extends SessionFixture {
     statement.setFetchSize(fetchSize);
     executeDuringPause("DROP USER ann");
     assertFails(statement::executeQuery, 1142);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "M604: accounts expire on the router's clock alone",
+      withExceptions = AssertionError.class)
+  void revokedRightIsDeniedAfterASuspensionThatNoClockShows() throws SQLException {
+    // Cancels the real time of this test, which must not age the accounts.
+    cluster.missedNanos.addAndGet(-SECONDS.toNanos(600));
+    cluster.delaysCatalogReads = true;
+    execute(otherRouter, "REVOKE ALL ON *.* FROM ann");
+    assertFails(client, TOTAL, 1142);
   }
 
   @Test

@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
@@ -295,8 +294,7 @@ public final class ClusterConfig {
     }
     return machineNamesById.computeIfAbsent(
         processId,
-        _ ->
-            Hosts.isLoopback(process.host()) ? processId : process.host().toLowerCase(Locale.ROOT));
+        _ -> Hosts.isLoopback(process.host()) ? processId : Hosts.canonicalize(process.host()));
   }
 
   public ProcessConfig getProcess(String id) {

@@ -62,6 +62,17 @@ class TopologyFileTest {
   }
 
   @Test
+  void spellingsOfOneAddressNameOneMachine() throws IOException {
+    String edited =
+        text.replaceFirst("a1\\.example", "2001:db8:0::1").replace("a1.example", "2001:db8::1");
+    ClusterConfig respelled = TopologyFile.read(Files.writeString(config.getFile(), edited));
+
+    assertThat(config.getProcessIds("a"))
+        .map(respelled::findMachineName)
+        .containsOnly("2001:db8::1", "a2.example");
+  }
+
+  @Test
   void keepsVersionAndChecksumOfFilesWithANodePerReplica() throws IOException {
     TopologyFile.write(TestConfigs.createConfig(directory, 2, NodeLayout.NODE_PER_REPLICA));
     assertThat(Files.readString(config.getFile()))

@@ -25,6 +25,7 @@ public final class Machine {
   private long undetectableNanos;
   private long positionLagNanos;
   private long suspendedNanos;
+  private long unsharedJumpNanos;
   private long resumeTime;
   private boolean hasReadMessage;
   private @Nullable SimulatedProcess process;
@@ -192,6 +193,15 @@ public final class Machine {
   }
 
   /**
+   * For a scripted position jump of {@code jumpNanos} that the process's senders have missed. Until
+   * the result is cancelled, their messages show that much less of a suspension.
+   */
+  public Cancellable declareUnsharedJump(long jumpNanos) {
+    unsharedJumpNanos = jumpNanos;
+    return () -> unsharedJumpNanos = 0;
+  }
+
+  /**
    * Records that the process has read a message whose position shows the real time {@code time}.
    */
   void recordMessage(long time) {
@@ -199,7 +209,7 @@ public final class Machine {
       hasReadMessage = true;
       resumeTime = scheduler.getTime();
     }
-    positionLagNanos = Math.min(positionLagNanos, scheduler.getTime() - time);
+    positionLagNanos = Math.min(positionLagNanos, scheduler.getTime() - time + unsharedJumpNanos);
     undetectableNanos = Math.min(undetectableNanos, positionLagNanos);
   }
 

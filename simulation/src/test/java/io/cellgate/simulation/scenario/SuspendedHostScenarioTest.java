@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.router.cluster.StrongCut;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.workload.Gateway;
 import io.cellgate.simulation.workload.Operation.Kind;
 import io.cellgate.simulation.workload.SessionPlan;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
@@ -17,6 +19,7 @@ import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -29,6 +32,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A client reads from a host that has just resumed, before any message shows the missed time. */
 final class SuspendedHostScenarioTest extends Scenario {
   private static final int SUSPENSION_MILLIS = 9000;
+  private static final int FAILOVER_MILLIS = 3500;
   private static final SessionPlan SCAN =
       SessionPlan.create(Mode.CUT, Statement.create(Kind.SCAN, X));
 
@@ -38,6 +42,15 @@ final class SuspendedHostScenarioTest extends Scenario {
     SET_BACK,
     /** W2. */
     STOPPED
+  }
+
+  /** The only failure that the tests of open bugs accept. */
+  static final class StaleReadException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    StaleReadException(String read) {
+      super(read + " misses a write that was acknowledged before it began");
+    }
   }
 
   @ParameterizedTest
@@ -86,6 +99,34 @@ final class SuspendedHostScenarioTest extends Scenario {
   }
 
   @Test
+  void routerThatMissedAPositionJumpDoesNotTrustOneResumedPrimary() {
+    suspendPrimaryAfterPositionJump(List.of(getRouter("a")));
+
+    assertReadSeesWrite("a", planRead(Mode.AUTOCOMMIT, X));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "M603: a position jump that the second host has missed too hides a suspension",
+      withExceptions = StaleReadException.class)
+  void secondHostThatMissedAPositionJumpConfirmsNoReplacedPrimary() {
+    SimulatedNode secondHost = getNode(1, getNode(1, 1).equals(getNode(0, 4)) ? 3 : 1);
+    suspendPrimaryAfterPositionJump(List.of(getRouter("a"), getRouter("c"), secondHost));
+    List<StrongCut> cuts = new ArrayList<>();
+    Gateway gateway = getRouter("a").findGateway();
+    for (int round = 0; round < 35; round++) {
+      gateway
+          .process()
+          .execute(() -> gateway.cluster().getStrongCuts().startRound(List.of(0), cuts::add));
+      runForMillis(20);
+    }
+
+    if (cuts.stream().anyMatch(cut -> cut.getLimit(0) != StrongCut.NO_ANSWER)) {
+      throw new StaleReadException("the cut of a strong read");
+    }
+  }
+
+  @Test
   void nodeThatHasJustStartedConfirmsNoClock() {
     HostedReplica replica = getReplica(0, 4);
     assertThat(callDirectly(replica, new Request.GetClock())).isEqualTo(new Reply.CurrentClock());
@@ -101,7 +142,7 @@ final class SuspendedHostScenarioTest extends Scenario {
   @Test
   @ExpectedToFail(
       value = "W1, W2: two hosts that are suspended together confirm each other's clocks",
-      withExceptions = AssertionError.class)
+      withExceptions = StaleReadException.class)
   void twoHostsThatResumeTogetherGiveNoStaleRow() {
     isolateMembers(getRouter("c"), getNode(0, 4));
     writeDuringSuspension(WallClock.STOPPED, getRouter("c"), getNode(0, 4));
@@ -157,13 +198,40 @@ final class SuspendedHostScenarioTest extends Scenario {
     writeDuringSuspension(wallClock, getRouter(site), node);
   }
 
+  /**
+   * The position of the primary of {@link #X} jumps while {@code cutOffMembers} hear nothing. It is
+   * suspended for as long as that jump, and replaced. When it resumes, they reach only its host.
+   */
+  private void suspendPrimaryAfterPositionJump(List<Member> cutOffMembers) {
+    SimulatedNode primary = getNode(0, 0);
+    Cancellable partition = createPartition(cutOffMembers);
+    long jumpNanos = MILLISECONDS.toNanos(FAILOVER_MILLIS);
+    primary.advanceClock(jumpNanos);
+    addFault(primary.getMachine().declareUnsharedJump(jumpNanos));
+    runForMillis(500);
+    addFault(createPartition(Stream.concat(cutOffMembers.stream(), Stream.of(primary)).toList()));
+    Cancellable suspension = primary.getMachine().suspend(/* keepsWallClock= */ false);
+    writeThroughFailover();
+    suspension.cancel();
+    partition.cancel();
+    runForMillis(100);
+  }
+
   private void isolateMembers(Member... members) {
-    Set<Machine> machines = SimulatedCluster.getMachines(List.of(members));
-    addFault(
-        cluster
-            .getNetwork()
-            .partition(
-                (sender, receiver) -> machines.contains(sender) != machines.contains(receiver)));
+    addFault(createPartition(List.of(members)));
+  }
+
+  private Cancellable createPartition(List<Member> members) {
+    Set<Machine> machines = SimulatedCluster.getMachines(members);
+    return cluster
+        .getNetwork()
+        .partition((sender, receiver) -> machines.contains(sender) != machines.contains(receiver));
+  }
+
+  private void writeThroughFailover() {
+    SessionRecord write = start("b", planWrite(X));
+    runForMillis(FAILOVER_MILLIS);
+    assertThat(write.isSuccessful()).isTrue();
   }
 
   /** Returns as {@code members} resume, more than 5 s after a write of {@link #X}. */
@@ -171,10 +239,8 @@ final class SuspendedHostScenarioTest extends Scenario {
     List<Machine> machines = Stream.of(members).map(Member::getMachine).toList();
     List<Cancellable> suspensions =
         machines.stream().map(machine -> machine.suspend(wallClock == WallClock.SET_BACK)).toList();
-    SessionRecord write = start("b", planWrite(X));
-    runForMillis(3500);
-    assertThat(write.isSuccessful()).isTrue();
-    runForMillis(SUSPENSION_MILLIS - 3500);
+    writeThroughFailover();
+    runForMillis(SUSPENSION_MILLIS - FAILOVER_MILLIS);
     if (wallClock == WallClock.SET_BACK) {
       machines.forEach(machine -> machine.stepWallClock(-MILLISECONDS.toNanos(SUSPENSION_MILLIS)));
     }
@@ -187,6 +253,10 @@ final class SuspendedHostScenarioTest extends Scenario {
     runForMillis(400);
     heal();
     simulation.waitForSessions();
-    assertThat(countSeenWrites(read).getFirst()).isOne();
+    int writeCount = countSeenWrites(read).getFirst();
+    if (writeCount == 0) {
+      throw new StaleReadException(read.toString());
+    }
+    assertThat(writeCount).isOne();
   }
 }
