@@ -167,7 +167,8 @@
           </systemPropertyVariables>
           <environmentVariables>
             <!-- Short-lived processes gain nothing from the optimizing compiler, and it starves small machines. -->
-            <CELLGATE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -ea:io.cellgate...</CELLGATE_JAVA_OPTIONS>
+            <!-- On a busy machine any node can be the slowest, and its handover would roll back a test's transaction. -->
+            <CELLGATE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -ea:io.cellgate... -Dcellgate.slowHostMarginMillis=1000</CELLGATE_JAVA_OPTIONS>
           </environmentVariables>
           <properties>
             <!-- One test class at a time for every 6 cores. -->

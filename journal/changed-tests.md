@@ -21,7 +21,7 @@ weakened a check, and asked whether the test still fails for the faults that it 
 | The log's freshness check exempts undetectable suspensions too | The exemption is 0 unless the wall clock is set back during the suspension, a step that the simulator used to undo | Kept |
 | `ReplicationTest` measures the node's catch-up rate after 60 MiB; `OutcomeScenarioTest` waits 200 ms before its later writes | The limits and assertions are the same, and both tests still catch their mutants | Kept |
 | `NettyNetworkTest` lost the test that nodes without a common shard ignore a replacement | Replicas now move, so any two nodes must agree on it. The refusal is still tested, and the changelog states the wider rule | Kept |
-| `SlowHostScenarioTest` runs packet loss and starvation on shared nodes only | **Less strict, and the system was not fixed.** With one replica per node, uniform loss gives a false verdict in CI's seed. The other four cases pass in it | Open. See [slow-hosts.md](slow-hosts.md) |
+| `SlowHostScenarioTest` runs packet loss and starvation on shared nodes only | **Less strict, and the system was not fixed.** With one replica per node, uniform loss gives a false verdict in CI's seed. The other four cases pass in it | Fixed in the merge, below |
 | Refusals removed from `ParserTest`, `unsupported.txt`, `ExecutionTest` and `TransactionTest` | Those statements now run | Kept |
 
 ### After the merge with b02c3719
@@ -35,6 +35,20 @@ weakened a check, and asked whether the test still fails for the faults that it 
 | `ForcedRecoveryScenarioTest` | The four cases of withdrawn votes have equivalents for sealed votes, which stay |
 | `AvailabilityDetectorTest` | Expects the 5 s of B5 instead of 0.5 s, from both sides |
 | `ReadRoutingScenarioTest` | Measures a recovered node's share over 5 s instead of 0.5 s, with the same limit of 90%. Successive windows of 0.5 s gave 88 to 100%, and 94% on average, since each holds only 25 route updates |
+
+Another model then read these:
+
+| Edit | Finding | Now |
+|---|---|---|
+| `AvailabilityDetectorTest` | Stricter: it bounds the delay from both sides, within 100 ms | Kept |
+| `ReadRoutingScenarioTest` | The longer window would miss a return that is about 0.2 s late. The assertion before it still requires the node's full share at once | Kept |
+| `ForcedRecoveryScenarioTest` repeats a direct call that met a dead connection | Every case and assertion of b02c3719 remains, and the list of changes must now be available too | Kept |
+| A simulated connection counts a message as a sign of life | The simulator was wrong: it reset connections that carried messages. No checker changed | Kept |
+| The simulator rebuilds a node's only replica after an accepted loss | A conflict that was not accepted still fails the run. The real node rebuilds its whole directory there, so the simulator's path is that of a shared node | Kept |
+| `SuspendedHostScenarioTest` replaces the expected failures of W1 and W2 | Stricter: it reads as a client does. But its own expected failure accepted any failed assertion, also one of its setup | Accepts only a stale read |
+
+That model also made two edits, which no other has read. The integration tests run with a [higher margin for slow hosts](slow-hosts.md#test-clusters-on-a-busy-machine).
+The two scenarios of [M603](bugs/M603-position-jump-hides-suspension.md) declare their position jump to the check of the log's leases; the check of reads does not excuse it.
 
 ## Exclusions of the differential test
 

@@ -66,6 +66,18 @@ A follower that is slow and also draining can be handed the role in such a parti
 A primary whose disk had stalled looked only at its preferred follower, which usually waits for its next batch. It then stepped down with no successor, and could win the election itself.
 `primaryWithASlowDiskDelaysNoCommitOfAnotherShard` failed in five seeds of ten. My first fix, a later campaign, left those five. Choosing among the followers that have been sent every entry fixed them.
 
+## Test clusters on a busy machine
+
+In one run of the integration tests beside other work, 7 of 120 clusters had a verdict, and the shared cluster, which gets no fault, had four. Each handover rolls back the transactions that hold locks for over 0.5 s.
+The 20 verdicts in the logs of three runs had delays of 53 to 357 ms. They were not wrong: on a machine with more threads than cores, one process can be twice as slow as its peers for 1.6 s.
+
+| Option | Verdict |
+|---|---|
+| A higher margin for everyone | A real host would keep its primaries while it adds several round trips between sites to each write |
+| Wait longer for open transactions | Any transfer rolls them back after 2 s, and new ones wait meanwhile |
+| No verdicts on loopback | The benchmark of slow hosts runs there |
+| **A margin of 1 s in the integration tests (chosen)** | They no longer meet a slow host by chance, which once found the bug above. `SlowHostIT` and the simulator keep the default |
+
 ## Catch-up
 
 A window of unacknowledged bytes would bound the queue best, but acknowledgements wait for fsyncs and belong to 200 separate replicas. The pacer

@@ -11,7 +11,13 @@ import java.util.List;
  * cluster that is slow everywhere has no slow node. See journal/slow-hosts.md.
  */
 final class SlowHostDetector {
-  private static final long MARGIN_NANOS = MILLISECONDS.toNanos(30);
+  /**
+   * Raise it if the nodes compete for the cores of one machine. A handover there finds no faster
+   * host, and rolls back open transactions. See journal/slow-hosts.md.
+   */
+  private static final long MARGIN_NANOS =
+      MILLISECONDS.toNanos(Math.max(1, Integer.getInteger("cellgate.slowHostMarginMillis", 30)));
+
   private static final long MIN_EVIDENCE_NANOS = MILLISECONDS.toNanos(1600);
 
   /** A starting process is slow while it compiles code and opens its engines. */
