@@ -51,6 +51,17 @@ Three narrower cases:
 - **A position jump** that the router and its second host have both missed hides a suspension of that length ([M603](bugs/M603-position-jump-hides-suspension.md)).
 - **Two names for one machine** in the topology file count as two hosts. Two spellings of one address do not.
 
+## On real processes
+
+A second model ran four named hosts on loopback: two in one site, and one in each of the others, with no delay between sites, on a busy machine. `SharedHostIT` repeats the case of one host per site.
+
+| Fault | Result |
+|---|---|
+| A site's only host is cut off and stopped while a row changes, and a preloaded library hides that time from all its clocks | b02c3719 gave stale rows in one trial of two. Now each of 60 reads in five trials was refused or current |
+| The second host of a site is paused for 7 s, runs for a tenth of the time, or is killed | No error in two runs of cached reads, strong reads and writes. The slowest took 449 ms, with the paused host |
+
+A deployment on one host needs no exemption. The topology file refuses one host in two sites, except on loopback.
+
 ## The simulator
 
 It used to excuse whatever time a process could not know of. It now excuses at most the time that two different hosts have both missed. In half of the seeds each router shares a node's host, and is suspended with it.

@@ -2,9 +2,10 @@
 
 Verdict: open. Test: `AccountFreshnessTest.revokedRightIsDeniedAfterASuspensionThatNoClockShows`, which is expected to fail
 
-Found by a model, by reading, and reproduced on real processes. It is the part of [W2](W2-resumed-before-clock-correction.md) that concerns accounts.
+Found by a model, by reading. On real processes of b02c3719, a dropped account logged in and read a row. The second-host rule does not cover that check.
+It is the part of [W2](W2-resumed-before-clock-correction.md) that concerns accounts.
 A router trusts its cached accounts for 2 s of its own clock, and `REVOKE` waits only 7.4 s for a router that does not confirm. If no clock shows a suspension, the resumed router authorizes
-logins and statements from that cache until its first current message, or for the rest of the 2 s. Such a statement can read current rows, and write.
+logins and statements from that cache until its first current message, or for the rest of the 2 s. By reading, such a statement can read current rows, and write.
 
 | Fix, not built | Cost |
 |---|---|
