@@ -54,6 +54,7 @@ It compared the merged code with the release and with MySQL 8.4.2.
 | The joins of all operands of a `UNION` added up to its depth, so 100 joins of three tables were error 1473 | Each operand has its own depth |
 | A `UNION` of 2,000 constant rows was refused | A separate limit of 10,000, planned in 0.5 s |
 | A `DELETE` joined to a view whose `IN` subquery reads the target was error 1443 | Accepted, as in MySQL |
+| `SELECT DISTINCT t.*` of a join was refused if `t` had a JSON column, also in the release | Accepted with the primary key, which makes equal rows one stored row |
 | A `UNION` of 16 joins, each of 61 tables and 960 conditions, held an event loop for 9 s | A limit on the total size of the joins. One such join still takes 1 s |
 
 The times are single runs on an overloaded machine.
@@ -61,3 +62,6 @@ The times are single runs on an overloaded machine.
 **Wrong guess.** The search for a join order was taken for the cause of those 9 s, which were measured with a budget on it. Most of the time is in the steps that examine every condition, so the budget was removed.
 
 **Still refused.** `NULL + INTERVAL` is now a string, so `GREATEST` beside a date, `TIME` and `EXTRACT` refuse it, as they already refused a quoted date in its position.
+
+**Statistics.** MySQL gave the same results for `mysql-plans.txt`, `mysql-defects.txt`, `differences.txt`, `nested_values.txt` and `values.txt` without statistics and with `ANALYZE TABLE` after each insert,
+apart from the `ROW_COUNT()` that `ANALYZE` itself resets. The generated comparisons were not checked in this way.

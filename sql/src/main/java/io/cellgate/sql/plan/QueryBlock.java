@@ -230,7 +230,8 @@ final class QueryBlock implements BoundQuery {
   /** JSON is stored as text, whose order and equality are not those of JSON values. */
   static void requireComparable(SqlType type) {
     if (type.kind() == TypeKind.JSON) {
-      throw SqlError.unsupported("ORDER BY, GROUP BY and DISTINCT on JSON values");
+      throw SqlError.unsupported(
+          "ORDER BY, GROUP BY and DISTINCT on JSON values; use ->> or CAST(... AS CHAR)");
     }
   }
 
@@ -238,9 +239,24 @@ final class QueryBlock implements BoundQuery {
     groupKeys.forEach(key -> requireComparable(key.type()));
     sortKeys.forEach(key -> requireComparable(key.expression().type()));
     if (distinct) {
-      outputs.forEach(output -> requireComparable(output.type()));
+      outputs.stream()
+          .filter(output -> output.type().kind() == TypeKind.JSON && !selectsPrimaryKeyOf(output))
+          .forEach(output -> requireComparable(output.type()));
       sortKeys.forEach(key -> requireComputableFromOutputs(key.expression(), requiresFullGroupBy));
     }
+  }
+
+  /**
+   * If so, rows with equal outputs have {@code output} from one stored row, so its text is equal
+   * too.
+   */
+  private boolean selectsPrimaryKeyOf(BoundExpression output) {
+    BoundColumn column = slots.findColumn(output);
+    return column != null
+        && column.table().isStored()
+        && column.table().getDefinition().getPrimaryKey().columns().stream()
+            .allMatch(
+                index -> outputs.contains(new BoundColumn(column.table(), index).toExpression()));
   }
 
   private void requireComputableFromOutputs(
