@@ -13,3 +13,4 @@ For 55 s after the command, a verified replica named no commit in its vote for a
 **Rejected by argument.** Omitting every commit up to the end of the listed log: after a repeated command, an unlisted log could replace commits that the listed log holds.
 
 **Cost.** Epochs can still be out of order. The returning replicas then stop with `CONFLICT` instead of rebuilding, and the operator must empty them.
+Since [cluster generations](../cluster-generations.md), that also takes the loss of the topology file that records the earlier epoch.

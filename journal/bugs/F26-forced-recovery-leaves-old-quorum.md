@@ -28,4 +28,7 @@ A router that stored the epoch would remove one trigger, its own restart, but no
 
 **What changed.** The runbook has a step that powers those machines off before the recovery, and the command says so in its dry run. Without the old machines, at most two replicas miss the recovery.
 
-Known issue: If a forced recovery counts a rebuilt or replaced node whose old machine is only hung or cut off, that machine and two others can form a second quorum. A router that has not seen the recovery, or has restarted since, then acknowledges writes that are lost. Power off the old machines before `force-recovery`, and keep them off.
+**The two sides are now different clusters** ([cluster-generations.md](../cluster-generations.md), `ClusterGenerationIT`). No process of O connects to one of N, a router stores its side,
+and no write of O is discarded until an operator starts its nodes with the new topology file. They are then unverified, and form no quorum. The expected failure above is run 3 with the old file, which no design prevents.
+
+Known issue: Three nodes that are only hung or cut off during a forced recovery, one of them the old machine of a rebuilt or replaced node, can continue as a separate cluster. Routers that also missed the recovery then acknowledge writes that the recovered cluster lacks. Power off those machines before `force-recovery`.

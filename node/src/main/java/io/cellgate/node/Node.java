@@ -145,6 +145,14 @@ public final class Node {
     replicasById.values().forEach(replica -> replica.setDraining(newDraining));
   }
 
+  /**
+   * Makes the primaries forget what other participants have answered about transactions in doubt.
+   * It precedes a forced recovery, since answers from before and after one can miss a commit.
+   */
+  public void discardCommitVotes() {
+    replicasById.values().forEach(Replica::discardCommitVotes);
+  }
+
   /** Returns the running replicas by id, in the order in which they started. */
   public Map<String, Replica> getReplicas() {
     return Collections.unmodifiableMap(replicasById);

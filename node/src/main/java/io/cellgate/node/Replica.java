@@ -235,9 +235,14 @@ public final class Replica {
     return log.changeConfiguration(next);
   }
 
+  /** See {@link Node#discardCommitVotes}. */
+  public void discardCommitVotes() {
+    runAsPrimary(PrimaryTerm::discardCommitVotes);
+  }
+
   /** See {@link ReplicatedLog#acceptDataLoss}. */
-  public void acceptDataLoss(EntryId newestLast) {
-    log.acceptDataLoss(newestLast);
+  public void acceptDataLoss(EntryId newestLast, long minEpoch) {
+    log.acceptDataLoss(newestLast, minEpoch);
   }
 
   /** Ends all work, and runs {@code onStopped} once the engine can be closed. */

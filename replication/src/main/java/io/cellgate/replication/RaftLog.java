@@ -330,11 +330,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public void acceptDataLoss(EntryId newestLast) {
+  public void acceptDataLoss(EntryId newestLast, long minEpoch) {
     // An alarm withdraws the acceptance, so an empty node's position clock must jump first.
     environment.clock().observe(newestLast.position());
     revertGuard.checkEvidence(loop.nanoTime());
-    replica.acceptDataLoss(newestLast);
+    replica.acceptDataLoss(newestLast, minEpoch);
   }
 
   @Override

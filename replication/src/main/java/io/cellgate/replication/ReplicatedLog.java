@@ -110,8 +110,9 @@ public interface ReplicatedLog {
    *
    * @param newestLast the term and last index of the newest log among those replicas; this replica
    *     helps elect no older log. Its position is the highest position clock in the cluster
+   * @param minEpoch the lowest {@link RecoveryEpoch} that the recovery may start
    */
-  void acceptDataLoss(EntryId newestLast);
+  void acceptDataLoss(EntryId newestLast, long minEpoch);
 
   ReplicationStatus getStatus();
 

@@ -9,7 +9,9 @@ import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.Polling;
 import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.Placement;
+import io.cellgate.transport.netty.ClusterGeneration;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
@@ -51,11 +53,13 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
   void execute(ClusterConfig config, PrintWriter output) {
     try (ClusterAdmin admin = new ClusterAdmin(config)) {
       ClusterStatus status = waitUntilLogsAreCompared(admin);
+      GenerationChange generationChange = new GenerationChange(admin, status);
       List<RecoveryPlan> plans = createPlans(admin.getConfig(), status);
       printReplicas(plans, status, output);
       plans.forEach(ForceRecoveryCommand::requireRunningQuorum);
       requireSingleHistory(plans, output);
       printPossibleLoss(plans, output);
+      printExcludedProcesses(generationChange.listExcludedIds(), output);
       if (!acceptDataLoss) {
         throw new CommandException(
             "nothing was changed; to proceed, repeat the command with --accept-data-loss");
@@ -67,6 +71,11 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
               .distinct()
               .toList();
       long position = findHighestClock(status);
+      DataDirectory.requireConfigUser(config);
+      ClusterGeneration generation = generationChange.startGeneration(position);
+      output.printf(
+          "%s now has the cluster_generation \"%s\". Copy it to every host that stays in the cluster.%n",
+          config.getFile(), generation);
       List<String> errors =
           ClusterAdmin.formatErrors(
               admin.sendRequest(
@@ -75,7 +84,8 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
                       plans.stream()
                           .collect(
                               Collectors.toMap(
-                                  RecoveryPlan::shard, plan -> plan.findNewestLast(position))))));
+                                  RecoveryPlan::shard, plan -> plan.findNewestLast(position))),
+                      generation.recoveryEpoch())));
       if (!errors.isEmpty()) {
         throw new CommandException(
             "some nodes did not answer, but the recovery can still start within a minute:"
@@ -104,6 +114,7 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
         () -> {
           ClusterStatus status = admin.getStatus();
           latest.set(status);
+          GenerationChange.requireOneGeneration(status);
           return createPlans(admin.getConfig(), status).stream()
               .flatMap(plan -> describeIncompleteComparison(plan, status).stream())
               .toList();
@@ -234,6 +245,14 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
     table.print(output);
   }
 
+  private static void printExcludedProcesses(List<String> excludedIds, PrintWriter output) {
+    if (!excludedIds.isEmpty()) {
+      output.printf(
+          "These processes did not answer. The cluster refuses them after the recovery, until they are started with the new topology file: %s.%n",
+          String.join(", ", excludedIds));
+    }
+  }
+
   private static void printPossibleLoss(List<RecoveryPlan> plans, PrintWriter output) {
     output.println();
     for (RecoveryPlan plan : plans) {
@@ -248,9 +267,9 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
           - the shard's part of cross-shard transactions among those writes, while other shards keep theirs;
           - the promise of position tokens issued for those writes.
         If the stopped nodes can return, start them instead: five running replicas recover by themselves if at most two have an empty disk or commits that the newest log lacks.
-        If they return after the recovery, their replicas of these shards discard those writes.
+        If they are started with the new topology file after the recovery, their replicas of these shards discard those writes.
         First stop every node that is down, or power off its machine. Do the same, for good, with the old machine of every node that was rebuilt or replaced.
-        Three of them that are only hung or cut off can form a second quorum, whose acknowledged writes are lost.
+        Three of them that are only hung or cut off can keep serving, as a separate cluster, the routers that miss the recovery.
         """);
   }
 }

@@ -55,7 +55,7 @@ public final class DataLoss {
   }
 
   /** An entry after the last committed one shows that a replica has synced that one too. */
-  private static void waitUntilReplicated(TestCluster cluster) {
+  public static void waitUntilReplicated(TestCluster cluster) {
     ClusterStatus status = cluster.getStatus();
     for (ClusterStatus.Replica replica : status.replicas()) {
       if (replica.state() != null) {

@@ -4,6 +4,7 @@ import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Queries.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.cli.harness.EngineFlush;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.core.topology.ReplicaSpec;
@@ -27,11 +28,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Two intact replicas of shard 0 return with committed entries that their new primary lacks. */
 class HistoryConflictIT {
   @Test
-  void forcedRecoveryRebuildsOnlyTheReplicasOfItsShard() {
+  void forcedRecoveryRebuildsOnlyTheReplicasOfItsShard() throws SQLException {
     try (TestCluster cluster = TestCluster.start(2)) {
       List<ReplicaSpec> replicas = cluster.getConfig().getReplicas(0);
       List<ReplicaSpec> intact = replicas.subList(0, 2);
       String[] lostIds = getNodeIds(replicas.subList(2, 5));
+      Notes.createTable(() -> cluster.connect("a"));
+      // A restarted replica is rebuilt only if its engine has discarded entries.
+      EngineFlush.flushAllEngines(cluster);
       cluster.pause(getNodeIds(intact));
       cluster.kill(lostIds);
       Stream.of(lostIds).forEach(cluster::wipe);
@@ -39,7 +43,8 @@ class HistoryConflictIT {
       cluster
           .runCommand("cluster", "force-recovery", "--shard", "0", "--accept-data-loss")
           .requireSuccess();
-      cluster.resume(getNodeIds(intact));
+      cluster.kill(getNodeIds(intact));
+      cluster.startStopped();
 
       for (ReplicaSpec replica : intact) {
         Path nodeCopy = cluster.getProcessDirectory(replica.nodeId()).resolve("damaged");

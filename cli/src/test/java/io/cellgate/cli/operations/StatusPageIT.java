@@ -20,6 +20,7 @@ import io.cellgate.server.config.TestConfigs;
 import io.cellgate.server.process.HttpEndpoint;
 import io.cellgate.server.process.StatusPage;
 import io.cellgate.transport.netty.EventLoops;
+import io.cellgate.transport.netty.GenerationState;
 import java.io.File;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -201,7 +202,9 @@ class StatusPageIT {
           process.site().equals("b")
               ? AdminReply.createFailure("it is not reachable")
               : new AdminReply(
-                  new ProcessStatus(1, 0, 0, 0, 1, false, List.of(), counters, server), ""));
+                  new ProcessStatus(
+                      1, 0, 0, 0, 1, false, List.of(), GenerationState.INITIAL, counters, server),
+                  ""));
     }
     return new StatusAssembler(config, replies, false).assembleStatus();
   }

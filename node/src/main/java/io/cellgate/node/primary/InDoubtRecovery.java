@@ -129,11 +129,12 @@ final class InDoubtRecovery {
           }
         });
     if (statusQueries.isEmpty()) {
-      stop();
+      cancelQueries();
     }
   }
 
-  void stop() {
+  /** Drops all answers, also those in flight. The next maintenance run starts the queries again. */
+  void cancelQueries() {
     statusQueries.clear();
     links.values().forEach(NodeLink::close);
     links.clear();

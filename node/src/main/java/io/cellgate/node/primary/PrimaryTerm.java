@@ -238,8 +238,12 @@ public final class PrimaryTerm {
   public void onDeposed() {
     abortAll(_ -> true, new Reply.Unavailable(false));
     commits.onDeposed();
-    recovery.stop();
+    recovery.cancelQueries();
     resolveReports.stop();
+  }
+
+  public void discardCommitVotes() {
+    recovery.cancelQueries();
   }
 
   public void runMaintenance(RecoveryBudget recoveryBudget) {

@@ -299,8 +299,7 @@ final class Election {
     if (preVote != null && hasWonPreVote(preVote)) {
       long term =
           preVote.grants().includes(RecoveryState.LOSS_ACCEPTED)
-              ? RecoveryEpoch.chooseNextTerm(
-                  log.getTerm(), replica.clock.getClusterAgeNanos(), replica.host.getRandom())
+              ? replica.chooseRecoveryTerm()
               : log.getTerm() + 1;
       startVote(term, VoteKind.VOTE, now);
     }

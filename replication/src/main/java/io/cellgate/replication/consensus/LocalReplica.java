@@ -57,6 +57,7 @@ public final class LocalReplica {
   private long lossEpoch = -1;
 
   private long acceptanceDeadline = Long.MIN_VALUE;
+  private long minRecoveryEpoch;
 
   /** The last entry of the newest log that the operator saw. Its loss was not accepted. */
   private EntryId requiredLast = EntryId.NONE;
@@ -239,12 +240,18 @@ public final class LocalReplica {
   }
 
   /** See {@link ReplicatedLog#acceptDataLoss}. */
-  public void acceptDataLoss(EntryId newestLast) {
+  public void acceptDataLoss(EntryId newestLast, long minEpoch) {
     acceptanceDeadline = host.nanoTime() + ACCEPTANCE_TIMEOUT_NANOS;
     requiredLast = newestLast;
+    minRecoveryEpoch = minEpoch;
     if (!isVerified()) {
       lossEpoch = RecoveryEpoch.fromTerm(Math.max(log.getTerm(), newestLast.term()));
     }
+  }
+
+  /** Returns the term of an election that discards entries. */
+  long chooseRecoveryTerm() {
+    return RecoveryEpoch.chooseNextTerm(log.getTerm(), minRecoveryEpoch, host.getRandom());
   }
 
   /** Ends an acceptance of data loss that has started no recovery epoch by its deadline. */

@@ -50,6 +50,7 @@ final class AdminClient implements AutoCloseable {
   Map<String, AdminReply> sendRequest(Collection<String> ids, AdminRequest request) {
     byte[] json = Json.encode(request);
     Map<String, CompletableFuture<Response>> responses = new LinkedHashMap<>();
+    loop.execute(network::closeOutdatedConnections);
     for (String id : ids) {
       CompletableFuture<Response> response = new CompletableFuture<>();
       responses.put(id, response);

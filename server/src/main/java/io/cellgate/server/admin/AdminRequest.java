@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.cellgate.replication.EntryId;
 import io.cellgate.server.config.Faults;
 import io.cellgate.server.config.PlacementMap;
+import io.cellgate.transport.netty.ClusterGeneration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +27,9 @@ import java.util.Set;
   @JsonSubTypes.Type(AdminRequest.SetDraining.class),
   @JsonSubTypes.Type(AdminRequest.SetAddress.class),
   @JsonSubTypes.Type(AdminRequest.TransferPrimary.class),
+  @JsonSubTypes.Type(AdminRequest.PrepareGeneration.class),
+  @JsonSubTypes.Type(AdminRequest.ActivateGeneration.class),
+  @JsonSubTypes.Type(AdminRequest.DiscardCommitVotes.class),
   @JsonSubTypes.Type(AdminRequest.AcceptDataLoss.class)
 })
 public sealed interface AdminRequest {
@@ -68,6 +72,19 @@ public sealed interface AdminRequest {
 
   record TransferPrimary(int shard, int replicaIndex) implements AdminRequest {}
 
+  /** Fails unless the process has activated or prepared {@code parent}. */
+  record PrepareGeneration(ClusterGeneration parent, ClusterGeneration child)
+      implements AdminRequest {}
+
+  /**
+   * Is answered once the process has no connection to one that has not prepared {@code generation}.
+   */
+  record ActivateGeneration(ClusterGeneration generation) implements AdminRequest {}
+
+  /** Makes a node's primaries ask again about their transactions in doubt. A router ignores it. */
+  record DiscardCommitVotes() implements AdminRequest {}
+
   /** Applies to those shards that the node hosts. Each has the end of its newest listed log. */
-  record AcceptDataLoss(Map<Integer, EntryId> newestLastByShard) implements AdminRequest {}
+  record AcceptDataLoss(Map<Integer, EntryId> newestLastByShard, long minRecoveryEpoch)
+      implements AdminRequest {}
 }

@@ -8,8 +8,10 @@ import io.cellgate.node.NodeStatus;
 import io.cellgate.server.config.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +123,14 @@ public record ClusterStatus(
   /** Returns the replicas of {@code shard} without an incoming one. */
   public List<Replica> getVoters(int shard) {
     return getReplicas(shard).subList(0, Placement.REPLICA_COUNT);
+  }
+
+  /** Returns the status of each node and router that has answered, by id. */
+  public Map<String, ProcessStatus> collectProcessStatuses() {
+    Map<String, ProcessStatus> statuses = new LinkedHashMap<>();
+    nodes.forEach(node -> statuses.computeIfAbsent(node.id(), _ -> node.process()));
+    routers.forEach(router -> statuses.computeIfAbsent(router.id(), _ -> router.process()));
+    return statuses;
   }
 
   public Node getNode(String id) {

@@ -1,5 +1,9 @@
 package io.cellgate.server.admin;
 
+import io.cellgate.transport.netty.ClusterGeneration;
+import io.cellgate.transport.netty.GenerationState;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
@@ -19,5 +23,14 @@ public record ProcessStatus(
     int threadCount,
     boolean draining,
     List<ProcessAddress> replacements,
+    GenerationState generation,
     Map<String, Long> counters,
-    ServerStatus server) {}
+    ServerStatus server) {
+  /** Returns the highest cluster generation that one of {@code processes} has activated. */
+  public static ClusterGeneration findNewestGeneration(Collection<ProcessStatus> processes) {
+    return processes.stream()
+        .map(process -> process.generation().active())
+        .max(Comparator.naturalOrder())
+        .orElse(ClusterGeneration.INITIAL);
+  }
+}

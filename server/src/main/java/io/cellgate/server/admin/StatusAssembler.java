@@ -8,6 +8,7 @@ import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.PlacementMap;
 import io.cellgate.server.config.ProcessConfig;
+import io.cellgate.transport.netty.ClusterGeneration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class StatusAssembler {
   private final ClusterConfig config;
   private final Map<String, AdminReply> replies;
   private final boolean readsLockFiles;
+  private final ClusterGeneration newestGeneration;
 
   /**
    * @param readsLockFiles whether to find the pid of a silent process from its data directory
@@ -32,6 +34,9 @@ public final class StatusAssembler {
     this.config = config;
     this.replies = replies;
     this.readsLockFiles = readsLockFiles;
+    this.newestGeneration =
+        ProcessStatus.findNewestGeneration(
+            replies.values().stream().flatMap(reply -> Stream.ofNullable(reply.status())).toList());
   }
 
   public ClusterStatus assembleStatus() {
@@ -207,6 +212,10 @@ public final class StatusAssembler {
   private String getProblem(ProcessConfig process) {
     AdminReply reply = getReply(process.id());
     ProcessStatus status = reply.status();
+    if (status != null && !status.generation().includesGeneration(newestGeneration)) {
+      return "it missed a forced recovery; restart it with a topology file whose cluster_generation is \"%s\""
+          .formatted(newestGeneration);
+    }
     return status == null ? reply.error() : status.server().problem();
   }
 

@@ -1,5 +1,6 @@
 package io.cellgate.server.config;
 
+import io.cellgate.transport.netty.ClusterGeneration;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -15,6 +16,8 @@ import java.util.HexFormat;
  *     then never wait for a primary. It is off by default because every write takes longer; turn it
  *     on if read latency matters more. See journal/reads-in-a-failover.md
  * @param replaceAfter how long a node is down before its replicas are rebuilt on other nodes
+ * @param generation that of the last forced recovery; a process that has stored a higher one keeps
+ *     that
  */
 public record ClusterSettings(
     long clusterId,
@@ -31,7 +34,8 @@ public record ClusterSettings(
     int pacingIntervalMicros,
     boolean readLog,
     boolean commitWait,
-    Duration replaceAfter) {
+    Duration replaceAfter,
+    ClusterGeneration generation) {
   public static final int DEFAULT_ROUTER_CACHE_MEBIBYTES = 256;
   public static final int DEFAULT_PACING_INTERVAL_MICROS = 1000;
   public static final Duration DEFAULT_REPLACE_AFTER = Duration.ofMinutes(30);
@@ -60,18 +64,24 @@ public record ClusterSettings(
         DEFAULT_PACING_INTERVAL_MICROS,
         false,
         false,
-        DEFAULT_REPLACE_AFTER);
+        DEFAULT_REPLACE_AFTER,
+        ClusterGeneration.INITIAL);
   }
 
   public ClusterSettings withLinkRoundTrip(Duration roundTrip) {
-    return withDurations(roundTrip, replaceAfter);
+    return copyWith(roundTrip, replaceAfter, generation);
   }
 
   public ClusterSettings withReplaceAfter(Duration newReplaceAfter) {
-    return withDurations(linkRoundTrip, newReplaceAfter);
+    return copyWith(linkRoundTrip, newReplaceAfter, generation);
   }
 
-  private ClusterSettings withDurations(Duration roundTrip, Duration newReplaceAfter) {
+  public ClusterSettings withGeneration(ClusterGeneration newGeneration) {
+    return copyWith(linkRoundTrip, replaceAfter, newGeneration);
+  }
+
+  private ClusterSettings copyWith(
+      Duration roundTrip, Duration newReplaceAfter, ClusterGeneration newGeneration) {
     return new ClusterSettings(
         clusterId,
         createdAt,
@@ -87,7 +97,8 @@ public record ClusterSettings(
         pacingIntervalMicros,
         readLog,
         commitWait,
-        newReplaceAfter);
+        newReplaceAfter,
+        newGeneration);
   }
 
   public String formatClusterId() {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.server.CommandException;
+import io.cellgate.transport.netty.ClusterGeneration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -84,6 +85,9 @@ public final class TopologyFile {
             .put("replace_after", Durations.format(settings.replaceAfter()))
             .put("read_log", settings.readLog())
             .put("commit_wait", settings.commitWait());
+    if (!settings.generation().equals(ClusterGeneration.INITIAL)) {
+      fields.put("cluster_generation", settings.generation().toString());
+    }
     StringBuilder text = new StringBuilder("{\n");
     fields
         .properties()
@@ -160,7 +164,9 @@ public final class TopologyFile {
             fields.readBoolean("read_log", false),
             fields.readBoolean("commit_wait", false),
             fields.readValue(
-                "replace_after", ClusterSettings.DEFAULT_REPLACE_AFTER, Durations::parse));
+                "replace_after", ClusterSettings.DEFAULT_REPLACE_AFTER, Durations::parse),
+            fields.readValue(
+                "cluster_generation", ClusterGeneration.INITIAL, ClusterGeneration::parse));
     Map<String, PlacementMap.Change> changes = new HashMap<>();
     for (PlacementMap.Change change :
         fields.readOptionalObjects("changes", TopologyFile::readChange)) {

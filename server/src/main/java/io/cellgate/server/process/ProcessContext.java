@@ -26,6 +26,7 @@ record ProcessContext(
     DataDirectory directory,
     PlacementStore placement,
     PeerRegistry addresses,
+    GenerationStore generations,
     Credentials credentials,
     Counters counters) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessContext.class);
@@ -50,13 +51,19 @@ record ProcessContext(
     PlacementStore placement = new PlacementStore(config, id);
     PeerRegistry addresses = new PeerRegistry(config, id);
     placement.getView().addListener(addresses::addPeers);
+    GenerationStore generations =
+        new GenerationStore(
+            directory.getPath(),
+            config.getSettings().generation(),
+            directory::deleteRollbackRecord);
     return new ProcessContext(
         config,
         process,
         directory,
         placement,
         addresses,
-        config.createCredentials(id, addresses.getPeers()),
+        generations,
+        config.createCredentials(id, addresses.getPeers()).withGeneration(generations::getState),
         InitialCounters.createCounters(process.isRouter()));
   }
 

@@ -15,6 +15,7 @@ import io.cellgate.server.config.Faults;
 import io.cellgate.server.config.Json;
 import io.cellgate.server.config.Placement;
 import io.cellgate.server.config.PlacementMap;
+import io.cellgate.transport.netty.ClusterGeneration;
 import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
@@ -42,6 +43,7 @@ final class ProcessController {
   private final PlacementAgent agent;
 
   private final ResizeLock.Grant resizeGrant = new ResizeLock.Grant(System::nanoTime);
+  private final Map<NettyEventLoop, NettyNetwork> networks;
   private final Path drainMarker;
   private final Path receivedFaultsFile;
   private volatile boolean draining;
@@ -60,6 +62,7 @@ final class ProcessController {
     this.loop = loop;
     this.server = server;
     this.agent = agent;
+    this.networks = networks;
     context
         .addresses()
         .setChangeListener(() ->
@@ -88,6 +91,7 @@ final class ProcessController {
         ResourceUsage.getThreadCount(),
         draining,
         context.addresses().getReplacements(),
+        context.generations().getState(),
         context.counters().getValues(),
         server.readStatus(loop));
   }
@@ -130,9 +134,22 @@ final class ProcessController {
         Objects.checkIndex(replicaIndex, Placement.REPLICA_COUNT);
         executeOnReplicas(Set.of(shard), replica -> replica.transferPrimary(replicaIndex));
       }
-      case AdminRequest.AcceptDataLoss(Map<Integer, EntryId> newestLastByShard) ->
+      case AdminRequest.PrepareGeneration(ClusterGeneration parent, ClusterGeneration child) -> {
+        context.generations().prepareGeneration(parent, child);
+        closeFencedConnections();
+      }
+      case AdminRequest.ActivateGeneration(ClusterGeneration generation) -> {
+        context.generations().activateGeneration(generation);
+        closeFencedConnections();
+      }
+      case AdminRequest.DiscardCommitVotes _ -> {
+        if (server instanceof NodeServer node) {
+          runAndWait(loop, node.node()::discardCommitVotes);
+        }
+      }
+      case AdminRequest.AcceptDataLoss(Map<Integer, EntryId> newestLastByShard, long minEpoch) ->
           newestLastByShard.forEach((shard, last) ->
-              executeOnReplicas(Set.of(shard), replica -> replica.acceptDataLoss(last)));
+              executeOnReplicas(Set.of(shard), replica -> replica.acceptDataLoss(last, minEpoch)));
     }
     return new AdminReply(getStatus(), "", context.placement().getView().getDigest(), null);
   }
@@ -229,6 +246,18 @@ final class ProcessController {
       throw new CommandException("a running process cannot be replaced");
     }
     context.addresses().replacePeer(address);
+  }
+
+  private void closeFencedConnections() {
+    networks.forEach(
+        (networkLoop, network) -> runAndWait(networkLoop, network::closeOutdatedConnections));
+  }
+
+  private static void runAndWait(NettyEventLoop taskLoop, Runnable task) {
+    taskLoop.callAndWait(() -> {
+      task.run();
+      return true;
+    });
   }
 
   private void executeOnReplicas(Set<Integer> shards, Consumer<Replica> action) {

@@ -8,6 +8,7 @@ import io.cellgate.node.NodeStatus;
 import io.cellgate.replication.ReplicationStatus;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.TestConfigs;
+import io.cellgate.transport.netty.GenerationState;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -102,7 +103,10 @@ class StatusAssemblerTest {
       ServerStatus server = new ServerStatus("", states, Map.of(), null);
       replies.put(
           id,
-          new AdminReply(new ProcessStatus(1, 0, 0, 0, 1, false, List.of(), Map.of(), server), ""));
+          new AdminReply(
+              new ProcessStatus(
+                  1, 0, 0, 0, 1, false, List.of(), GenerationState.INITIAL, Map.of(), server),
+              ""));
     }
     return new StatusAssembler(config, replies, false).assembleStatus();
   }

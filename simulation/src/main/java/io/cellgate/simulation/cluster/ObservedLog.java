@@ -174,8 +174,8 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
-  public void acceptDataLoss(EntryId newestLast) {
-    log.acceptDataLoss(newestLast);
+  public void acceptDataLoss(EntryId newestLast, long minEpoch) {
+    log.acceptDataLoss(newestLast, minEpoch);
   }
 
   @Override

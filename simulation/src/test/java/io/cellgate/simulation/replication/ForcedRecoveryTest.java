@@ -145,7 +145,7 @@ final class ForcedRecoveryTest {
     shard.invariants.expireCommits();
     for (SimulatedReplica replica : shard.getReplicas(0, 1, 2)) {
       replica.start();
-      replica.log.acceptDataLoss(new EntryId(0, 0, position));
+      replica.log.acceptDataLoss(new EntryId(0, 0, position), 1);
       replica.clock.observe(position);
     }
     shard.waitUntilHealthy();
@@ -155,7 +155,7 @@ final class ForcedRecoveryTest {
   void suspectedRevertEndsTheAcceptance() {
     wipeReplicas(0, 1, 2, 3, 4);
     Cancellable partition = shard.isolate(shard.getReplicas(0));
-    shard.getReplica(0).log.acceptDataLoss(EntryId.NONE);
+    shard.getReplica(0).log.acceptDataLoss(EntryId.NONE, 1);
     assertThat(shard.getReplica(0).log.getStatus().problem()).contains("a-0 accepts data loss");
     Cancellable suspension = shard.getReplica(0).machine.suspend(/* keepsWallClock= */ true);
     shard.runFor(5000);

@@ -175,7 +175,12 @@ final class SimulatedShard {
             .map(replica -> replica.log.getLastAppended())
             .max(EntryId.LOG_ORDER)
             .orElseThrow();
-    running.forEach(replica -> replica.log.acceptDataLoss(newestLast));
+    // As with a lost topology file, only the clocks order this recovery after earlier ones.
+    running.forEach(replica -> {
+      replica.clock.observe(newestLast.position());
+      replica.log.acceptDataLoss(
+          newestLast, replica.clock.getClusterAgeNanos() / MILLISECONDS.toNanos(100));
+    });
   }
 
   void runFor(long millis) {

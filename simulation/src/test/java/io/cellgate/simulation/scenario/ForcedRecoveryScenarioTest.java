@@ -279,7 +279,7 @@ final class ForcedRecoveryScenarioTest extends Scenario {
     runForMillis(1000);
     cluster
         .getReplicas(1)
-        .forEach(replica -> replica.execute(node -> node.acceptDataLoss(EntryId.NONE)));
+        .forEach(replica -> replica.execute(node -> node.acceptDataLoss(EntryId.NONE, 1)));
   }
 
   /** Blocks all traffic between the replicas of two shards. */

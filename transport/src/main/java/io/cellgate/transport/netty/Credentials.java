@@ -3,6 +3,7 @@ package io.cellgate.transport.netty;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param peers the current address of every process by id; thread-safe if it changes
  * @param secret the cluster secret, which every peer must prove that it holds
  * @param tls mutual TLS for every connection, or null for plaintext
+ * @param generation returns the present state of this process; thread-safe
  */
 public record Credentials(
     long clusterId,
@@ -21,9 +23,35 @@ public record Credentials(
     Map<String, Peer> peers,
     byte[] secret,
     @Nullable PeerTls tls,
-    InjectedLinks links) {
+    InjectedLinks links,
+    Supplier<GenerationState> generation) {
   /** The peer id of command-line tools. They are in no site, so no injected link affects them. */
   public static final String OPERATOR_ID = "operator";
+
+  /** Creates the credentials of the operator, or of a process in the initial generation. */
+  public Credentials(
+      long clusterId,
+      String localId,
+      Map<String, Peer> peers,
+      byte[] secret,
+      @Nullable PeerTls tls,
+      InjectedLinks links) {
+    this(clusterId, localId, peers, secret, tls, links, () -> GenerationState.INITIAL);
+  }
+
+  public Credentials withGeneration(Supplier<GenerationState> newGeneration) {
+    return new Credentials(clusterId, localId, peers, secret, tls, links, newGeneration);
+  }
+
+  /**
+   * Returns whether {@code peerId} may connect in {@code peerState}. The operator reaches every
+   * generation.
+   */
+  boolean acceptsGeneration(String peerId, GenerationState peerState) {
+    return localId.equals(OPERATOR_ID)
+        || peerId.equals(OPERATOR_ID)
+        || generation.get().acceptsPeer(peerState);
+  }
 
   @Nullable Peer findPeer(String id) {
     return peers.get(id);

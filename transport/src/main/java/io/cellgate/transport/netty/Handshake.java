@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * client: hello      version, cluster id, client id, server id, binding digests, service,
- *                    instances, nonce
- * server: challenge  true, (instances, nonce), HMAC("server", all so far);  or false, the reason
+ *                    generation, instances, nonce
+ * server: challenge  true, (generation, instances, nonce), HMAC("server", all so far);
+ *                    or false, the reason
  * client: proof      HMAC("client", all so far), followed at once by its queued messages
  * </pre>
  */
@@ -50,6 +51,7 @@ final class Handshake {
   private final ByteWriter transcript = new ByteWriter();
   private @Nullable String peerId;
   private @Nullable BindingExchange bindings;
+  private @Nullable GenerationState peerGeneration;
 
   Handshake(Credentials credentials, InstanceRegistry registry) {
     this.instances = new InstanceExchange(credentials, registry);
@@ -64,6 +66,7 @@ final class Handshake {
         .writeString(serverId);
     recordBindings(serverId).writeDigests(transcript);
     transcript.writeEnum(service);
+    credentials.generation().get().writeTo(transcript);
     instances.selectNodes(serverId, service);
     instances.writeNumbers(transcript);
     byte[] hello = transcript.writeRaw(createNonce()).toByteArray();
@@ -86,6 +89,7 @@ final class Handshake {
     }
     recordBindings(clientId).verifyDigests(hello);
     Service service = hello.readEnum(Service.values());
+    readPeerGeneration(hello);
     instances.selectNodes(clientId, service);
     instances.readNumbers(hello);
     return new Hello(clientId, service);
@@ -93,6 +97,7 @@ final class Handshake {
 
   Message createChallenge() {
     ByteWriter claims = new ByteWriter();
+    credentials.generation().get().writeTo(claims);
     instances.writeNumbers(claims);
     byte[] body = claims.writeRaw(createNonce()).toByteArray();
     transcript.writeRaw(body);
@@ -112,7 +117,9 @@ final class Handshake {
     byte[] body = challenge.readBytes();
     transcript.writeRaw(body);
     verifyMac("server", challenge);
-    instances.readNumbers(new ByteReader(body));
+    ByteReader claims = new ByteReader(body);
+    readPeerGeneration(claims);
+    instances.readNumbers(claims);
     return writer -> writer.writeRaw(computeMac("client"));
   }
 
@@ -135,9 +142,26 @@ final class Handshake {
     instances.storeNumbers(requireNonNull(peerId));
   }
 
-  /** Returns whether a node that concerns the peer was added or replaced since the hello. */
+  /**
+   * Returns whether a node that concerns the peer was added or replaced since the hello, or the
+   * peer has been fenced.
+   */
   boolean isOutdated() {
-    return instances.isOutdated() || (bindings != null && bindings.isOutdated());
+    return isPeerFenced() || instances.isOutdated() || (bindings != null && bindings.isOutdated());
+  }
+
+  private void readPeerGeneration(ByteReader reader) throws RefusedException {
+    peerGeneration = GenerationState.readFrom(reader);
+    if (isPeerFenced()) {
+      throw new RefusedException(
+          "the two ends are in different cluster generations; restart the one that missed a forced recovery with the current topology file");
+    }
+  }
+
+  private boolean isPeerFenced() {
+    return peerId != null
+        && peerGeneration != null
+        && !credentials.acceptsGeneration(peerId, peerGeneration);
   }
 
   private BindingExchange recordBindings(String newPeerId) {
