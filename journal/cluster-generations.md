@@ -19,6 +19,16 @@ Any other process enters by a start with the new topology file, which deletes it
 The change has two steps, so that an interrupted command splits nothing. All members first store the child with its parent, and accept peers in both. The command then writes the topology file,
 and all activate the child and close their older connections. A running process accepts only a child of a generation that it has, so no later command can admit a fenced process as verified.
 
+## What a model's review changed
+
+| Fault, found by reading | Fix and test |
+|---|---|
+| A node that was only paused was fenced although another shard needed it. With a site down, that shard then waited for the site | The command refuses without `--accept-quorum-loss` (`GenerationChangeIT`) |
+| A second command could replace a child that the first had activated on some members | It takes the lock of `add-node` on every member, and reads their states again before each step (the same class). A command that stalls for 30 s between that check and its request can still split them until restarts |
+| If only fenced processes answered, they entered a child of their old generation, verified | The generation of the topology file counts as activated (the same class) |
+| A child could be lower than one that only a stopped node had activated | It is above every prepared one (the same class) |
+| `remove-node` writes the topology file when its moves end, and so undid a recovery's generation | No write lowers it (`TopologyFileTest`) |
+
 ## Epochs
 
 The command chooses the epoch, above those of the topology file, of all processes that answer, and of their logs. The file survives a restore of every data directory.

@@ -49,6 +49,12 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
       description = "Proceed, although acknowledged writes may be lost.")
   private boolean acceptDataLoss;
 
+  @Option(
+      names = "--accept-quorum-loss",
+      description =
+          "Proceed, although other shards need nodes that do not answer, and then wait for all five of their replicas.")
+  private boolean acceptQuorumLoss;
+
   @Override
   void execute(ClusterConfig config, PrintWriter output) {
     try (ClusterAdmin admin = new ClusterAdmin(config)) {
@@ -60,6 +66,9 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
       requireSingleHistory(plans, output);
       printPossibleLoss(plans, output);
       printExcludedProcesses(generationChange.listExcludedIds(), output);
+      if (!acceptQuorumLoss) {
+        requireOtherQuorums(plans, status, generationChange);
+      }
       if (!acceptDataLoss) {
         throw new CommandException(
             "nothing was changed; to proceed, repeat the command with --accept-data-loss");
@@ -114,7 +123,7 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
         () -> {
           ClusterStatus status = admin.getStatus();
           latest.set(status);
-          GenerationChange.requireOneGeneration(status);
+          GenerationChange.requireOneGeneration(admin.getConfig(), status);
           return createPlans(admin.getConfig(), status).stream()
               .flatMap(plan -> describeIncompleteComparison(plan, status).stream())
               .toList();
@@ -222,6 +231,21 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
       throw new CommandException(
           "only %d replicas of shard %d are running, and recovery takes %d; start more nodes, with empty data directories if need be, or use 'cluster replace-node'"
               .formatted(runningCount, plan.shard(), Placement.QUORUM_SIZE));
+    }
+  }
+
+  private static void requireOtherQuorums(
+      List<RecoveryPlan> plans, ClusterStatus status, GenerationChange generationChange) {
+    List<Integer> shards =
+        IntStream.range(0, status.countShards())
+            .filter(shard -> plans.stream().noneMatch(plan -> plan.shard() == shard))
+            .filter(generationChange::fencesQuorum)
+            .boxed()
+            .toList();
+    if (!shards.isEmpty()) {
+      throw new CommandException(
+          "nothing was changed, because the shards %s need nodes that did not answer, and would have no quorum until all five of their replicas run; reconnect those nodes, or add --accept-quorum-loss"
+              .formatted(shards));
     }
   }
 

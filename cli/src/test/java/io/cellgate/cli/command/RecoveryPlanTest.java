@@ -14,6 +14,7 @@ import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.ClusterStatus.Replica;
 import io.cellgate.server.admin.ClusterStatus.Role;
 import io.cellgate.server.config.PlacementMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -73,6 +74,20 @@ class RecoveryPlanTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void incomingReplicaCompletesNoQuorumOfTheOldVoters(boolean isJoint) {
+    RecoveryPlan plan = createPlanDuringMove(isJoint, "r3", "r4", "r5");
+    assertThat(plan.runningVoterCount()).isEqualTo(2);
+    assertThat(plan.running()).hasSize(isJoint ? 3 : 2);
+  }
+
+  @Test
+  void outgoingReplicaCompletesNoQuorumOfTheNewVoters() {
+    assertThat(createPlanDuringMove(false, "r0", "r1", "r2").runningVoterCount()).isEqualTo(3);
+    assertThat(createPlanDuringMove(true, "r0", "r1", "r2").runningVoterCount()).isEqualTo(2);
+    assertThat(createPlanDuringMove(true, "r0", "r1", "r2", "r5").runningVoterCount()).isEqualTo(3);
+  }
+
+  /** The move replaces r0 with r5. */
+  private static RecoveryPlan createPlanDuringMove(boolean isJoint, String... runningIds) {
     List<ReplicaSpec> specs =
         IntStream.range(0, 6)
             .mapToObj(index -> new ReplicaSpec("r" + index, "a", 0, "n" + index))
@@ -81,16 +96,9 @@ class RecoveryPlanTest {
         new PlacementMap.Shard(
             0, 1, specs.subList(0, 5), new ShardConfiguration.Move(specs.get(5), "r0", isJoint));
     List<Replica> running =
-        specs.subList(3, 6).stream()
-            .map(spec -> createReplica(spec.id(), 1, 1, true, Map.of()))
-            .toList();
-
-    RecoveryPlan plan =
-        RecoveryPlan.fromStatus(
-            configuration, new ClusterStatus("", List.of(), List.of(), running));
-
-    assertThat(plan.runningVoterCount()).isEqualTo(2);
-    assertThat(plan.running()).hasSize(isJoint ? 3 : 2);
+        Arrays.stream(runningIds).map(id -> createReplica(id, 1, 1, true, Map.of())).toList();
+    return RecoveryPlan.fromStatus(
+        configuration, new ClusterStatus("", List.of(), List.of(), running));
   }
 
   private RecoveryPlan createPlan(

@@ -36,22 +36,24 @@ public final class DataLoss {
     cluster.kill(lostNodeIds.toArray(String[]::new));
     lostNodeIds.forEach(cluster::wipe);
     cluster.startStopped();
-    for (int index = 0; index < cluster.getConfig().getTopology().getShardCount(); index++) {
-      int shard = index;
+    for (int shard = 0; shard < cluster.getConfig().getTopology().getShardCount(); shard++) {
       long lostCount =
           cluster.getConfig().getReplicas(shard).stream()
               .filter(replica -> lostNodeIds.contains(replica.nodeId()))
               .count();
       if (lostCount >= Placement.QUORUM_SIZE) {
-        Waiting.waitUntil(
-            "shard " + shard + " has no primary",
-            () -> cluster.getStatus().findPrimary(shard) == null);
+        waitUntilNoPrimary(cluster, shard);
         cluster
             .runCommand("cluster", "force-recovery", "--shard=" + shard, "--accept-data-loss")
             .requireSuccess();
       }
     }
     cluster.waitUntilServing();
+  }
+
+  public static void waitUntilNoPrimary(TestCluster cluster, int shard) {
+    Waiting.waitUntil(
+        "shard " + shard + " has no primary", () -> cluster.getStatus().findPrimary(shard) == null);
   }
 
   /** An entry after the last committed one shows that a replica has synced that one too. */

@@ -47,8 +47,7 @@ class ClusterGenerationIT {
       }
       cluster.wipe(ids.get(2));
       cluster.getLauncher().startProcesses(ids.subList(2, 3));
-      assertThat(forceRecovery(cluster).requireSuccess())
-          .contains("These processes did not answer");
+      assertThat(recoverAllShards(cluster)).contains("These processes did not answer");
       executeAndReplicate(cluster, "INSERT INTO t VALUES (1)");
 
       cluster.kill(ids.get(0), ids.get(1), ids.get(2));
@@ -75,7 +74,7 @@ class ClusterGenerationIT {
       cluster.pause(hungIds);
       cluster.wipe(replicas.get(2).nodeId());
       cluster.getLauncher().startProcesses(List.of(replicas.get(2).nodeId()));
-      forceRecovery(cluster).requireSuccess();
+      recoverAllShards(cluster);
       Waiting.waitUntil(
           "router c serves",
           () ->
@@ -116,7 +115,7 @@ class ClusterGenerationIT {
       rebuiltIds.forEach(cluster::wipe);
       cluster.getLauncher().startProcesses(rebuiltIds);
 
-      forceRecovery(cluster).requireSuccess();
+      recoverAllShards(cluster);
 
       executeAndReplicate(cluster, "INSERT INTO t VALUES (5)");
       assertThat(readIds(cluster)).containsExactly("1", "2", "3", "4", "5");
@@ -141,7 +140,7 @@ class ClusterGenerationIT {
           new DataDirectory(cluster.getConfig(), id).deleteRollbackRecord();
         }
         cluster.getLauncher().startProcesses(ids);
-        forceRecovery(cluster).requireSuccess();
+        recoverAllShards(cluster);
         long epoch = RecoveryEpoch.fromTerm(getLogStatus(cluster, replicas.getFirst()).term());
         // A clock would need 400 s for this difference.
         assertThat(epoch).isGreaterThan(previousEpoch + 4000);
@@ -159,6 +158,14 @@ class ClusterGenerationIT {
           return state.get() != null;
         });
     return state.get().replication();
+  }
+
+  /** A primary that has lost its quorum takes a moment to step down. */
+  private static String recoverAllShards(TestCluster cluster) {
+    for (int shard = 0; shard < cluster.getStatus().countShards(); shard++) {
+      DataLoss.waitUntilNoPrimary(cluster, shard);
+    }
+    return forceRecovery(cluster).requireSuccess();
   }
 
   private static CommandResult forceRecovery(TestCluster cluster) {

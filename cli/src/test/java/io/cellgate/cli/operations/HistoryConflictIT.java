@@ -41,7 +41,13 @@ class HistoryConflictIT {
       Stream.of(lostIds).forEach(cluster::wipe);
       cluster.startStopped();
       cluster
-          .runCommand("cluster", "force-recovery", "--shard", "0", "--accept-data-loss")
+          .runCommand(
+              "cluster",
+              "force-recovery",
+              "--shard",
+              "0",
+              "--accept-data-loss",
+              "--accept-quorum-loss")
           .requireSuccess();
       cluster.kill(getNodeIds(intact));
       cluster.startStopped();

@@ -1,11 +1,13 @@
 package io.cellgate.server.admin;
 
+import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.transport.netty.ClusterGeneration;
 import io.cellgate.transport.netty.GenerationState;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 
 /**
  * What one process reports about itself.
@@ -26,11 +28,11 @@ public record ProcessStatus(
     GenerationState generation,
     Map<String, Long> counters,
     ServerStatus server) {
-  /** Returns the highest cluster generation that one of {@code processes} has activated. */
-  public static ClusterGeneration findNewestGeneration(Collection<ProcessStatus> processes) {
+  /** Returns the highest cluster generation of the topology file and of {@code processes}. */
+  public static ClusterGeneration findNewestGeneration(
+      ClusterConfig config, Collection<ProcessStatus> processes) {
     return processes.stream()
         .map(process -> process.generation().active())
-        .max(Comparator.naturalOrder())
-        .orElse(ClusterGeneration.INITIAL);
+        .reduce(config.getSettings().generation(), BinaryOperator.maxBy(Comparator.naturalOrder()));
   }
 }

@@ -4,22 +4,25 @@ import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Lets one command at a time choose, check and announce the addition or removal of processes. The
- * placement map would merge two such changes that are valid only alone, such as two with one id.
+ * placement map would merge two such changes that are valid only alone, such as two with one id. A
+ * change of the cluster generation takes it too.
  */
 public final class ResizeLock implements AutoCloseable {
   /** How long a command that was killed blocks the others. */
   private static final Duration LEASE = Duration.ofSeconds(30);
 
   private static final Duration MAX_BACKOFF = Duration.ofMillis(300);
-  private static final String REFUSAL = "another command is adding or removing processes";
+  private static final String REFUSAL = "another command is adding, removing or fencing processes";
 
   /** One process's part of the lock. Thread-safe. */
   public static final class Grant {
@@ -56,13 +59,24 @@ public final class ResizeLock implements AutoCloseable {
    * Grants are not stored, so it needs every process that answers, and those must be a majority.
    */
   public ClusterConfig lockAndLoadConfig() {
-    Polling.waitUntilResolved(
-        "nothing was changed, because the lock was not free", LEASE.multipliedBy(2), this::tryLock);
+    waitForLock(() -> {
+      List<String> ids = PlacementExchange.selectWitnessIds(admin.refreshConfig());
+      return tryLock(ids, ids.size() / 2 + 1, "a majority");
+    });
     return admin.refreshConfig();
   }
 
-  private List<String> tryLock() {
-    List<String> ids = PlacementExchange.selectWitnessIds(admin.refreshConfig());
+  /** Takes or renews the lock at each of {@code ids}, which need not be a majority. */
+  public void lockProcesses(Collection<String> ids) {
+    waitForLock(() -> tryLock(ids, ids.size(), "all " + ids.size() + " that answered before"));
+  }
+
+  private static void waitForLock(Supplier<List<String>> tryLock) {
+    Polling.waitUntilResolved(
+        "nothing was changed, because the lock was not free", LEASE.multipliedBy(2), tryLock);
+  }
+
+  private List<String> tryLock(Collection<String> ids, int minGrantCount, String requirement) {
     Map<String, String> errors =
         admin.sendRequest(ids, new AdminRequest.SetResizeLock(ownerId, true));
     grantingIds = ids.stream().filter(id -> !errors.containsKey(id)).toList();
@@ -71,11 +85,10 @@ public final class ResizeLock implements AutoCloseable {
       LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_BACKOFF.toNanos()));
       return List.of(REFUSAL);
     }
-    if (grantingIds.size() <= ids.size() / 2) {
+    if (grantingIds.size() < minGrantCount) {
       throw new CommandException(
-          "only "
-              + grantingIds.size()
-              + " processes answered, and a change takes a majority; nothing was changed");
+          "only %d processes answered, and a change takes %s; nothing was changed"
+              .formatted(grantingIds.size(), requirement));
     }
     return List.of();
   }

@@ -36,6 +36,7 @@ public final class StatusAssembler {
     this.readsLockFiles = readsLockFiles;
     this.newestGeneration =
         ProcessStatus.findNewestGeneration(
+            config,
             replies.values().stream().flatMap(reply -> Stream.ofNullable(reply.status())).toList());
   }
 

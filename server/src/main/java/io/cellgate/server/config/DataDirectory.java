@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  * ROOT/ID/identity.json  the cluster, placement and process that own the directory
  * ROOT/ID/placement.json see {@link PlacementFile}
  * ROOT/ID/addresses.json the addresses that this process has bound ids to
+ * ROOT/ID/generation.json the cluster generation, after a forced recovery
  * ROOT/ID/instances.json the latest instances of this node and its peers
  * ROOT/ID.instance       the boot and directory that this node's instance belongs to
  * ROOT/ID.create         present from explicit cluster creation until the node's first start

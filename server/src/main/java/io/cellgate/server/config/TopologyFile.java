@@ -85,8 +85,9 @@ public final class TopologyFile {
             .put("replace_after", Durations.format(settings.replaceAfter()))
             .put("read_log", settings.readLog())
             .put("commit_wait", settings.commitWait());
-    if (!settings.generation().equals(ClusterGeneration.INITIAL)) {
-      fields.put("cluster_generation", settings.generation().toString());
+    ClusterGeneration generation = findNewestGeneration(config);
+    if (!generation.equals(ClusterGeneration.INITIAL)) {
+      fields.put("cluster_generation", generation.toString());
     }
     StringBuilder text = new StringBuilder("{\n");
     fields
@@ -120,6 +121,21 @@ public final class TopologyFile {
                           .put("state", change.state().toString())));
     }
     DurableFiles.writeFile(config.getFile(), text.append("\n}\n").toString());
+  }
+
+  /** A forced recovery may have raised the file's generation since {@code config} was read. */
+  private static ClusterGeneration findNewestGeneration(ClusterConfig config) {
+    ClusterSettings settings = config.getSettings();
+    try {
+      ClusterSettings stored = read(config.getFile()).getSettings();
+      return stored.clusterId() == settings.clusterId()
+              && stored.generation().compareTo(settings.generation()) > 0
+          ? stored.generation()
+          : settings.generation();
+    } catch (CommandException _) {
+      // A missing or invalid file records no generation.
+      return settings.generation();
+    }
   }
 
   /** Returns {@code text} as a site name or process id, or throws IllegalArgumentException. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.server.CommandException;
+import io.cellgate.transport.netty.ClusterGeneration;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -28,6 +29,15 @@ class TopologyFileTest {
     config = TestConfigs.createConfig(directory, 2);
     TopologyFile.write(config);
     text = Files.readString(config.getFile());
+  }
+
+  @Test
+  void configReadBeforeAForcedRecoveryKeepsTheGenerationOfTheFile() {
+    ClusterGeneration generation = new ClusterGeneration(5000, 7);
+    TopologyFile.write(config.withSettings(config.getSettings().withGeneration(generation)));
+    TopologyFile.write(config);
+    assertThat(TopologyFile.read(config.getFile()).getSettings().generation())
+        .isEqualTo(generation);
   }
 
   @Test
