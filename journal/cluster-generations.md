@@ -47,7 +47,8 @@ or awaits. All answers of one decision then precede or follow a recovery. A proc
 
 ## Cost
 
-- Every connection between processes closes once, so open transactions on healthy shards get 1213, and a commit in flight can get 9004. That is by reading; the pause was not measured.
+- Every connection between processes closes once, so open transactions on healthy shards get 1213, and a commit in flight can get 9004. That is by reading.
+  In one run on a busy machine, with three concurrent commands, a healthy shard kept its term, and all 167 sequential autocommit updates of one row succeeded, the slowest in 384 ms.
 - A process that was down or hung needs the new file and a restart, and all its replicas start unverified.
 
 ## What remains

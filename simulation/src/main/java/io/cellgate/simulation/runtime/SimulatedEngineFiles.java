@@ -30,6 +30,7 @@ public final class SimulatedEngineFiles {
   private int openReaderCount;
   private boolean full;
   private boolean stalled;
+  private boolean failsCheckpointScans;
   private boolean hasSpareDescriptors = true;
 
   /** The operations that succeed before all report corruption, or -1 for healthy files. */
@@ -62,6 +63,12 @@ public final class SimulatedEngineFiles {
   /** Makes every scan of the checkpoints that exist now find a bad checksum. */
   public void corruptCheckpoints() {
     corruptedCheckpoints.addAll(storedCheckpoints);
+  }
+
+  /** Makes scans of checkpoints fail with an I/O error that is no corruption, until cancelled. */
+  public Cancellable failCheckpointScans() {
+    failsCheckpointScans = true;
+    return () -> failsCheckpointScans = false;
   }
 
   /** Makes all operations after the next {@code operationCount} find a bad checksum. */
@@ -215,6 +222,9 @@ public final class SimulatedEngineFiles {
         public Cursor scan(KeyRange range, boolean descending) {
           if (corruptedCheckpoints.contains(this)) {
             throw new EngineCorruptedException("block checksum mismatch", null);
+          }
+          if (failsCheckpointScans) {
+            throw new UncheckedIOException(new IOException("Too many open files"));
           }
           return super.scan(range, descending);
         }

@@ -30,7 +30,7 @@ public final class ListProgram implements ShardProgram {
   private static final byte[] NO_KEY = {};
 
   /** Operation {@code i} writes the id {@code firstWriteId + i}. */
-  static ShardRequest createRequest(
+  public static ShardRequest createRequest(
       int shard, List<Operation> operations, int firstWriteId, int pageSize) {
     // Equal reads get equal arguments, so that a router can answer them from its cache.
     boolean writes = operations.stream().anyMatch(operation -> operation.kind().isWrite());

@@ -2,6 +2,7 @@ package io.cellgate.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.SimulatedExport;
@@ -107,6 +108,20 @@ class LostHolderScenarioTest extends Scenario {
     runForMillis(3000);
     waitForHolders();
     assertThat(countReceivedCuts()).isEqualTo(1);
+  }
+
+  @Test
+  void ioErrorRefusesTheReadAndKeepsTheCut() {
+    startExport(replicaInA, secondInB, replicaInC);
+    Request read = new Request.ReadSnapshotChunk(SimulatedExport.SNAPSHOT_ID, false, new byte[0]);
+    addFault(replicaInC.getEngineFiles().failCheckpointScans());
+    Reply.Failed refusal = (Reply.Failed) callDirectly(replicaInC, read);
+    assertThat(refusal.error()).hasMessageContaining("cannot read its files");
+    assertThat(refusal.error().getCode()).isEqualTo(ClusterError.OVERLOADED.getCode());
+
+    heal();
+    assertThat(callDirectly(replicaInC, read)).isInstanceOf(Reply.Chunk.class);
+    assertThat(countReceivedCuts()).isZero();
   }
 
   @ParameterizedTest

@@ -4,10 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.node.NodeStatus;
 import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.workload.ListProgram;
+import io.cellgate.simulation.workload.Operation;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
+import io.cellgate.simulation.workload.Statement;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -59,6 +65,33 @@ final class UncommittedEntryScenarioTest extends Scenario {
     assertThat(countSeenWrites(otherRead)).containsExactly(0);
     assertThat(getDurationMillis(otherRead)).isLessThan(10);
     assertThat(countSeenWrites(writtenRead)).containsExactly(1);
+  }
+
+  @Test
+  void uncertaintyCheckCoversAnUncommittedWriteToTheSecondPage() {
+    Row writtenRow = new Row(0, 1);
+    start("a", planWrite(writtenRow));
+    runForMillis(10);
+    NodeStatus follower = getReplica(0, 2).findStatus();
+    long uncertaintyLimit = follower.closedPosition() + follower.lagNanos();
+    // This entry shows the follower that it has all entries through uncertaintyLimit.
+    start("a", planWrite(new Row(0, 2)));
+    runForMillis(10);
+    Request read =
+        new Request.Read(
+            new Request.ReadOptions(
+                follower.closedPosition(),
+                Request.ReadOptions.UNCHECKED,
+                MILLISECONDS.toNanos(500),
+                0,
+                uncertaintyLimit),
+            ListProgram.createRequest(
+                0,
+                Statement.create(Operation.Kind.GET, X, writtenRow).operations().get(0),
+                0,
+                /* pageSize= */ 1));
+
+    assertThat(callDirectly(getReplica(0, 2), read)).isInstanceOf(Reply.TooOld.class);
   }
 
   /** The next primary starts a lease above the last commit, and so could write below this cut. */
