@@ -69,14 +69,14 @@ final class UncommittedEntryScenarioTest extends Scenario {
 
   @Test
   void uncertaintyCheckCoversAnUncommittedWriteToTheSecondPage() {
+    run("b", planWrite(X));
+    runForMillis(1000);
     Row writtenRow = new Row(0, 1);
     start("a", planWrite(writtenRow));
     runForMillis(10);
     NodeStatus follower = getReplica(0, 2).findStatus();
-    long uncertaintyLimit = follower.closedPosition() + follower.lagNanos();
-    // This entry shows the follower that it has all entries through uncertaintyLimit.
-    start("a", planWrite(new Row(0, 2)));
-    runForMillis(10);
+    // The follower has closed every position below that of the write.
+    long uncertaintyLimit = follower.closedPosition() + 1;
     Request read =
         new Request.Read(
             new Request.ReadOptions(
