@@ -492,6 +492,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public void reportRevert(String evidence) {
+      clockMonitor.reportRevert(evidence);
+    }
+
+    @Override
     public boolean isDiskStalled() {
       return !store.describeStall().isEmpty();
     }

@@ -66,7 +66,7 @@ final class RevertGuard {
       return true;
     }
     if (formsMajority(peerId -> monitor.isRefutedBy(current, peerId))) {
-      if (wasVerified) {
+      if (wasVerified && !replica.isForked()) {
         replica.markVerified();
       }
       alarm = null;

@@ -47,10 +47,12 @@ public final class VersionStore {
       long term,
       long index,
       long position,
+      long checksum,
       List<Version> versions,
       List<Write> metadata,
       List<KeyRange> discardedRanges,
       long versionBytes) {
+    /** Creates the change of an entry that has no checksum. */
     public Change(
         long term,
         long index,
@@ -62,6 +64,7 @@ public final class VersionStore {
           term,
           index,
           position,
+          /* checksum= */ 0,
           versions,
           metadata,
           discardedRanges,

@@ -24,7 +24,10 @@ public enum MetadataKey {
    * The version of these keys and their values. An engine that stores none has version 1. Version 2
    * appends the participants to the value of an {@link #OUTCOME}.
    */
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
+
+  /** The first version in which {@link #STORED_ENTRY} ends with the checksum of its entry. */
+  static final int CHECKSUM_VERSION = 3;
 
   private final byte tag;
 

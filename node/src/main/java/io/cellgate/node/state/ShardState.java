@@ -117,13 +117,13 @@ public final class ShardState {
       return EntryId.NONE;
     }
     ByteReader reader = new ByteReader(value);
-    EntryId stored = EntryId.readFrom(reader);
+    EntryId stored = EntryId.readWithoutChecksum(reader);
     int version = reader.getRemaining() == 0 ? 1 : reader.readByte();
     if (version > MetadataKey.FORMAT_VERSION) {
       throw new IllegalStateException(
           "engine metadata format " + version + " is from a newer release");
     }
-    return stored;
+    return version < MetadataKey.CHECKSUM_VERSION ? stored : stored.withChecksum(reader.readLong());
   }
 
   /**
@@ -234,6 +234,7 @@ public final class ShardState {
             entry.term(),
             entry.index(),
             entry.position(),
+            entry.checksum(),
             new ArrayList<>(writeSet.writes().size()),
             metadata,
             writeSet.discardedRanges(),
@@ -321,8 +322,10 @@ public final class ShardState {
         position,
         change -> {
           ByteWriter value = new ByteWriter();
-          new EntryId(change.term(), change.index(), change.position()).writeTo(value);
-          value.writeByte(MetadataKey.FORMAT_VERSION);
+          new EntryId(change.term(), change.index(), change.position())
+              .writeWithoutChecksum(value)
+              .writeByte(MetadataKey.FORMAT_VERSION)
+              .writeLong(change.checksum());
           return new Write(MetadataKey.STORED_ENTRY.getKey(), value.toByteArray());
         });
   }

@@ -99,6 +99,11 @@ public final class ClockMonitor {
     }
   }
 
+  /** Raises an alarm that no clock can refute: a peer holds what this process has forgotten. */
+  public void reportRevert(String description) {
+    raiseAlarm(Evidence.PEER_MEMORY, description);
+  }
+
   private void raiseAlarm(Evidence evidence, String description) {
     LOGGER.info("This machine may have been suspended or reverted: {}", description);
     unexplainedNanos = 0;
@@ -122,9 +127,7 @@ public final class ClockMonitor {
     Peer peer = getPeer(peerId);
     Reading known = request.lastReading();
     if (known.clockId() == clockId && known.time() > peer.lastGivenTime) {
-      raiseAlarm(
-          Evidence.PEER_MEMORY,
-          peerId + " has a message that this process does not remember sending");
+      reportRevert(peerId + " has a message that this process does not remember sending");
       peer.lastGivenTime = known.time();
     }
     peer.lastGivenTime = Math.max(peer.lastGivenTime, now);

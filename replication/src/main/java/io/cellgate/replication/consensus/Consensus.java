@@ -10,8 +10,11 @@ import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.replication.consensus.ForkArbiter.Verdict;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
 import io.cellgate.replication.consensus.RaftMessage.Append;
+import io.cellgate.replication.consensus.RaftMessage.DiscardBranch;
+import io.cellgate.replication.consensus.RaftMessage.ForkReport;
 import io.cellgate.replication.consensus.RaftMessage.NewerTerm;
 import io.cellgate.replication.consensus.RaftMessage.ProgressRequest;
 import io.cellgate.replication.consensus.RaftMessage.Rejection;
@@ -67,7 +70,22 @@ public final class Consensus {
       case Acknowledgement acknowledgement -> {
         if (primary != null && acknowledgement.term() == log.getTerm()) {
           election.recordRecoveryState(sender, acknowledgement.recoveryState());
-          primary.onAcknowledgement(sender, acknowledgement, now);
+          Verdict verdict = primary.forkArbiter.checkAcknowledgement(sender, acknowledgement);
+          if (verdict == Verdict.CONTINUE) {
+            primary.onAcknowledgement(sender, acknowledgement, now);
+          } else {
+            applyVerdict(verdict, sender, now);
+          }
+        }
+      }
+      case ForkReport report -> {
+        if (primary != null && report.term() == log.getTerm()) {
+          applyVerdict(primary.forkArbiter.checkReport(sender, report), sender, now);
+        }
+      }
+      case DiscardBranch discard -> {
+        if (follower != null && discard.term() == log.getTerm()) {
+          follower.permitDiscard();
         }
       }
       case Rejection rejection -> {
@@ -95,6 +113,23 @@ public final class Consensus {
     }
   }
 
+  private void applyVerdict(Verdict verdict, int sender, long now) {
+    String reason = getReplicaId(sender) + " has another branch of the log";
+    switch (verdict) {
+      case CONTINUE -> {}
+      case DISCARD_BRANCH -> host.send(sender, new DiscardBranch(log.getTerm()));
+      case END_TERM -> stepDown(reason, now);
+      case PRIMARY_WAS_REVERTED, STOP_SHARD -> {
+        stepDown(reason, now);
+        startIncarnation();
+        replica.markForked();
+        if (verdict == Verdict.PRIMARY_WAS_REVERTED) {
+          host.reportRevert(reason);
+        }
+      }
+    }
+  }
+
   private void onAppend(int sender, Append append, long now) {
     if (append.term() < log.getTerm()) {
       host.send(sender, new NewerTerm(log.getTerm()));
@@ -102,9 +137,14 @@ public final class Consensus {
     }
     observeTerm(append.term(), now);
     if (getPrimaryIndex() >= 0 && getPrimaryIndex() != sender) {
-      throw new IllegalStateException(
-          "replicas %d and %d are both primary of term %d"
-              .formatted(getPrimaryIndex(), sender, append.term()));
+      // A reverted voter has voted twice. The next appends of both primaries get the newer term.
+      LOGGER.warn(
+          "{} and {} are both primary of term {}",
+          getReplicaId(getPrimaryIndex()),
+          getReplicaId(sender),
+          append.term());
+      observeTerm(append.term() + 1, now);
+      return;
     }
     if (follower == null) {
       follower = new Follower(replica, sender);
@@ -304,7 +344,8 @@ public final class Consensus {
     return primary == null
         && term == log.getTerm()
         && log.isTermDurable()
-        && last.index() > replica.getCommitted().index();
+        && last.index() > replica.getCommitted().index()
+        && (follower == null || !follower.hasForkedBranch());
   }
 
   /** Returns why this replica or its shard makes no progress, or an empty string. */

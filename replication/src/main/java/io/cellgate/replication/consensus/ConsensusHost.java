@@ -35,6 +35,9 @@ public interface ConsensusHost {
 
   boolean isDiskStalled();
 
+  /** Reports proof that this machine was reverted, which concerns all replicas of its node. */
+  void reportRevert(String evidence);
+
   /** Returns whether this replica's node is much slower than its peers. */
   boolean isSlow();
 

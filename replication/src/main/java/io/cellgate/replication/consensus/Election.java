@@ -2,6 +2,7 @@ package io.cellgate.replication.consensus;
 
 import static io.cellgate.replication.EntryId.LOG_ORDER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.HistoryComparison;
@@ -31,6 +32,9 @@ final class Election {
   private static final long RETRY_STAGGER_NANOS = MILLISECONDS.toNanos(40);
   private static final long JITTER_NANOS = MILLISECONDS.toNanos(40);
   private static final long DEFERRAL_NANOS = MILLISECONDS.toNanos(300);
+
+  /** Without it, one campaign could collect its votes across the reverts of two voters. */
+  private static final long VOTE_LIFETIME_NANOS = SECONDS.toNanos(10);
 
   private final LocalReplica replica;
   private final EntryLog log;
@@ -67,12 +71,14 @@ final class Election {
    *
    * @param incarnations names, by replica, the processes that ran before the campaign began
    * @param unconfirmedVoters the verified voters whose commits this log is not known to contain
+   * @param expiry the proof time from which its votes are void
    */
   private record Campaign(
       VoteRequest request,
       Quorum grants,
       Map<Integer, Long> incarnations,
-      BitSet unconfirmedVoters) {}
+      BitSet unconfirmedVoters,
+      long expiry) {}
 
   private record Grant(int candidate, VoteResponse response) {}
 
@@ -185,7 +191,8 @@ final class Election {
         state,
         replica.incarnation,
         committed,
-        log.getTermStarts());
+        log.getTermStarts(),
+        log.getLast());
   }
 
   /** Returns how this replica's vote counts for {@code request}, which may be its own. */
@@ -204,7 +211,8 @@ final class Election {
         RecoveryEpoch.fromTerm(request.last().term())
             > RecoveryEpoch.fromTerm(log.getLast().term());
     // While a term is being synced, its election is still in progress.
-    boolean granted = logOrder >= 0 && request.term() > log.getTerm() && log.isTermDurable();
+    boolean granted =
+        acceptsLog(request.last()) && request.term() > log.getTerm() && log.isTermDurable();
     replica.host.send(candidate, createResponse(request, granted));
     if (yielded) {
       return;
@@ -222,14 +230,20 @@ final class Election {
 
   /** Handles a request whose term is not above this replica's. */
   void onVoteRequest(int candidate, VoteRequest request) {
-    if (request.term() == log.getTerm()
-        && !votedInTerm
-        && LOG_ORDER.compare(request.last(), log.getLast()) >= 0) {
+    if (request.term() == log.getTerm() && !votedInTerm && acceptsLog(request.last())) {
       votedInTerm = true;
       unsentGrant = new Grant(candidate, createResponse(request, /* granted= */ true));
     } else {
       deny(candidate, request);
     }
+  }
+
+  /**
+   * Neither branch of a fork is the newer one. The candidate counts such a vote as an empty disk.
+   */
+  private boolean acceptsLog(EntryId candidateLast) {
+    return LOG_ORDER.compare(candidateLast, log.getLast()) >= 0
+        || (candidateLast.term() == log.getLast().term() && log.hasForkAt(candidateLast));
   }
 
   void recordRecoveryState(int peer, RecoveryState recoveryState) {
@@ -240,10 +254,14 @@ final class Election {
     reportedRecoveryStates.put(voter, response.recoveryState());
     reportedIncarnations.put(voter, response.incarnation());
     boolean lacksCommit =
-        log.getTermStarts().excludesEntry(response.committed(), response.termStarts());
+        log.getTermStarts().excludesEntry(response.committed(), response.termStarts())
+            || log.hasForkAt(response.committed());
+    boolean isOnOtherBranch =
+        response.last().term() == log.getLast().term() && !log.mayContain(response.last());
     boolean hasCommit =
         !lacksCommit && log.getTermStarts().coversIndex(response.committed().index());
-    boolean contradicts = response.recoveryState() != RecoveryState.LOSS_ACCEPTED && lacksCommit;
+    boolean contradicts =
+        response.recoveryState() != RecoveryState.LOSS_ACCEPTED && (lacksCommit || isOnOtherBranch);
     // A log lists no terms between a snapshot and the next append.
     boolean isInLastTerm = !lacksCommit && response.committed().term() == log.getLast().term();
     // The entries can reach further back than the listed terms, as in a converted log.
@@ -284,6 +302,9 @@ final class Election {
       awaitTimeout(lastPrimary, now);
       yielded = true;
     }
+    if (vote != null && replica.toProofTime(now) >= vote.expiry()) {
+      vote = null;
+    }
     if (vote != null && log.isTermDurable() && hasQuorum(vote)) {
       VoteKind kind = vote.request().kind();
       awaitTimeout(replica.index, now);
@@ -293,7 +314,7 @@ final class Election {
       scheduleRetry(now);
       yielded = false;
       if (log.isTermDurable() && !replica.host.isDiskStalled() && mayCampaign()) {
-        preVote = startCampaign(log.getTerm() + 1, VoteKind.PRE_VOTE);
+        preVote = startCampaign(log.getTerm() + 1, VoteKind.PRE_VOTE, now);
       }
     }
     if (preVote != null && hasWonPreVote(preVote)) {
@@ -313,7 +334,9 @@ final class Election {
   private boolean hasQuorum(Campaign campaign) {
     return campaign.grants().getValue() != Quorum.NONE
         && (replica.isVerified()
-            || !replica.getMembership().isMajorityOfAnyHalf(campaign.unconfirmedVoters()::get));
+            || !replica
+                .getMembership()
+                .isMajorityOfAnyHalf(campaign.unconfirmedVoters()::get, /* extraCount= */ 0));
   }
 
   private boolean hasWonPreVote(Campaign campaign) {
@@ -337,14 +360,14 @@ final class Election {
     startTerm(term);
     votedInTerm = true;
     scheduleRetry(now);
-    vote = startCampaign(term, kind);
+    vote = startCampaign(term, kind, now);
   }
 
   private void scheduleRetry(long now) {
     deadline = now + RETRY_NANOS + computeStagger(RETRY_STAGGER_NANOS);
   }
 
-  private Campaign startCampaign(long term, VoteKind kind) {
+  private Campaign startCampaign(long term, VoteKind kind, long now) {
     VoteRequest request = new VoteRequest(term, kind, replica.incarnation, log.getLast());
     Quorum grants = new Quorum(replica.getMembership());
     for (int voter : replica.getMembership().voters) {
@@ -354,7 +377,8 @@ final class Election {
         replica.host.send(voter, request);
       }
     }
-    return new Campaign(request, grants, Map.copyOf(reportedIncarnations), new BitSet());
+    long expiry = replica.toProofTime(now) + VOTE_LIFETIME_NANOS;
+    return new Campaign(request, grants, Map.copyOf(reportedIncarnations), new BitSet(), expiry);
   }
 
   /** Describes the quorum rule, and each replica as this one last saw it. */

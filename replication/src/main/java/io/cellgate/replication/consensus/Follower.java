@@ -13,6 +13,9 @@ import io.cellgate.replication.consensus.RaftMessage.Proof;
 import io.cellgate.replication.consensus.RaftMessage.Rejection;
 import io.cellgate.replication.consensus.RaftMessage.Stamp;
 import io.cellgate.replication.log.EntryLog;
+import io.cellgate.replication.log.TermStarts;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** This replica's role while it follows the primary of one term. */
 final class Follower {
@@ -35,7 +38,9 @@ final class Follower {
   /** The log equals the primary's through this index, in memory. */
   private long matchIndex;
 
+  /** {@code commitIndex <= matchIndex}, and likewise the conditional one. */
   private long commitIndex;
+
   private long conditionalCommitIndex;
   private long leaseTime = Long.MIN_VALUE;
   private long acknowledgedIndex;
@@ -47,6 +52,11 @@ final class Follower {
   private boolean entryRequested;
   private ClosedPosition closed = ClosedPosition.NONE;
 
+  /** While there is one, this replica acknowledges nothing and renews no lease. */
+  private @Nullable ForkedBranch forkedBranch;
+
+  private boolean mayDiscardBranch;
+
   Follower(LocalReplica replica, int primaryIndex) {
     this.replica = replica;
     this.log = replica.log;
@@ -55,57 +65,124 @@ final class Follower {
   }
 
   void onAppend(Append append, long now) {
-    leaseTime = Math.max(leaseTime, append.sendTime());
-    acknowledgementDue |= now >= nextAcknowledgementTime;
-    commitIndex = Math.max(commitIndex, append.commitIndex());
-    conditionalCommitIndex = Math.max(conditionalCommitIndex, append.conditionalCommitIndex());
-    recordClosedPosition(append.closed());
-    Proof proof = append.proof();
-    if (proof != null && proof.stamp().incarnation() == replica.incarnation) {
-      replica.addProof(proof.stamp().time(), proof.index());
+    if (forkedBranch == null) {
+      receiveAppend(append, now);
     }
-    if (log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES || log.isNodeBacklogFull()) {
+    if (forkedBranch != null) {
+      replica.host.send(primaryIndex, forkedBranch.createReport(now));
+    }
+  }
+
+  private void receiveAppend(Append append, long now) {
+    long missingIndex = findFirstMissingIndex(append);
+    forkedBranch = findFork(append, missingIndex, now);
+    if (forkedBranch != null) {
       return;
     }
+    leaseTime = Math.max(leaseTime, append.sendTime());
+    acknowledgementDue |= now >= nextAcknowledgementTime;
+    recordClosedPosition(append.closed());
     EntryId previous = append.previous();
-    // A rejection can start a snapshot, which replaces the log with no further comparison.
-    historyCheck.checkTermStarts(append.termStarts());
-    long lastIndex = previous.index() + append.entries().size();
-    if (!hasEntry(previous, lastIndex)) {
-      long hintIndex = log.findLastIndex(previous.term(), previous.index());
-      replica.host.send(
-          primaryIndex,
-          new Rejection(log.getTerm(), append.epoch(), log.getTermAt(hintIndex), hintIndex));
+    boolean isBacklogFull = log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES || log.isNodeBacklogFull();
+    if (missingIndex == previous.index()) {
+      if (!isBacklogFull) {
+        sendRejection(append);
+      }
       return;
     }
     if (previous.index() == log.getLast().index()) {
       log.adoptTermStarts(append.termStarts());
     }
-    for (LogEntry entry : append.entries()) {
-      if (!hasEntry(entry.getId(), lastIndex)) {
-        if (entry.index() <= log.getLast().index()) {
-          log.truncateAbove(entry.index() - 1);
-        }
-        log.append(entry);
+    if (isBacklogFull) {
+      recordMatch(append, missingIndex - 1);
+    } else {
+      appendEntries(
+          append
+              .entries()
+              .subList((int) (missingIndex - previous.index() - 1), append.entries().size()));
+      recordMatch(append, append.getLastIndex());
+    }
+  }
+
+  /** Returns the first index of {@code append} whose entry the log lacks, or the one after all. */
+  private long findFirstMissingIndex(Append append) {
+    long low = append.previous().index();
+    long high = Math.min(append.getLastIndex(), log.getLast().index());
+    // A checksum covers all earlier entries, so the first comparison is usually the only one.
+    for (long index = high; low <= high; index = (low + high) >>> 1) {
+      if (log.mayContain(append.getId(index))) {
+        low = index + 1;
+      } else {
+        high = index - 1;
       }
     }
-    matchIndex = Math.max(matchIndex, lastIndex);
+    return low;
   }
 
   /**
-   * Returns whether the log has {@code entry} of an append that ends at {@code lastIndex}.
+   * Returns the branch of this log that {@code append} contradicts and must not replace, or null.
    *
-   * @throws HistoryConflictException if the primary lacks a committed entry, as after accepted loss
+   * @throws HistoryConflictException if the primary lacks a committed entry of an earlier term
    */
-  private boolean hasEntry(EntryId entry, long lastIndex) {
-    boolean contained = log.contains(entry.term(), entry.index());
-    historyCheck.checkEntry(entry, contained);
-    // A reverted primary can replace entries that have matched. Each check can read the disk, so of
-    // those only the append's last is compared: its position differs if an earlier one does.
-    if (contained && entry.index() >= Math.min(matchIndex, lastIndex)) {
-      historyCheck.checkPosition(entry);
+  private @Nullable ForkedBranch findFork(Append append, long missingIndex, long now) {
+    EntryId last = log.getLast();
+    TermStarts primaryStarts = append.termStarts();
+    boolean replacesEntry = missingIndex <= Math.min(last.index(), append.getLastIndex());
+    if (last.term() == log.getTerm()
+        && (replacesEntry || primaryStarts.hasOtherElection(last.term(), log.getTermStarts()))) {
+      return new ForkedBranch(replica, last.index(), primaryStarts, now);
     }
-    return contained;
+    historyCheck.checkAppend(append, missingIndex);
+    return replacesEntry
+            && !mayDiscardBranch
+            && ForkedBranch.isReplacedBy(log, append.getId(missingIndex), primaryStarts)
+        ? new ForkedBranch(replica, missingIndex, primaryStarts, now)
+        : null;
+  }
+
+  private void sendRejection(Append append) {
+    EntryId previous = append.previous();
+    // Terms do not show where two branches of one term part.
+    long hintIndex =
+        log.hasForkAt(previous)
+            ? replica.getCommitted().index()
+            : log.findLastIndex(previous.term(), previous.index());
+    replica.host.send(
+        primaryIndex,
+        new Rejection(log.getTerm(), append.epoch(), log.getTermAt(hintIndex), hintIndex));
+  }
+
+  private void appendEntries(List<LogEntry> entries) {
+    if (!entries.isEmpty() && entries.getFirst().index() <= log.getLast().index()) {
+      log.truncateAbove(entries.getFirst().index() - 1);
+    }
+    entries.forEach(log::append);
+  }
+
+  /**
+   * Accepts what {@code append} states about its entries through {@code index}, which the log has.
+   */
+  private void recordMatch(Append append, long index) {
+    matchIndex = Math.max(matchIndex, index);
+    commitIndex = Math.max(commitIndex, Math.min(append.commitIndex(), index));
+    conditionalCommitIndex =
+        Math.max(conditionalCommitIndex, Math.min(append.conditionalCommitIndex(), index));
+    Proof proof = append.proof();
+    if (proof != null
+        && proof.index() <= index
+        && proof.stamp().incarnation() == replica.incarnation) {
+      replica.addProof(proof.stamp().time(), proof.index());
+    }
+  }
+
+  boolean hasForkedBranch() {
+    return forkedBranch != null;
+  }
+
+  /** Lets the primary's entries replace a branch of an earlier term. */
+  void permitDiscard() {
+    mayDiscardBranch |= forkedBranch != null;
+    forkedBranch = null;
   }
 
   void onClosedPosition(ClosedPosition received) {
@@ -119,9 +196,18 @@ final class Follower {
   }
 
   private void recordClosedPosition(ClosedPosition received) {
-    if (received.position() > closed.position()) {
+    if (received.position() > closed.position() && forkedBranch == null && !isRefuted(received)) {
       closed = received;
     }
+  }
+
+  /** A reverted primary can close the position of an entry that it has forgotten. */
+  private boolean isRefuted(ClosedPosition received) {
+    long nextIndex = received.index() + 1;
+    return log.getLast().term() == log.getTerm()
+        && nextIndex <= log.getLast().index()
+        && (!log.isInMemory(nextIndex)
+            || log.getEntry(nextIndex).position() <= received.position());
   }
 
   void requestProgress(long position, boolean needsEntry) {
@@ -132,11 +218,14 @@ final class Follower {
   }
 
   void poll(long now) {
+    if (forkedBranch != null) {
+      return;
+    }
     long syncedIndex = Math.min(matchIndex, log.getDurable().index());
     RecoveryState recoveryState = replica.getRecoveryState();
     // With an older term on disk, a restart could follow a primary that lacks what was applied.
     if (log.isTermDurable()) {
-      replica.commitThrough(Math.max(Math.min(commitIndex, matchIndex), inferCommit(syncedIndex)));
+      replica.commitThrough(Math.max(commitIndex, inferCommit(syncedIndex)));
       replica.offerClosedPosition(closed);
       replica.closeBelowNextEntry(matchIndex);
     }
@@ -181,6 +270,7 @@ final class Follower {
         new Acknowledgement(
             log.getTerm(),
             syncedIndex,
+            log.getLast(),
             leaseTime,
             new Stamp(replica.incarnation, replica.toProofTime(now)),
             replica.getRecoveryState(),

@@ -18,6 +18,8 @@ import io.cellgate.replication.log.ByteWindow;
 import io.cellgate.replication.log.EntryLog;
 import io.cellgate.replication.log.EntryReader;
 import io.cellgate.replication.log.TermStarts;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,7 @@ final class FollowerProgress {
 
   private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long BULK_LAG_NANOS = SECONDS.toNanos(1);
+  private static final int MAX_UNSENT_PROOFS = 1024;
   private static final long SNAPSHOT_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
   final int index;
@@ -88,7 +91,9 @@ final class FollowerProgress {
   /** The latest stamp, with the index of the first entry after it, which may not exist yet. */
   private @Nullable Proof latestProof;
 
-  private @Nullable Proof unsentProof;
+  /** Each waits for the append that carries its entry, whose checksum thereby names it. */
+  private final Deque<Proof> unsentProofs = new ArrayDeque<>();
+
   private @Nullable SnapshotTransfer snapshot;
   private long nextSnapshotTime = Long.MIN_VALUE;
 
@@ -129,9 +134,21 @@ final class FollowerProgress {
 
   private void promoteProof() {
     if (latestProof != null && latestProof.index() <= log.getLast().index()) {
-      unsentProof = latestProof;
+      if (unsentProofs.size() == MAX_UNSENT_PROOFS) {
+        unsentProofs.removeLast();
+      }
+      unsentProofs.addLast(latestProof);
       latestProof = null;
     }
+  }
+
+  /** Removes the proofs through {@code entryIndex}, and returns the newest of them, or null. */
+  private @Nullable Proof takeProof(long entryIndex) {
+    Proof newest = null;
+    while (!unsentProofs.isEmpty() && unsentProofs.getFirst().index() <= entryIndex) {
+      newest = unsentProofs.removeFirst();
+    }
+    return newest;
   }
 
   void onRejection(Rejection rejection, long now) {
@@ -297,9 +314,8 @@ final class FollowerProgress {
             replica.getCommitted().index(),
             conditionalCommitIndex,
             closed,
-            unsentProof,
+            takeProof(lastSent.index()),
             entries));
-    unsentProof = null;
     nextIndex += entries.size();
     notifiedCommitIndex = getCommitToNotify(conditionalCommitIndex);
     if (!entries.isEmpty()) {

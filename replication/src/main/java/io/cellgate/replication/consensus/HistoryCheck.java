@@ -19,8 +19,16 @@ final class HistoryCheck {
     this.log = replica.log;
   }
 
-  /** {@code contained} is whether the log has the term and index of the primary's {@code entry}. */
-  void checkEntry(EntryId entry, boolean contained) {
+  /** {@code missingIndex} is the first index of {@code append} whose entry the log lacks. */
+  void checkAppend(RaftMessage.Append append, long missingIndex) {
+    // A rejection can start a snapshot, which replaces the log with no further comparison.
+    checkTermStarts(append.termStarts());
+    for (long index = append.previous().index(); index <= append.getLastIndex(); index++) {
+      checkEntry(append.getId(index), index < missingIndex);
+    }
+  }
+
+  private void checkEntry(EntryId entry, boolean contained) {
     EntryId committed = getProtectedCommit();
     if (entry.index() <= committed.index()
         ? !contained || entry.term() > committed.term()
@@ -29,17 +37,7 @@ final class HistoryCheck {
     }
   }
 
-  /** A reverted majority can use the term and index of {@code entry} a second time. */
-  void checkPosition(EntryId entry) {
-    if (entry.index() >= log.getBase().index() && !entry.equals(log.getLast())) {
-      EntryId own = log.getId(entry.index());
-      if (!own.equals(entry)) {
-        throw createConflict("entry " + entry, own);
-      }
-    }
-  }
-
-  void checkTermStarts(TermStarts primaryStarts) {
+  private void checkTermStarts(TermStarts primaryStarts) {
     EntryId committed = getProtectedCommit();
     if (!isLossAccepted(committed) && primaryStarts.excludesEntry(committed, log.getTermStarts())) {
       throw createConflict("list of terms " + primaryStarts.entries(), committed);

@@ -228,6 +228,15 @@ public final class LocalReplica {
     }
   }
 
+  /** Follows {@link #startIncarnation}, and lasts until this replica is verified or restarts. */
+  void markForked() {
+    recoveryState = RecoveryState.FORKED;
+  }
+
+  public boolean isForked() {
+    return recoveryState == RecoveryState.FORKED;
+  }
+
   /** Converts the present monotonic time {@code now} to {@link PositionClock#getProofTime}. */
   long toProofTime(long now) {
     return now + missedNanos;

@@ -65,11 +65,15 @@ public final class Membership {
     return isVoter(replica) && indexOf(targetVoters, replica) >= 0;
   }
 
-  /** Returns whether {@code selection} holds for a majority of the old or of the new voters. */
-  boolean isMajorityOfAnyHalf(IntPredicate selection) {
+  /**
+   * Returns whether {@code selection} and {@code extraCount} others are a majority of the old or of
+   * the new voters.
+   */
+  boolean isMajorityOfAnyHalf(IntPredicate selection, int extraCount) {
     return Arrays.stream(halves)
         .anyMatch(half ->
-            Arrays.stream(half).filter(selection).count() >= Quorum.getMajority(half.length));
+            Arrays.stream(half).filter(selection).count() + extraCount
+                >= Quorum.getMajority(half.length));
   }
 
   private static int indexOf(int[] replicas, int replica) {

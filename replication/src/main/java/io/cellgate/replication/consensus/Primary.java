@@ -51,6 +51,7 @@ final class Primary {
 
   final long firstIndex;
   final SuccessorPolicy successorPolicy;
+  final ForkArbiter forkArbiter;
   private final LocalReplica replica;
   private final EntryLog log;
   private final long idleIntervalNanos;
@@ -95,7 +96,7 @@ final class Primary {
     this.batchSchedule = updateFollowers(now);
     this.quorumDeadline = now + QUORUM_TIMEOUT_NANOS;
     this.commitStallTime = now + COMMIT_STALL_NANOS;
-    append(EMPTY_PAYLOAD, now);
+    this.forkArbiter = new ForkArbiter(replica, append(EMPTY_PAYLOAD, now).getId());
   }
 
   /** Adds a stream to each new member, and returns the schedule for the present voters. */
@@ -164,7 +165,8 @@ final class Primary {
     EntryId last = log.getLast();
     long position = Math.max(replica.clock.getPosition(), last.position()) + 1;
     replica.clock.observe(position);
-    LogEntry entry = new LogEntry(log.getTerm(), last.index() + 1, position, payload);
+    String ownId = replica.peers.getSpec(replica.index).id();
+    LogEntry entry = LogEntry.createNext(last, ownId, log.getTerm(), position, payload);
     if (replica.getCommitted().index() == last.index()) {
       commitStallTime = now + COMMIT_STALL_NANOS;
     }

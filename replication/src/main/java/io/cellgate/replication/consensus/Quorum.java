@@ -111,7 +111,7 @@ final class Quorum {
                 ? 1
                 : 0;
         verifiedCount += recoveryState.countsTowardMajority() ? 1 : 0;
-        nonEmptyCount += recoveryState == RecoveryState.EMPTY ? 0 : 1;
+        nonEmptyCount += recoveryState.countsAsEmpty() ? 0 : 1;
       }
     }
     int majority = getMajority(voters.length);

@@ -21,7 +21,9 @@ public sealed interface RaftMessage extends Message {
     VOTE_REQUEST,
     VOTE_RESPONSE,
     TIMEOUT_NOW,
-    PROGRESS_REQUEST
+    PROGRESS_REQUEST,
+    FORK_REPORT,
+    DISCARD_BRANCH
   }
 
   static RaftMessage readFrom(ByteReader reader) {
@@ -41,6 +43,8 @@ public sealed interface RaftMessage extends Message {
               EntryId.readFrom(reader));
       case VOTE_RESPONSE -> VoteResponse.readFrom(term, reader);
       case TIMEOUT_NOW -> new TimeoutNow(term, EntryId.readFrom(reader));
+      case FORK_REPORT -> ForkReport.readFrom(term, reader);
+      case DISCARD_BRANCH -> new DiscardBranch(term);
       case PROGRESS_REQUEST -> new ProgressRequest(term, reader.readLong(), reader.readBoolean());
     };
   }
@@ -64,7 +68,8 @@ public sealed interface RaftMessage extends Message {
   record Proof(Stamp stamp, long index) {}
 
   /**
-   * Entries, or with none a heartbeat or commit notification.
+   * Entries, or with none a heartbeat or commit notification. Its commit indexes and proof hold
+   * only for the log that ends with its last entry, or with {@code previous} if it has none.
    *
    * @param epoch counts the primary's rewinds for this follower, to identify outdated rejections
    * @param termStarts the primary's, until the recipient has synced an entry of {@code term}
@@ -83,6 +88,16 @@ public sealed interface RaftMessage extends Message {
       @Nullable Proof proof,
       List<LogEntry> entries)
       implements RaftMessage {
+    long getLastIndex() {
+      return previous.index() + entries.size();
+    }
+
+    /** {@code index} is that of {@code previous} or of one of {@code entries}. */
+    EntryId getId(long index) {
+      int offset = (int) (index - previous.index());
+      return offset == 0 ? previous : entries.get(offset - 1).getId();
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
       writeHeader(writer, Type.APPEND, term).writeVarInt(epoch).writeLong(sendTime);
@@ -117,6 +132,8 @@ public sealed interface RaftMessage extends Message {
    * A follower's progress.
    *
    * @param matchIndex the follower has synced the primary's log through this index
+   * @param last the follower's last entry. If it is of {@code term}, nothing here counts unless the
+   *     primary's log has it
    * @param leaseTime the latest {@link Append#sendTime} received; it starts a lease
    * @param eligible whether the follower is willing to become primary
    * @param reachedVoterCount how many voters the follower reaches, itself included
@@ -124,6 +141,7 @@ public sealed interface RaftMessage extends Message {
   record Acknowledgement(
       long term,
       long matchIndex,
+      EntryId last,
       long leaseTime,
       Stamp stamp,
       RecoveryState recoveryState,
@@ -132,8 +150,8 @@ public sealed interface RaftMessage extends Message {
       implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      writeHeader(writer, Type.ACKNOWLEDGEMENT, term).writeVarLong(matchIndex).writeLong(leaseTime);
-      stamp.writeTo(writer);
+      last.writeTo(writeHeader(writer, Type.ACKNOWLEDGEMENT, term).writeVarLong(matchIndex));
+      stamp.writeTo(writer.writeLong(leaseTime));
       writer.writeEnum(recoveryState).writeBoolean(eligible).writeVarInt(reachedVoterCount);
     }
 
@@ -141,6 +159,7 @@ public sealed interface RaftMessage extends Message {
       return new Acknowledgement(
           term,
           reader.readVarLong(),
+          EntryId.readFrom(reader),
           reader.readLong(),
           Stamp.readFrom(reader),
           reader.readEnum(RecoveryState.values()),
@@ -155,6 +174,39 @@ public sealed interface RaftMessage extends Message {
     public void writeTo(ByteWriter writer) {
       writeHeader(writer, Type.REJECTION, term).writeVarInt(epoch);
       writer.writeVarLong(hintTerm).writeVarLong(hintIndex);
+    }
+  }
+
+  /**
+   * The follower has other entries of {@code forkedTerm} than the primary, and accepts no append.
+   *
+   * @param termStart the follower's first entry of {@code forkedTerm}, or {@link EntryId#NONE}
+   * @param revertedId the replica that is known to have created both branches, or empty
+   */
+  record ForkReport(
+      long term, long forkedTerm, EntryId termStart, String revertedId, RecoveryState recoveryState)
+      implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      termStart.writeTo(writeHeader(writer, Type.FORK_REPORT, term).writeVarLong(forkedTerm));
+      writer.writeString(revertedId).writeEnum(recoveryState);
+    }
+
+    static ForkReport readFrom(long term, ByteReader reader) {
+      return new ForkReport(
+          term,
+          reader.readVarLong(),
+          EntryId.readFrom(reader),
+          reader.readString(),
+          reader.readEnum(RecoveryState.values()));
+    }
+  }
+
+  /** Answers a {@link ForkReport}: the follower's branch was never committed. */
+  record DiscardBranch(long term) implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writeHeader(writer, Type.DISCARD_BRANCH, term);
     }
   }
 
@@ -189,6 +241,7 @@ public sealed interface RaftMessage extends Message {
    * Answers {@code request}. All other fields are the voter's.
    *
    * @param committed the last entry that the voter knows to be committed
+   * @param last the voter's last entry, which a candidate whose log ends in the same term must have
    */
   record VoteResponse(
       long term,
@@ -197,7 +250,8 @@ public sealed interface RaftMessage extends Message {
       RecoveryState recoveryState,
       long incarnation,
       EntryId committed,
-      TermStarts termStarts)
+      TermStarts termStarts,
+      EntryId last)
       implements RaftMessage {
     /** Omits the voter's history, which a denial does not need. */
     VoteResponse(
@@ -206,7 +260,15 @@ public sealed interface RaftMessage extends Message {
         boolean granted,
         RecoveryState recoveryState,
         long incarnation) {
-      this(term, request, granted, recoveryState, incarnation, EntryId.NONE, TermStarts.NONE);
+      this(
+          term,
+          request,
+          granted,
+          recoveryState,
+          incarnation,
+          EntryId.NONE,
+          TermStarts.NONE,
+          EntryId.NONE);
     }
 
     @Override
@@ -215,6 +277,7 @@ public sealed interface RaftMessage extends Message {
       writer.writeBoolean(granted).writeEnum(recoveryState).writeLong(incarnation);
       committed.writeTo(writer);
       termStarts.writeTo(writer);
+      last.writeTo(writer);
     }
 
     static VoteResponse readFrom(long term, ByteReader reader) {
@@ -225,7 +288,8 @@ public sealed interface RaftMessage extends Message {
           reader.readEnum(RecoveryState.values()),
           reader.readLong(),
           EntryId.readFrom(reader),
-          TermStarts.readFrom(reader));
+          TermStarts.readFrom(reader),
+          EntryId.readFrom(reader));
     }
   }
 

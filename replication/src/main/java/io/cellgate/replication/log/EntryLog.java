@@ -77,7 +77,12 @@ public final class EntryLog {
           "the stored data ends at index %d, but the log starts after index %d"
               .formatted(stored.index(), base.index()));
     }
-    if (contains(stored.term(), stored.index()) && !getId(stored.index()).equals(stored)) {
+    // A crash can follow the installation of a snapshot that replaces an uncommitted branch.
+    boolean mayReplaceBranch =
+        stored.hasChecksum()
+            && stored.term() < durableState.term()
+            && stored.index() > recovered.commitIndex();
+    if (hasForkAt(stored) && !mayReplaceBranch) {
       throw new IllegalStateException(
           "the engine of shard %d belongs to another log: it ends at %s, but this log has %s"
               .formatted(store.shard, stored, getId(stored.index())));
@@ -164,16 +169,24 @@ public final class EntryLog {
     return requireNonNull(terms.floorEntry(index)).getValue();
   }
 
-  /** Returns whether the log has this entry. An entry below the base is taken to be the same. */
-  public boolean contains(long term, long index) {
-    return index < base.index() || (index <= last.index() && getTermAt(index) == term);
+  /** Returns whether the log has {@code entry}, or has purged its index. It can read the disk. */
+  public boolean mayContain(EntryId entry) {
+    return entry.index() < base.index() || hasEntry(entry);
   }
 
-  /** Unlike {@link #contains}, is false below the base and compares positions, even on disk. */
+  /** Unlike {@link #mayContain}, is false below the base. */
   public boolean hasEntry(EntryId entry) {
-    return entry.index() >= base.index()
-        && contains(entry.term(), entry.index())
-        && getId(entry.index()).equals(entry);
+    return hasTermAndIndex(entry) && getId(entry.index()).equals(entry);
+  }
+
+  /** Returns whether the log has another entry with the term and index of {@code entry}. */
+  public boolean hasForkAt(EntryId entry) {
+    return hasTermAndIndex(entry) && !getId(entry.index()).equals(entry);
+  }
+
+  private boolean hasTermAndIndex(EntryId entry) {
+    long index = entry.index();
+    return index >= base.index() && index <= last.index() && getTermAt(index) == entry.term();
   }
 
   /**
@@ -205,6 +218,9 @@ public final class EntryLog {
   public EntryId getId(long index) {
     if (index == base.index()) {
       return base;
+    }
+    if (index == last.index()) {
+      return last;
     }
     // A single read leaves the block of a lagging state machine cached.
     boolean onDisk = index > base.index() && !isInMemory(index);
@@ -330,7 +346,7 @@ public final class EntryLog {
    * contains it. Whatever is dropped is either covered by {@code stored} or can never commit.
    */
   public void skipTo(EntryId stored) {
-    if (contains(stored.term(), stored.index())) {
+    if (mayContain(stored)) {
       return;
     }
     boolean skipsNoTerm = last.term() == stored.term() && last.index() < stored.index();
@@ -396,7 +412,7 @@ public final class EntryLog {
     durableBase = batch.base();
     EntryId written = batch.getLast();
     // A truncation or snapshot during the write may have voided the batch's entries.
-    if (written.index() > durable.index() && contains(written.term(), written.index())) {
+    if (written.index() > durable.index() && mayContain(written)) {
       durable = written;
       unsynced.removeThrough(written.index());
     }

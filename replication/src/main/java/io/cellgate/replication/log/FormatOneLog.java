@@ -63,7 +63,7 @@ final class FormatOneLog {
                 fields.readLong(),
                 fields.readLong(),
                 fields.readVarInt(),
-                EntryId.readFrom(fields),
+                EntryId.readWithoutChecksum(fields),
                 fields.readBoolean(),
                 HardState.readFrom(fields));
         Header first = headers.isEmpty() ? header : headers.getFirst();
@@ -128,7 +128,7 @@ final class FormatOneLog {
         (body = Frames.decode(header.salt() + offset, bytes, offset)) != null;
         offset = body.getOffset()) {
       state = HardState.readFrom(body);
-      entries.addAll(body.readList(LogEntry::readFrom));
+      entries.addAll(body.readList(LogEntry::readWithoutChecksum));
     }
     if (Frames.hasFrameAfter(header.salt(), bytes, offset)) {
       throw new LogCorruptedException(

@@ -5,6 +5,7 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ sealed interface LogRecord {
   int COPY = 2;
   int COMMIT = 3;
   int TERMS = 4;
+
+  /** Added to the kind of a record whose entry ids have checksums, as all have since format 4. */
+  int CHECKSUMS_FLAG = 0x40;
 
   /** A node hosts at most one replica of a shard. */
   int shard();
@@ -44,36 +48,43 @@ sealed interface LogRecord {
     int start = writer.getSize();
     switch (this) {
       case State record -> {
-        record.state().writeTo(writer.writeByte(STATE).writeVarInt(shard()));
+        record.state().writeTo(writeHeader(writer, STATE));
         record.base().writeTo(writer.writeBoolean(record.startsLog()));
       }
-      case Commit record ->
-          writer.writeByte(COMMIT).writeVarInt(shard()).writeVarLong(record.index());
-      case Terms record -> record.starts().writeTo(writer.writeByte(TERMS).writeVarInt(shard()));
+      case Commit record -> writeHeader(writer, COMMIT).writeVarLong(record.index());
+      case Terms record -> record.starts().writeTo(writeHeader(writer, TERMS));
       case Entries record ->
-          writer
-              .writeByte(record.copied() ? COPY : APPEND)
-              .writeVarInt(shard())
+          writeHeader(writer, record.copied() ? COPY : APPEND)
               .writeList(record.entries(), LogEntry::writeTo);
     }
     writer.writeInt(Frames.computeChecksum(writer.getBuffer(), start, writer.getSize() - start));
   }
 
+  private ByteWriter writeHeader(ByteWriter writer, int kind) {
+    return writer.writeByte(kind | CHECKSUMS_FLAG).writeVarInt(shard());
+  }
+
   /** Reads the next record of an intact frame. */
   static LogRecord readFrom(ByteReader reader) {
-    int kind = reader.readByte();
+    int tag = reader.readByte();
+    int kind = tag & ~CHECKSUMS_FLAG;
+    boolean hasChecksums = tag != kind;
+    Function<ByteReader, EntryId> idDecoder =
+        hasChecksums ? EntryId::readFrom : EntryId::readWithoutChecksum;
     int shard = reader.readVarInt();
     LogRecord record;
     if (kind == STATE) {
       HardState state = HardState.readFrom(reader);
       boolean startsLog = reader.readBoolean();
-      record = new State(shard, state, EntryId.readFrom(reader), startsLog);
+      record = new State(shard, state, idDecoder.apply(reader), startsLog);
     } else if (kind == COMMIT) {
       record = new Commit(shard, reader.readVarLong());
     } else if (kind == TERMS) {
-      record = new Terms(shard, TermStarts.readFrom(reader));
+      record = new Terms(shard, new TermStarts(reader.readList(idDecoder)));
     } else {
-      record = new Entries(shard, reader.readList(LogEntry::readFrom), kind == COPY);
+      List<LogEntry> entries =
+          reader.readList(hasChecksums ? LogEntry::readFrom : LogEntry::readWithoutChecksum);
+      record = new Entries(shard, entries, kind == COPY);
     }
     reader.skip(Integer.BYTES);
     return record;

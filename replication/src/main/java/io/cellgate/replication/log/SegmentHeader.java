@@ -21,7 +21,7 @@ record SegmentHeader(int version, long clusterId, long salt, long startAddress) 
   /** The offset of the second frame, in every format. */
   static final int BYTES = 96;
 
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   /** The first format that several replicas share. Later ones only add kinds of record. */
   static final int SHARED_FORMAT_VERSION = 2;

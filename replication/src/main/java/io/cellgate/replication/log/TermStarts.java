@@ -37,6 +37,22 @@ public record TermStarts(List<EntryId> entries) {
     return earlier.isEmpty() ? null : earlier.getLast();
   }
 
+  /** Returns the first entry of {@code term}, or {@link EntryId#NONE} if it is not listed. */
+  public EntryId getStartOfTerm(long term) {
+    return entries.stream().filter(start -> start.term() == term).findFirst().orElse(EntryId.NONE);
+  }
+
+  /** Returns whether this list and {@code other} begin {@code term} with different entries. */
+  public boolean hasOtherElection(long term, TermStarts other) {
+    for (EntryId start : entries) {
+      if (start.term() == term) {
+        EntryId otherStart = other.getStartOfTerm(term);
+        return !otherStart.equals(EntryId.NONE) && !otherStart.equals(start);
+      }
+    }
+    return false;
+  }
+
   /** Returns whether this list reaches back to the entry {@code index}. */
   public boolean coversIndex(long index) {
     return index == 0 || findStart(index) != null;

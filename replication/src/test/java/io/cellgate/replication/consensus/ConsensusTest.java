@@ -1,12 +1,10 @@
 package io.cellgate.replication.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.HistoryComparison;
-import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
@@ -98,7 +96,15 @@ final class ConsensusTest {
     for (int sender = 1; sender <= 2; sender++) {
       node.receive(
           sender,
-          new Acknowledgement(term, matchIndex, leaseTime, new Stamp(0, 0), state, false, 5));
+          new Acknowledgement(
+              term,
+              matchIndex,
+              node.log.getId(matchIndex),
+              leaseTime,
+              new Stamp(0, 0),
+              state,
+              false,
+              5));
     }
   }
 
@@ -120,7 +126,7 @@ final class ConsensusTest {
     "false, 1, 4",
     "false, 3, 4"
   })
-  void followerStopsAtItsOwnTermAndIndexWithAnotherPosition(
+  void followerReportsAForkAtItsOwnTermAndIndexWithAnotherPosition(
       boolean hasTimedOut, int previousIndex, int lastIndex) {
     receiveLog(1, 3, 0, null, 1, 1, 1);
     node.syncLog();
@@ -146,10 +152,11 @@ final class ConsensusTest {
             null,
             revertedLog.subList(previousIndex, lastIndex));
 
-    assertThatThrownBy(() -> node.receive(1, append))
-        .isInstanceOfSatisfying(
-            HistoryConflictException.class,
-            conflict -> assertThat(conflict.isLossAccepted()).isFalse());
+    node.takeSentTo(1);
+    node.receive(1, append);
+    node.syncLog();
+    assertThat(node.takeSentTo(1)).singleElement().isInstanceOf(RaftMessage.ForkReport.class);
+    assertThat(node.replica.getCommitted()).isEqualTo(committed);
     assertThat(node.log.getLast()).isEqualTo(committed);
   }
 
@@ -165,7 +172,8 @@ final class ConsensusTest {
             RecoveryState.UNVERIFIED,
             0,
             committed,
-            TermStarts.NONE));
+            TermStarts.NONE,
+            EntryId.NONE));
     return node.consensus.getHistoryComparisons().get("1") == HistoryComparison.CONTAINS;
   }
 

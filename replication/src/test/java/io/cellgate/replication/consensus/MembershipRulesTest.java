@@ -79,6 +79,7 @@ final class MembershipRulesTest {
           new Acknowledgement(
               node.log.getTerm(),
               node.log.getLast().index(),
+              node.log.getLast(),
               node.nanoTime(),
               new Stamp(0, 0),
               state,
@@ -172,7 +173,8 @@ final class MembershipRulesTest {
           verifiedVoters.contains(voter) ? RecoveryState.VERIFIED : RecoveryState.UNVERIFIED;
       node.receive(
           voter,
-          new VoteResponse(1, request, true, state, 0, new EntryId(1, 5, 5), TermStarts.NONE));
+          new VoteResponse(
+              1, request, true, state, 0, new EntryId(1, 5, 5), TermStarts.NONE, EntryId.NONE));
     }
     assertThat(node.log.getTerm()).isEqualTo(expectedVictory ? 2 : 1);
   }

@@ -73,14 +73,14 @@ final class RestoredDisksTest {
 
     restoreDisk(4);
     runConnected(200, 0, 4);
-    assertThat(replicas[4].log.contains(replaced.term(), replaced.index())).isTrue();
+    assertThat(replicas[4].log.hasEntry(replaced)).isTrue();
     runConnected(1000, 1, 2, 3, 4);
     assertThat(replicas[4].replica.isVerified()).isTrue();
     restoreDisk(2);
     restoreDisk(3);
     runConnected(200, 0, 2, 3);
 
-    assertThat(replicas[3].log.contains(replaced.term(), replaced.index())).isTrue();
+    assertThat(replicas[3].log.hasEntry(replaced)).isTrue();
     assertThat(replicas[0].consensus.getPrimaryIndex()).isZero();
     assertThat(replicas[0].replica.getCommitted().index()).isLessThan(replaced.index());
   }

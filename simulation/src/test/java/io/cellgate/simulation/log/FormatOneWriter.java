@@ -2,7 +2,6 @@ package io.cellgate.simulation.log;
 
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.replication.EntryId;
-import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.disk.Disk;
 import io.cellgate.replication.disk.DiskFile;
 import java.io.IOException;
@@ -27,13 +26,16 @@ final class FormatOneWriter {
       throws IOException {
     long salt = 1000L * ++sequence;
     ByteWriter header = new ByteWriter().writeInt(1).writeLong(salt);
-    previous.writeTo(header.writeLong(SimulatedLog.CLUSTER_ID).writeVarInt(0));
+    previous.writeWithoutChecksum(header.writeLong(SimulatedLog.CLUSTER_ID).writeVarInt(0));
     header.writeBoolean(startsLog).writeVarLong(term).writeBoolean(true);
     ByteWriter content =
         new ByteWriter().writeRaw(Arrays.copyOf(encodeFrame(0, header), HEADER_BYTES));
     for (long index = previous.index() + 1; index <= lastIndex; index++) {
       ByteWriter body = new ByteWriter().writeVarLong(term).writeBoolean(true);
-      body.writeList(List.of(SimulatedLog.createEntry(0, term, index)), LogEntry::writeTo);
+      body.writeList(
+          List.of(SimulatedLog.createEntry(0, term, index)),
+          (entry, output) ->
+              entry.getId().writeWithoutChecksum(output).writeBytes(entry.payload()));
       content.writeRaw(encodeFrame(salt + content.getSize(), body));
     }
     try (DiskFile file = disk.openFile("%016d.log".formatted(sequence))) {
