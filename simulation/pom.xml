@@ -8,6 +8,15 @@
   </parent>
   <artifactId>cellgate-simulation</artifactId>
 
+  <properties>
+    <!-- HeapSnapshot restores the fields of collections. bin/simulate opens the same packages. -->
+    <argLine>--enable-native-access=ALL-UNNAMED
+      --add-opens=java.base/java.io=ALL-UNNAMED
+      --add-opens=java.base/java.util=ALL-UNNAMED
+      --add-opens=java.base/java.util.concurrent=ALL-UNNAMED
+      --add-opens=java.base/java.util.concurrent.atomic=ALL-UNNAMED</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.cellgate</groupId>

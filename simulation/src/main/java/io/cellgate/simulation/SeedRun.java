@@ -13,6 +13,7 @@ import io.cellgate.simulation.cluster.SimulatedExport;
 import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.cluster.SimulatedRouter;
 import io.cellgate.simulation.fault.FaultInjector;
+import io.cellgate.simulation.fault.PrimaryReverter;
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.Gateway;
 import io.cellgate.simulation.workload.SessionRecord;
@@ -56,9 +57,11 @@ public final class SeedRun {
   private final Scheduler scheduler;
   private final Simulation simulation;
   private final int sessionsPerSecond;
+  private final long seed;
 
   private SeedRun(
       long seed, int shardCount, int nodesPerSite, @Nullable Consumer<String> traceOutput) {
+    this.seed = seed;
     random = new SplittableRandom(seed);
     exportRandom = new SplittableRandom(~seed);
     scheduler = new Scheduler(traceOutput);
@@ -140,10 +143,16 @@ public final class SeedRun {
     Workload workload = simulation.startWorkload(sessionsPerSecond);
     FaultInjector faults = new FaultInjector(simulation.getCluster(), scheduler, random.split());
     faults.start();
+    PrimaryReverter reverter =
+        new PrimaryReverter(simulation.getCluster(), scheduler, new SplittableRandom(~seed));
+    if (seed % 4 == 2) {
+      reverter.start();
+    }
     SimulatedExport export = startExport();
     // A few runs outlast the lease of a retained snapshot and the longest pinned history.
     scheduler.runFor(SECONDS.toNanos(random.nextInt(100) == 0 ? 70 : random.nextLong(4, 18)));
     faults.stop();
+    reverter.stop();
     // Clients keep running through the start of the recovery.
     scheduler.runFor(random.nextLong(SECONDS.toNanos(2)));
     workload.stop();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.fault.FaultKind;
+import io.cellgate.simulation.fault.PrimaryReverter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class SeedRunTest {
             "replication_primary_transfers_total",
             "node_outcome_horizons_total",
             "simulation_replica_rebuilds_total",
+            PrimaryReverter.COUNTER_NAME,
             "node_fences_total",
             "node_cuts_received_total",
             "router_reads_cached_total",

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Watches the replicas of one shard: a term has one primary, no lease outlasts a later election,
@@ -26,7 +27,17 @@ public final class SinglePrimary {
   /** By index, the highest position that any replica has closed after that entry. */
   private final Map<Long, Long> closedPositionsByIndex = new HashMap<>();
 
+  private @Nullable String revertedId;
+
+  /** Exempts the lease and closed positions of a replica that has not caught up after a revert. */
+  public void setRevertedId(@Nullable String nodeId) {
+    revertedId = nodeId;
+  }
+
   public void recordClosedPosition(String nodeId, ClosedPosition closed) {
+    if (nodeId.equals(revertedId)) {
+      return;
+    }
     closedPositionsByIndex.merge(closed.index(), closed.position(), Math::max);
     checkClosedPosition(nodeId, closed.index());
   }
@@ -71,7 +82,7 @@ public final class SinglePrimary {
 
   /** Checks a lease of {@code term} that was asked for when the highest term was as given. */
   public void checkLease(String nodeId, long term, long highestTerm) {
-    if (term < highestTerm) {
+    if (term < highestTerm && !nodeId.equals(revertedId)) {
       throw createViolation(
           "%s has a lease in term %d after %s was elected in term %d"
               .formatted(nodeId, term, primariesByTerm.get(highestTerm), highestTerm));

@@ -1,8 +1,10 @@
 package io.cellgate.simulation.runtime;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.runtime.Cancellable;
+import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
@@ -60,10 +62,28 @@ public final class Scheduler {
   }
 
   public Cancellable schedule(long delayNanos, Runnable task) {
+    return schedule(null, delayNanos, task);
+  }
+
+  /** A task is part of the {@link MemorySnapshot} of its {@code owner}. */
+  Cancellable schedule(@Nullable SimulatedProcess owner, long delayNanos, Runnable task) {
     Event event =
-        new Event(now + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 2), nextSequence++, task);
+        new Event(now + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 2), nextSequence++, owner, task);
     events.add(event);
     return event;
+  }
+
+  List<PendingTask> listTasks(SimulatedProcess owner) {
+    return events.stream()
+        .filter(event -> owner.equals(event.owner) && event.task != null)
+        .sorted()
+        .map(event -> new PendingTask(event.time - now, requireNonNull(event.task)))
+        .toList();
+  }
+
+  void replaceTasks(SimulatedProcess owner, List<PendingTask> tasks) {
+    events.stream().filter(event -> owner.equals(event.owner)).forEach(Event::cancel);
+    tasks.forEach(pending -> schedule(owner, pending.delayNanos(), pending.task()));
   }
 
   public void runFor(long durationNanos) {
@@ -111,12 +131,16 @@ public final class Scheduler {
     addToDigest(time);
   }
 
-  private static final class Event implements Comparable<Event>, Cancellable {
+  record PendingTask(long delayNanos, Runnable task) {}
+
+  static final class Event implements Comparable<Event>, Cancellable {
     final long time;
     final long sequence;
+    final @Nullable SimulatedProcess owner;
     @Nullable Runnable task;
 
-    Event(long time, long sequence, Runnable task) {
+    Event(long time, long sequence, @Nullable SimulatedProcess owner, Runnable task) {
+      this.owner = owner;
       this.time = time;
       this.sequence = sequence;
       this.task = task;

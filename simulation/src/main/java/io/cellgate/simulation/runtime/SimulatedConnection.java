@@ -124,6 +124,14 @@ final class SimulatedConnection implements Connection {
     }
   }
 
+  boolean isOpenIn(SimulatedProcess owner) {
+    return !closed && owner.equals(process);
+  }
+
+  Handler getHandler() {
+    return requireNonNull(handler);
+  }
+
   boolean isClosed() {
     return closed;
   }

@@ -173,6 +173,14 @@ public final class SimulatedNetwork {
     return attachment == null ? null : attachment.acceptors.get(service);
   }
 
+  Network getAttachment(SimulatedProcess process) {
+    return requireNonNull(attachments.get(process));
+  }
+
+  List<SimulatedConnection> listOpenConnections(SimulatedProcess process) {
+    return connections.stream().filter(connection -> connection.isOpenIn(process)).toList();
+  }
+
   private void detachProcess(SimulatedProcess process) {
     attachments.remove(process);
     for (SimulatedConnection connection : connections) {

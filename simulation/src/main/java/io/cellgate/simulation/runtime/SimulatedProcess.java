@@ -58,6 +58,15 @@ public final class SimulatedProcess implements EventLoop {
     return alive && !paused && !suspended && !stalled;
   }
 
+  /** Returns whether the process is running, and has neither a current nor a deferred event. */
+  public boolean isBetweenEvents() {
+    return isRunning() && !inEvent && deferredInputs.isEmpty() && deferredTasks.isEmpty();
+  }
+
+  List<Callable<?>> getPendingWork() {
+    return pendingWork;
+  }
+
   @Override
   public long nanoTime() {
     long time = machine.readClock();
@@ -70,7 +79,7 @@ public final class SimulatedProcess implements EventLoop {
 
   @Override
   public void execute(Runnable task) {
-    scheduler.schedule(TASK_DELAY_NANOS, () -> dispatchTask(task, deferredTasks));
+    scheduler.schedule(this, TASK_DELAY_NANOS, () -> dispatchTask(task, deferredTasks));
   }
 
   @Override
@@ -91,10 +100,11 @@ public final class SimulatedProcess implements EventLoop {
           pendingWork.remove(work);
           T result = callWork(work);
           scheduler.schedule(
+              this,
               duration - workDelay,
               () -> dispatchTask(() -> callback.accept(result), deferredTasks));
         };
-    scheduler.schedule(workDelay, () -> dispatchTask(task, deferredTasks));
+    scheduler.schedule(this, workDelay, () -> dispatchTask(task, deferredTasks));
   }
 
   @Override
@@ -251,7 +261,9 @@ public final class SimulatedProcess implements EventLoop {
     }
 
     void start() {
-      event = scheduler.schedule(machine.toRealDuration(deadline - machine.readClock()), this);
+      event =
+          scheduler.schedule(
+              SimulatedProcess.this, machine.toRealDuration(deadline - machine.readClock()), this);
     }
 
     @Override

@@ -162,7 +162,10 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
     proofIndex = index;
     // Real time is read first, because the process can stall just after it reads its own clock.
     long realTime = replica.machine.getDetectableTime();
-    invariants.checkProof(index, realTime - (long) (getProofAgeNanos() / (1 + replica.clockDrift)));
+    if (!replica.isBehindItsRevert()) {
+      invariants.checkProof(
+          index, realTime - (long) (getProofAgeNanos() / (1 + replica.clockDrift)));
+    }
   }
 
   @Override

@@ -97,7 +97,10 @@ final class LogInvariants {
       throw new InvariantViolation("OneElectionPerTerm", earlier + " already won term " + term);
     }
     for (SimulatedReplica replica : replicas) {
-      if (replica.isAlive() && replica.log.getTerm() < term && replica.log.hasLease()) {
+      if (replica.isAlive()
+          && !replica.isBehindItsRevert()
+          && replica.log.getTerm() < term
+          && replica.log.hasLease()) {
         throw new InvariantViolation(
             "ExclusiveLease", replica.getId() + " has a lease as term " + term + " starts");
       }

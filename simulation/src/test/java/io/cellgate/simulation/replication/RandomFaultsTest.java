@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -35,20 +36,27 @@ final class RandomFaultsTest {
 
   @Test
   void keepsInvariantsAndRecovers() {
-    runSeeds(200, /* movesReplicas= */ false);
+    runSeeds(200, Run::execute);
   }
 
   @Test
   void keepsInvariantsAndRecoversWhileReplicasMove() {
-    runSeeds(60, /* movesReplicas= */ true);
+    runSeeds(60, run -> run.enableMoves().execute());
   }
 
-  private static void runSeeds(int defaultSeedCount, boolean movesReplicas) {
+  @Test
+  void keepsInvariantsAndRecoversWhilePrimariesAreReverted() {
+    LongAdder revertCount = new LongAdder();
+    runSeeds(100, run -> run.enableReverts(revertCount).execute());
+    assertThat(revertCount.sum()).isPositive();
+  }
+
+  private static void runSeeds(int defaultSeedCount, Consumer<Run> action) {
     long firstSeed = Long.getLong("firstSeed", 0);
     List<AssertionError> failures =
         LongStream.range(firstSeed, firstSeed + Long.getLong("seeds", defaultSeedCount))
             .parallel()
-            .mapToObj(seed -> findFailure(seed, movesReplicas))
+            .mapToObj(seed -> findFailure(seed, action))
             .flatMap(Optional::stream)
             .toList();
     if (!failures.isEmpty()) {
@@ -58,9 +66,9 @@ final class RandomFaultsTest {
     }
   }
 
-  private static Optional<AssertionError> findFailure(long seed, boolean movesReplicas) {
+  private static Optional<AssertionError> findFailure(long seed, Consumer<Run> action) {
     try {
-      new Run(seed).execute(movesReplicas);
+      action.accept(new Run(seed));
       return Optional.empty();
     } catch (AssertionError | RuntimeException failure) {
       return Optional.of(new AssertionError("seed " + seed + ": " + failure.getMessage(), failure));
@@ -77,13 +85,25 @@ final class RandomFaultsTest {
 
     private SimulatedController controller;
     private boolean proposing = true;
+    private boolean movesReplicas;
+    private PrimaryReverts reverts;
 
     Run(long seed) {
       random = new SplittableRandom(~seed);
       shard = new SimulatedShard(seed, random.nextInt(2, 100), SimulatedShard.SMALL_OPTIONS);
     }
 
-    void execute(boolean movesReplicas) {
+    Run enableMoves() {
+      movesReplicas = true;
+      return this;
+    }
+
+    Run enableReverts(LongAdder revertCount) {
+      reverts = new PrimaryReverts(shard, random, revertCount);
+      return this;
+    }
+
+    void execute() {
       shard.network.setDuplicationFilter(
           (service, _) -> service == Service.REPLICATION && random.nextInt(100) == 0);
       shard.createCluster().startWrites();
@@ -97,6 +117,9 @@ final class RandomFaultsTest {
       int faultKindCount = random.nextInt(2, faults.size() + 1);
       for (int count = 0; count < FAULT_COUNT; count++) {
         corrupted.removeIf(replica -> replica.isVerified() || replica.isEmpty());
+        if (reverts != null && corrupted.isEmpty()) {
+          reverts.tryRevertPrimary();
+        }
         int primary = shard.getPrimaryIndex();
         int target =
             primary >= 0 && random.nextInt(3) == 0
@@ -211,7 +234,8 @@ final class RandomFaultsTest {
     }
 
     private void corruptDisk(SimulatedReplica replica, Runnable corruption) {
-      if (corrupted.size() < MAX_CORRUPTED_DISKS) {
+      if (corrupted.size() < MAX_CORRUPTED_DISKS
+          && shard.replicas.stream().noneMatch(SimulatedReplica::isBehindItsRevert)) {
         corrupted.add(replica);
         stopAndRestart(
             replica, random.nextBoolean() ? SimulatedReplica::kill : SimulatedReplica::powerOff);

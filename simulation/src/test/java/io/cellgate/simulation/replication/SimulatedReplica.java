@@ -9,6 +9,7 @@ import io.cellgate.replication.NodeReplication;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.simulation.replication.ChecksumStateMachine.State;
 import io.cellgate.simulation.runtime.Machine;
+import io.cellgate.simulation.runtime.MemorySnapshot;
 import io.cellgate.simulation.runtime.SimulatedDisk;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.transport.multiplex.Multiplexer;
@@ -43,6 +44,7 @@ final class SimulatedReplica {
   /** The replica that the placement data gives this node, or null. */
   ReplicaSpec spec;
 
+  private long revertPosition;
   private NodeReplication replication;
   private Multiplexer multiplexer;
   private Multiplexer.Endpoint endpoint;
@@ -222,6 +224,30 @@ final class SimulatedReplica {
     restore(snapshot.backup());
     rollbackRecord = snapshot.rollbackRecord().createBackup();
     return shard.scheduler.getTime() - snapshot.time();
+  }
+
+  /** Returns an action that reverts the running process, with its memory, disks and clocks. */
+  Runnable createMemorySnapshot() {
+    State oldState = storedState;
+    MemorySnapshot snapshot =
+        new MemorySnapshot(
+            machine.getProcess(),
+            shard.network,
+            object -> object instanceof SimulatedReplica || object instanceof LogInvariants);
+    return () -> {
+      revertPosition = clock.getPosition();
+      snapshot.revertMachine();
+      storedState = oldState;
+    };
+  }
+
+  /** Returns whether the process has not been seen verified and caught up since its revert. */
+  boolean isBehindItsRevert() {
+    if (isVerified()
+        && stateMachine.getState().last().position() > revertPosition + ReplicatedLog.LEASE_NANOS) {
+      revertPosition = 0;
+    }
+    return revertPosition > 0;
   }
 
   void removeRollbackRecord() {
