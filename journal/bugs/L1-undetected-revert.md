@@ -1,6 +1,6 @@
 # L1: A short or traceless revert leaves a replica verified
 
-Verdict: open. Test: `UndetectableFaultTest.brieflyRevertedReplicaLosesNoWrite`
+Verdict: open. Test: `UndetectableFaultTest.brieflyRevertedReplicaLosesNoWrite`, `RevertedPrimaryTest.laggingFollowerClosesNoPositionAboveAForgottenWrite`
 
 Found by a model, by reading. A machine is reverted with its memory after it has acknowledged a write. The other two holders fail, and it elects a primary with the two lagging replicas.
 
@@ -9,4 +9,6 @@ All three have the same inputs in both histories. In the other one they are thre
 can be shorter than a round trip. Detection takes a counter outside the machine.
 A commit on four replicas, or an election by four, would tolerate it, but either stops a shard when its two-replica site is lost.
 
-Known issue: If a machine is reverted with its memory by under 1 s, or so that no clock and no reachable peer shows it, and the other holders of a write then fail, that acknowledged write is lost. Reboot a reverted machine instead of resuming it.
+**The part that is fixed.** A write that three other replicas had stored is never lost ([M101](M101-reverted-primary-commits-alone.md)). [The rejected fixes](../limits-of-five-replicas.md) cover the rest.
+
+Known issue: If a machine is reverted with its memory by under 1 s, or so that no clock shows it, and then reaches only replicas that missed its last writes, reads there can miss those writes. They are lost if fewer than three other replicas had stored them. Reboot a reverted machine instead of resuming it.

@@ -19,5 +19,5 @@ Either change alone left 8 or 10. Using the acknowledged entry for a follower th
 
 **Cost.** Log format 3, protocol version 4, about 8 bytes per batch in the log, and 8 per append. L2 lists what remains.
 
-A second model checked the tests. None failed without the comparison of positions, so it added `ConsensusTest.followerStopsAtItsOwnTermAndIndexWithAnotherPosition` (mutant `follower-ignores-entry-position`).
+A second model checked the tests. None failed without the comparison of positions, so it added `ConsensusTest.followerReportsAForkAtItsOwnTermAndIndexWithAnotherPosition` (mutant `follower-ignores-entry-position`).
 That test found [another case](X-replication-running-follower-joins-histories.md).
