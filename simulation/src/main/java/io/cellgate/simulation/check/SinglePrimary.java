@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Watches the replicas of one shard: a term has one primary, no lease outlasts a later election,
@@ -27,15 +26,16 @@ public final class SinglePrimary {
   /** By index, the highest position that any replica has closed after that entry. */
   private final Map<Long, Long> closedPositionsByIndex = new HashMap<>();
 
-  private @Nullable String revertedId;
+  /** By replica, its last entry before its last revert with memory. */
+  private final Map<String, EntryId> forgottenEntries = new HashMap<>();
 
-  /** Exempts the lease and closed positions of a replica that has not caught up after a revert. */
-  public void setRevertedId(@Nullable String nodeId) {
-    revertedId = nodeId;
+  /** Exempts a reverted replica's lease in {@code term}, and what it closes below {@code index}. */
+  public void recordRevert(String nodeId, long term, long index) {
+    forgottenEntries.put(nodeId, new EntryId(term, index, 0));
   }
 
   public void recordClosedPosition(String nodeId, ClosedPosition closed) {
-    if (nodeId.equals(revertedId)) {
+    if (closed.index() < forgottenEntries.getOrDefault(nodeId, EntryId.NONE).index()) {
       return;
     }
     closedPositionsByIndex.merge(closed.index(), closed.position(), Math::max);
@@ -82,7 +82,7 @@ public final class SinglePrimary {
 
   /** Checks a lease of {@code term} that was asked for when the highest term was as given. */
   public void checkLease(String nodeId, long term, long highestTerm) {
-    if (term < highestTerm && !nodeId.equals(revertedId)) {
+    if (term < highestTerm && term != forgottenEntries.getOrDefault(nodeId, EntryId.NONE).term()) {
       throw createViolation(
           "%s has a lease in term %d after %s was elected in term %d"
               .formatted(nodeId, term, primariesByTerm.get(highestTerm), highestTerm));

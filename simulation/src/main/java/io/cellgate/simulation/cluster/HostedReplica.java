@@ -1,9 +1,12 @@
 package io.cellgate.simulation.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.node.Replica;
+import io.cellgate.replication.ReplicationStatus;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedEngineFiles;
 import io.cellgate.simulation.runtime.SimulatedProcess;
@@ -20,6 +23,10 @@ public final class HostedReplica {
   private @Nullable Instance instance;
   private boolean everStarted;
   private boolean lostData;
+
+  /** The last index that a revert with memory has made the replica forget, or -1. */
+  private long forgottenIndex = -1;
+
   private boolean hadCorruptedEngine;
 
   HostedReplica(SimulatedNode node, ReplicaSpec spec, int indexInNode) {
@@ -83,7 +90,10 @@ public final class HostedReplica {
   public boolean isMissingData() {
     if (lostData) {
       NodeStatus status = findStatus();
-      lostData = status == null || !status.replication().verified();
+      lostData =
+          status == null
+              || !status.replication().verified()
+              || status.appliedIndex() <= forgottenIndex;
     }
     return lostData || getEngineFiles().isCorrupted();
   }
@@ -92,6 +102,14 @@ public final class HostedReplica {
   void recordDataLoss() {
     instance = null;
     lostData = true;
+  }
+
+  /** Precedes a revert of the running replica, which then counts as an old disk. */
+  void recordRevert() {
+    ReplicationStatus status = requireNonNull(findStatus()).replication();
+    forgottenIndex = status.lastIndex();
+    lostData = true;
+    node.cluster.getPrimaryCheck(getShard()).recordRevert(spec.id(), status.term(), forgottenIndex);
   }
 
   void recordStart(SimulatedProcess process, Replica replica) {

@@ -72,6 +72,7 @@ public final class NodeSnapshot {
   }
 
   public void revertNode() {
+    statuses.keySet().forEach(HostedReplica::recordRevert);
     memory.revertMachine();
     // The snapshot can hold injected faults that have ended since.
     data.setFull(false);

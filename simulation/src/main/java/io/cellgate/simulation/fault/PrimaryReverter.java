@@ -1,6 +1,5 @@
 package io.cellgate.simulation.fault;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.runtime.Cancellable;
@@ -12,10 +11,8 @@ import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.Scheduler;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -94,6 +91,7 @@ public final class PrimaryReverter {
     for (HostedReplica peer : cluster.getReplicas(replica.getShard())) {
       NodeStatus status = peer.findStatus();
       if (status == null
+          || peer.isMissingData()
           || !status.replication().verified()
           || status.replication().term() != old.lastTerm()
           || status.replication().lastTerm() != old.lastTerm()
@@ -115,11 +113,6 @@ public final class PrimaryReverter {
     scheduler.trace("fault reverts " + node + " with its memory");
     cluster.getCounters().getCounter(COUNTER_NAME).increment();
     Machine machine = node.getMachine();
-    Map<HostedReplica, Long> lastIndexes = new LinkedHashMap<>();
-    for (HostedReplica replica : node.getReplicas()) {
-      lastIndexes.put(replica, requireNonNull(replica.findStatus()).replication().lastIndex());
-      cluster.getPrimaryCheck(replica.getShard()).setRevertedId(replica.toString());
-    }
     Set<Machine> routers = SimulatedCluster.getMachines(cluster.getRouters());
     Cancellable partition =
         cluster
@@ -129,25 +122,15 @@ public final class PrimaryReverter {
                     || (receiver.equals(machine) && routers.contains(sender)));
     cluster.getNetwork().resetConnections((_, remote) -> remote.equals(machine));
     snapshot.revertNode();
-    waitForCatchUp(lastIndexes, partition);
+    waitForCatchUp(node, partition);
   }
 
-  private void waitForCatchUp(Map<HostedReplica, Long> lastIndexes, Cancellable partition) {
-    if (lastIndexes.entrySet().stream()
-        .allMatch(old -> hasCaughtUp(old.getKey(), old.getValue()))) {
-      lastIndexes
-          .keySet()
-          .forEach(replica -> cluster.getPrimaryCheck(replica.getShard()).setRevertedId(null));
+  private void waitForCatchUp(SimulatedNode node, Cancellable partition) {
+    if (node.getReplicas().stream().anyMatch(HostedReplica::isMissingData)) {
+      scheduler.schedule(SYNC_DELAY_NANOS, () -> waitForCatchUp(node, partition));
+    } else {
       partition.cancel();
       start();
-    } else {
-      scheduler.schedule(SYNC_DELAY_NANOS, () -> waitForCatchUp(lastIndexes, partition));
     }
-  }
-
-  private static boolean hasCaughtUp(HostedReplica replica, long oldLastIndex) {
-    NodeStatus status = replica.findStatus();
-    return !replica.getNode().getReplicas().contains(replica)
-        || (status != null && status.appliedIndex() > oldLastIndex);
   }
 }
