@@ -87,6 +87,10 @@ final class LogInvariants {
     }
   }
 
+  long getHighestSnapshot(long term) {
+    return highestSnapshotByTerm.getOrDefault(term, 0L);
+  }
+
   void recordSnapshot(long term, long position) {
     highestSnapshotByTerm.merge(term, position, Math::max);
   }

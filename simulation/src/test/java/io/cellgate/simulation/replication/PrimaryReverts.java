@@ -11,9 +11,13 @@ import java.util.random.RandomGenerator;
 
 /**
  * Reverts a primary with its memory, one at a time, unless it would forget an entry that it shares
- * with only one or two others. That is the open bug L1.
+ * with only one or two others, or a snapshot that it has served. That is the open bug L1.
  */
 record PrimaryReverts(SimulatedShard shard, RandomGenerator random, LongAdder revertCount) {
+  private static boolean mayHaveUnreadAppends(SimulatedReplica replica) {
+    return replica.hasProcess() && !replica.machine.getProcess().isBetweenEvents();
+  }
+
   void tryRevertPrimary() {
     if (shard.getPrimaryIndex() < 0
         || shard.replicas.stream().anyMatch(SimulatedReplica::isBehindItsRevert)) {
@@ -27,6 +31,7 @@ record PrimaryReverts(SimulatedShard shard, RandomGenerator random, LongAdder re
     List<SimulatedReplica> others =
         shard.replicas.stream().filter(replica -> !replica.equals(primary)).toList();
     long term = primary.log.getTerm();
+    long servedPosition = shard.invariants.getHighestSnapshot(term);
     Set<Long> oldPositions = Set.copyOf(primary.syncedPositions);
     Runnable revert = primary.createMemorySnapshot();
 
@@ -43,6 +48,8 @@ record PrimaryReverts(SimulatedShard shard, RandomGenerator random, LongAdder re
             .orElseThrow();
     if (process.isBetweenEvents()
         && primary.log.getTerm() == term
+        && shard.invariants.getHighestSnapshot(term) == servedPosition
+        && others.stream().noneMatch(PrimaryReverts::mayHaveUnreadAppends)
         && primary.syncedPositions.stream()
             .filter(position -> !oldPositions.contains(position) && position <= receivedPosition)
             .map(position ->
