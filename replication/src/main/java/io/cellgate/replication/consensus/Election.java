@@ -222,7 +222,11 @@ final class Election {
       yielded = true;
       preVote = null;
       deadline = Math.max(deadline, now + DEFERRAL_NANOS);
-    } else if (logOrder < 0 && preVote == null && vote == null && !replica.host.isSlow()) {
+    } else if (logOrder < 0
+        && !divergesFromMajority()
+        && preVote == null
+        && vote == null
+        && !replica.host.isSlow()) {
       // When every survivor's vote is needed, only the longest log can win.
       deadline = now;
     }
@@ -364,7 +368,16 @@ final class Election {
   }
 
   private void scheduleRetry(long now) {
-    deadline = now + RETRY_NANOS + computeStagger(RETRY_STAGGER_NANOS);
+    long delayNanos = divergesFromMajority() ? TIMEOUT_NANOS : RETRY_NANOS;
+    deadline = now + delayNanos + computeStagger(RETRY_STAGGER_NANOS);
+  }
+
+  /** Such a candidate cannot win, and each of its requests can end another's campaign. */
+  private boolean divergesFromMajority() {
+    return replica
+        .getMembership()
+        .isMajorityOfAnyHalf(
+            voter -> comparisons.get(voter) == HistoryComparison.DIVERGES, /* extraCount= */ 0);
   }
 
   private Campaign startCampaign(long term, VoteKind kind, long now) {

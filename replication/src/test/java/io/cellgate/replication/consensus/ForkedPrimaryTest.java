@@ -18,6 +18,7 @@ import io.cellgate.replication.log.TermStarts;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +81,16 @@ final class ForkedPrimaryTest {
   void voteCountsOnlyIfTheCandidateHasTheLastEntryOfItsVoter(boolean hasEntry) {
     grantVotes(takeRequest(), (hasEntry ? FIRST : SECOND).get(1).getId(), 2, 3);
     assertThat(isPrimary()).isEqualTo(hasEntry);
+  }
+
+  @Test
+  void candidateThatDivergesFromAMajorityLeavesTimeForOtherCampaigns() {
+    grantVotes(takeRequest(), SECOND.getLast().getId(), 2, 3, 4);
+    node.advanceMillis(300);
+    assertThat(node.takeSent(VoteRequest.class)).isNotEmpty();
+    node.receive(1, new VoteRequest(3, RaftMessage.VoteKind.PRE_VOTE, 0, COMMON.getId()));
+    node.advanceMillis(800);
+    assertThat(node.takeSent(VoteRequest.class)).isEmpty();
   }
 
   @ParameterizedTest

@@ -123,7 +123,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
 
   /** Serves the highest snapshot that a node may, as after hearing from a clock that is ahead. */
   void serveHighestSnapshot() {
-    if (isServing() && log.hasLease()) {
+    if (isServing() && log.hasLease() && !replica.isBehindItsRevert()) {
       long position = log.getCommitted().position() + ReplicatedLog.LEASE_NANOS;
       clock.observe(position);
       invariants.recordSnapshot(log.getTerm(), position);

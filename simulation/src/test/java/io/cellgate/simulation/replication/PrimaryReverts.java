@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 
@@ -32,7 +31,7 @@ record PrimaryReverts(SimulatedShard shard, RandomGenerator random, LongAdder re
         shard.replicas.stream().filter(replica -> !replica.equals(primary)).toList();
     long term = primary.log.getTerm();
     long servedPosition = shard.invariants.getHighestSnapshot(term);
-    Set<Long> oldPositions = Set.copyOf(primary.syncedPositions);
+    long keptPosition = primary.log.getLastAppended().position();
     Runnable revert = primary.createMemorySnapshot();
 
     // A follower that misses the first branch can accept the second.
@@ -50,13 +49,11 @@ record PrimaryReverts(SimulatedShard shard, RandomGenerator random, LongAdder re
         && primary.log.getTerm() == term
         && shard.invariants.getHighestSnapshot(term) == servedPosition
         && others.stream().noneMatch(PrimaryReverts::mayHaveUnreadAppends)
-        && primary.syncedPositions.stream()
-            .filter(position -> !oldPositions.contains(position) && position <= receivedPosition)
-            .map(position ->
-                others.stream()
-                    .filter(replica -> replica.syncedPositions.contains(position))
-                    .count())
-            .allMatch(holderCount -> holderCount >= 3)) {
+        && (receivedPosition <= keptPosition
+            || others.stream()
+                    .filter(replica -> replica.syncedPositions.contains(receivedPosition))
+                    .count()
+                >= 3)) {
       shard.network.resetConnections((_, remote) -> remote.equals(primary.machine));
       revert.run();
       primary.disk.setFull(false);
