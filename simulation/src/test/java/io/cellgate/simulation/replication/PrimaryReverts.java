@@ -31,7 +31,11 @@ record PrimaryReverts(SimulatedShard shard, RandomGenerator random, LongAdder re
         shard.replicas.stream().filter(replica -> !replica.equals(primary)).toList();
     long term = primary.log.getTerm();
     long servedPosition = shard.invariants.getHighestSnapshot(term);
-    long keptPosition = primary.log.getLastAppended().position();
+    long lastPosition = primary.log.getLastAppended().position();
+    long keptPosition =
+        primary.syncedPositions.contains(lastPosition)
+            ? lastPosition
+            : primary.log.getCommitted().position();
     Runnable revert = primary.createMemorySnapshot();
 
     // A follower that misses the first branch can accept the second.
