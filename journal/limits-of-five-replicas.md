@@ -14,7 +14,7 @@ This is what remains of [L1](bugs/L1-undetected-revert.md), [L2](bugs/L2-three-r
 A site loss leaves three replicas. So A, B and C must commit without D and E, and C, D and E must elect without A and B. Only C connects the two quorums.
 
 - **L1, X-identity.** Revert or clone C to before a write of A, B and C. C, D and E then have the same memory, disks, clocks and messages as after a site loss with no such write, where they must elect.
-- **Closed positions.** A reverted primary and a lagging follower have the same inputs as an idle primary and its follower. Only a holder of the write knows better, and it may be in another site.
+- **Closed positions.** A reverted primary and a lagging follower have the same inputs as an idle primary and its follower. Only a holder of the write knows better, and it may be in another site. The reverted primary likewise regains its lease, and forgets the snapshots that it served.
 - **L2.** The five disks equal those of a shard that stopped before the write. No copy is left to keep.
 
 A fork is also missed if the reverted side purges its log past the fork before a holder of the other branch returns, which then gets a snapshot. That branch was on at most two other replicas.
