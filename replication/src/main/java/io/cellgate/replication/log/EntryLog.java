@@ -78,9 +78,10 @@ public final class EntryLog {
               .formatted(stored.index(), base.index()));
     }
     // A crash can follow the installation of a snapshot that replaces an uncommitted branch.
+    // A log with an entry of the present term matches its primary, whose snapshots replace nothing.
     boolean mayReplaceBranch =
         stored.hasChecksum()
-            && stored.term() < durableState.term()
+            && last.term() < durableState.term()
             && stored.index() > recovered.commitIndex();
     if (hasForkAt(stored) && !mayReplaceBranch) {
       throw new IllegalStateException(

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.HistoryConflictException;
+import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.consensus.RaftMessage.DiscardBranch;
 import io.cellgate.replication.consensus.RaftMessage.ForkReport;
 import io.cellgate.replication.consensus.RaftMessage.NewerTerm;
@@ -118,6 +119,18 @@ final class ForkedFollowerTest {
     EntryId stored = SECOND.get(1).getId();
     assertThat(new ScriptedReplica(directory, 0, /* verified= */ true, stored).log.getLast())
         .isEqualTo(stored);
+  }
+
+  @Test
+  void refusesAnEngineThatContradictsTheLogOfItsPrimary() {
+    receiveAndSync(createAppend(2, FIRST));
+    EntryId previous = FIRST.getLast().getId();
+    LogEntry acknowledged = LogEntry.createNext(previous, "1", 2, 40, new byte[] {3});
+    receiveAndSync(createAppend(2, previous, List.of(acknowledged), 0, 0, null));
+    assertThat(node.log.getDurable()).isEqualTo(acknowledged.getId());
+    assertThatThrownBy(
+            () -> new ScriptedReplica(directory, 0, /* verified= */ true, SECOND.get(1).getId()))
+        .hasMessageContaining("belongs to another log");
   }
 
   @Test
