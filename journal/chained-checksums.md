@@ -48,14 +48,17 @@ Earlier reverts restarted the process, so they never produced a primary that con
 Copy methods in the production classes would have been several hundred, and each new field a silent gap. The connections are reset, as TCP would be; `ForkedPrimaryTest` covers acknowledgements that survive.
 
 Both fault generators avoid [what remains of L1](limits-of-five-replicas.md), and exempt the reverted replica's own lease, proofs or closed positions until it has caught up.
+They also avoid three cases that are not limits, and that no seed therefore covers: a revert across a change of term, a revert while another replica has a corrupted disk, and a revert while a paused replica has unread appends.
 
 - A wrong guess: a follower first refused a snapshot that ended inside the fork, since a crash would make its engine look foreign. After a power loss no later snapshot can exist before that follower
   acknowledges, and 1 of 100 seeds stalled. It now accepts the snapshot, and a start tolerates an engine that replaces an uncommitted branch of an earlier term.
+  A review found that this also dropped acknowledged entries of the present term after that branch, so the whole log must now end in an earlier term.
 - In 2 of 1,000 seeds the generator missed unsynced copies and made a fork of two against two. The shard stopped, as it should. In a third it reverted a second machine before the first was verified.
 - One of 4,000 seeds found a livelock: the reverted replica could not win, but the others granted its pre-votes and ended their own campaigns each time. A candidate that diverges from a majority now waits an election timeout.
 - Other failures were faults beyond the goal, which the generators now avoid: a forgotten write on only two others, a snapshot served on a reverted lease, and a revert with two emptied disks. The last
   stops the shard until the reverted node restarts, since it counts as a third empty disk.
-- One seed of an earlier generator reported a follower's proof as too recent, 5 s after a revert. It was not traced, and did not recur in 9,500 later runs.
+- One seed of an earlier generator reported a follower's proof as too recent, 5 s after a revert. The revert was not the cause. That follower had been suspended for 650 ms with its wall clock corrected,
+  and the clock was set back by 189 ms before its paused process read it. No process can detect that, and `Machine.getUndetectableNanos` allows only for a step during the suspension itself, so another seed can report it again.
 
 With the final generators, 1,500 seeds of one shard and 456 cluster seeds with 952 reverts passed. No real process was reverted.
 
