@@ -49,6 +49,9 @@ Copy methods in the production classes would have been several hundred, and each
 
 Both fault generators avoid [what remains of L1](limits-of-five-replicas.md), and exempt the reverted replica's own lease, proofs or closed positions until it has caught up.
 They also avoid three cases that are not limits, and that no seed therefore covers: a revert across a change of term, a revert while another replica has a corrupted disk, and a revert while a paused replica has unread appends.
+A review allowed one corrupted disk beside each revert. With the forgotten entries on all four others, 400 seeds passed. With three holders, of which the corruption can take one, 20 of 400 failed:
+of the ten that were read, nine stopped with a fork of two against two, and one elected a primary that lacked a committed entry.
+There the third holder got an old disk, and all five voted while unverified: the reverted primary, its lagging follower and that disk outvoted two holders, as three restored disks do in L2. This is open.
 
 - A wrong guess: a follower first refused a snapshot that ended inside the fork, since a crash would make its engine look foreign. After a power loss no later snapshot can exist before that follower
   acknowledges, and 1 of 100 seeds stalled. It now accepts the snapshot, and a start tolerates an engine that replaces an uncommitted branch of an earlier term.
