@@ -129,7 +129,9 @@ class OperatorStatusIT {
             cluster.runCommand("cluster", "drain", "--id", routerIds, "--dry-run").requireFailure())
         .contains("no other router takes clients");
 
-    cluster.kill("node-a-0", "node-a-1");
+    // These nodes host no primary. In an election, further replicas would be out of service.
+    cluster.kill("shard-0-a-1", "shard-0-c-0");
+    cluster.waitUntilServing();
     assertThat(
             cluster
                 .runCommand("cluster", "drain", "--id", "node-b-0", "--dry-run")
