@@ -15,7 +15,7 @@ A script compared the names of all test methods and mutants, and listed each rem
 | Change | Finding |
 |---|---|
 | `MemoryLimitScenarioTest` had lost its limit of 100 ms on the lag | It passes, and is restored |
-| `StateTransferLimitsTest` runs for 40 simulated seconds instead of 0.5 | Transfers are now paced. The limits on bytes are the same |
+| `StateTransferLimitsTest` runs for 40 simulated seconds instead of 0.5 | Transfers are now paced. The limits on bytes are the same. Removing either limit from `SnapshotSender` fails its test |
 | `BenchIT` no longer checks the share of local reads in a merged report | It checks that share in the report of one client |
 | 47 expected failures in `OpenDifferenceIT`, `DumpExitCodeIT` and `StoredResultTest` are gone | Their bugs were closed. Their replacements were not read in this check |
 | Eight other methods were renamed or replaced | Their code changed: spilling, change polling, moved replicas, typed histories |
@@ -35,5 +35,23 @@ A script compared the names of all test methods and mutants, and listed each rem
 | `PartitionIT` | A bug: a slow host handed its primary to a site that one router could not reach. See [slow-hosts.md](slow-hosts.md) |
 | `ExportRecoveryIT` | `force-recovery` did not count replicas that were still starting |
 | `OperatorStatusIT` | It expected one particular login to be refused. By reading, the capacity follows a periodic count of other descriptors |
-| `SchemaVerificationIT`, once | Availability of 69 to 76%, during stalls of 3 s and a lost quorum. Not traced further |
-| `ScenarioIT` and `BenchIT`, once | A node of the shared cluster ended with no log line, crash report or kernel message. A signal to a reused process id is a guess |
+| `OperatorStatusIT`, once | It killed a primary, and counted the replicas in service during the election. It now kills two followers |
+| `SchemaVerificationIT`, once | Availability of 69 to 76%, during stalls of 3 s and a lost quorum at a load average above 100. The stalls were not traced further. It now runs alone, like `VerifyCoverageIT` |
+| `ScenarioIT` and `BenchIT`, once | A node of the shared cluster ended with no log line, crash report or kernel message. See below |
+
+Reading found two more races, which no run had shown. `DumpIT` enabled GTIDs on the MySQL server that `ClientDefectIT` uses at the same time, and
+`ClientFailoverIT` gave HAProxy an unreserved ephemeral port.
+
+## The node that ended silently
+
+The first guess was that `findPid` returns the previous pid while a new process starts. That was wrong: b02c3719 had already closed that interval.
+The kernel had killed no process for memory. Within about a second of the node's exit, a 33-minute series of test runs beside CPU load ended in another checkout.
+Its cleanup probably signalled a pid that had been reused, since pids wrapped every few minutes. That is not proven.
+
+| Finding of the audit | Change, tested by `ProcessSignalIT` |
+|---|---|
+| SIGTERM left no line in a node's log | Every node and router logs its shutdown |
+| The launcher signalled the pid of a held lock file unchecked. One that a container or another machine wrote can be an unrelated process here | The process must have `--id ID` in its command line |
+
+Comparing `/proc/PID/fd` with the lock file would be exact, but needs Linux and the right to trace the process.
+A process of another cluster with the same id and the same pid therefore still passes the check.
