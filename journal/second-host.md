@@ -33,6 +33,17 @@ Only a replica with a freshness proof replies, since a process that has just sta
 
 On loopback each process counts as a host, so benchmarks pay for cache hits, but not for nodes on the router's host. Suspending such a machine stops the whole cluster, in which nothing is then written.
 
+The marketplace mix at 100,000 reads/s on 256 shards, on an otherwise idle 32-core virtual machine, in alternating runs of
+`IDLE_SECONDS=4 benchmarks/measure-mix 256 --read-rate 100000 --warmup 40s --duration 15s`. Half of the shard reads were cache hits.
+
+| Build | Reads per CPU second | Point read p50, ms | Point read p99 | Read-only transaction p50 | Its p99 |
+|---|---|---|---|---|---|
+| 65be7a69 | 11,340; 10,711; 9,983 | 1.22; 1.26; 1.28 | 11.2; 9.7; 10.6 | 10.0; 10.1; 10.2 | 54; 52; 54 |
+| The same with this rule alone | 9,702; 10,261; 9,540 | 2.88; 2.80; 2.91 | 11.6; 10.2; 11.6 | 13.1; 12.5; 13.3 | 55; 52; 55 |
+
+By the medians, the rule costs 9% of the reads per CPU second (4 to 14% in single pairs), 1.6 ms at the median and 1 ms at the p99. The median point read now takes as long as a token read,
+probably because its check passes the same two paced loops as a read from a node.
+
 ## What remains
 
 **Two machines that stop together**, such as guests of one hypervisor, and then reach only each other. Their clocks agree, and every message between them is new. Those are exactly the inputs of a site

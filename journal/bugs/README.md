@@ -87,8 +87,8 @@ Of 337 files, 264 are fixed, 32 are open, 4 were not reproduced, and 37 break no
 | [L2](L2-three-restored-replicas.md) | Three replicas that are restored together lose acknowledged writes | open | `UndetectableFaultTest` |
 | [L3](L3-node-returns-to-first-machine.md) | A node that ran on another machine is verified by its first machine's record | fixed | `NodeIdentityIT` |
 | [L6](L6-dump-rounds-floats.md) | A dump rounds FLOAT values to six digits | fixed | `DumpIT` |
-| [W1](W1-wall-clock-set-back-in-suspension.md) | A step back of the wall clock hides a suspension | open | `UndetectableFaultTest` |
-| [W2](W2-resumed-before-clock-correction.md) | A resumed machine trusts its leases until its wall clock is corrected | open | `UndetectableFaultTest` |
+| [W1](W1-wall-clock-set-back-in-suspension.md) | A step back of the wall clock hides a suspension | open | `SuspendedHostScenarioTest` |
+| [W2](W2-resumed-before-clock-correction.md) | A resumed machine trusts its leases until its wall clock is corrected | open | `SuspendedHostScenarioTest` |
 | [W3](W3-read-misses-router-write-in-failover.md) | A read misses its router's write in a failover | fixed | `RouterWritesScenarioTest` |
 | [W6](W6-surplus-locks.md) | A LIMIT over several shards locks rows that it does not return | breaks no promise | `QueryFootprintTest` |
 | [W7](W7-documented-run-fails.md) | The documented run of 100,000 statements differs from MySQL | fixed | `DifferentialIT`, `ValuesIT` |
@@ -167,7 +167,7 @@ Of 337 files, 264 are fixed, 32 are open, 4 were not reproduced, and 37 break no
 | [F23](F23-added-timestamps-differ.md) | One ALTER TABLE fills two CURRENT_TIMESTAMP columns with different times | fixed | `IndexBuildTest` |
 | [F24](F24-paged-update-waits-for-other-rows.md) | At READ COMMITTED, an UPDATE of several pages waits for rows that do not match | open | `StatementCutIT` |
 | [F25](F25-second-start-stops-healthy-node.md) | A mistaken second start stops the healthy node for good | fixed | `NodeIdentityIT` |
-| [F26](F26-forced-recovery-leaves-old-quorum.md) | A forced recovery beside a rebuild leaves the old machine a quorum | open | `UndetectableFaultTest` |
+| [F26](F26-forced-recovery-leaves-old-quorum.md) | A forced recovery beside a rebuild leaves the old machine a quorum | open | `ClusterGenerationIT`, `UndetectableFaultTest` |
 | [F27](F27-conflict-runbook-elects-reverted-history.md) | The runbook's return to a stopped replica's data discards that data | fixed | `RevertedMajorityTest` |
 | [F28](F28-rebuilt-node-with-slow-clock-exits.md) | A rebuilt node whose wall clock is behind exits at every start | fixed | `StoredInstancesTest` |
 | [F35](F35-parse-refusal-keeps-transaction.md) | A write that is refused before it is parsed keeps its transaction open | fixed | `EarlyRefusalTest` |
@@ -332,22 +332,25 @@ Of 337 files, 264 are fixed, 32 are open, 4 were not reproduced, and 37 break no
 | [X-session](X-session-savepoint-error-ends-lost-transaction.md) | After a failed SAVEPOINT, the rest of a lost transaction commits | fixed | `SavepointAfterRollbackTest` |
 | [X-session](X-session-savepoint-names-keep-accents.md) | ROLLBACK TO chooses another savepoint than MySQL | fixed | `SavepointNameTest` |
 | [X-session](X-session-show-warnings-looks-like-rollback.md) | SHOW WARNINGS reports a rollback after a committed write | fixed | `ConnectionMemoryTest` |
-| [X-sql](X-sql-date-choice-with-parameter-or-alias.md) | CAST of a choice of dates adds the digits of a time to a parameter or an alias | fixed | `DocumentedDifferenceIT` |
+| [X-sql](X-sql-date-choice-with-parameter-or-alias.md) | CAST of a choice of dates adds the digits of a time to a parameter or an alias | fixed | `ValuesIT` |
 | [X-sql](X-sql-fractional-datetime-lookup.md) | An indexed DATETIME equals a value with fractional seconds only in MySQL | breaks no promise | `MySqlDefectIT` |
 | [X-sql](X-sql-nullif-as-number-in-another-collation.md) | NULLIF of a date is its year as a number, in another collation of the connection | fixed | `ValuesIT` |
 | [X-sql](X-sql-quotients-depend-on-plan.md) | Grouped quotients are rounded in other plans than in MySQL | fixed | `MySqlDefectIT`, `ScriptComparisonIT` |
 | [X-sql](X-sql-test-fails-without-mysql.md) | `bin/mvn verify` fails without MySQL | fixed | `OpenDifferenceIT` |
-| [X-sql](X-sql-unix-timestamp-of-nullif.md) | UNIX_TIMESTAMP of NULLIF of date arithmetic keeps fractional seconds | fixed | `DocumentedDifferenceIT` |
+| [X-sql](X-sql-unix-timestamp-of-nullif.md) | UNIX_TIMESTAMP of NULLIF of date arithmetic keeps fractional seconds | fixed | `MySqlDefectIT` |
 | [X-sql](X-sql-values-of-leads.md) | LOCATE, a TIME beside a variable, and skipped ids differ from MySQL | fixed | `ValuesIT` |
 | [X-sql](X-sql-values-of-seeds.md) | Eight forms from the differential test give other values or types than MySQL | fixed | `ValuesIT` |
 | [X-status](X-status-index-out-of-range.md) | A message with a shard or replica index that is out of range halts the process | fixed | `MalformedMessageIT` |
 | [X-status](X-status-stopped-replica-is-starting.md) | A replica that stays stopped is reported as starting | fixed | `HistoryConflictIT` |
 | [X-verify](X-verify-default-rate-overloads-256-shards.md) | `verify` at its default rate fails on 256 shards | breaks no promise |  |
 | [X-verify](X-verify-outage-of-unwritten-shard.md) | On 256 shards, `verify` reports an outage of a shard that it did not write to | fixed | `VerifyCoverageIT` |
+| [M101](M101-reverted-primary-commits-alone.md) | A reverted primary commits an entry that no follower holds | fixed | `RevertedPrimaryTest` |
 | [M401](M401-upsert-with-explicit-and-generated-ids.md) | An upsert with explicit and generated ids stores other rows than MySQL | fixed | `InsertIdsTest` |
 | [M501](M501-lock-expiry-denies-commit.md) | A write that committed gets error 1317 when its named lock expires | fixed | `NamedLockTest` |
 | [M601](M601-reader-continues-in-another-history.md) | A reader continues on a primary whose history lacks what it read | fixed | `RestoredShardScenarioTest`, `ForcedRecoveryScenarioTest` |
 | [M602](M602-statement-spans-restore.md) | One statement on primaries reads two states across a restore of all nodes | fixed | `RestoredShardScenarioTest` |
+| [M603](M603-position-jump-hides-suspension.md) | A position jump that the router has missed hides a suspension | open | `SuspendedHostScenarioTest` |
+| [M604](M604-resumed-router-accepts-revoked-account.md) | A resumed router accepts a revoked account | open | `AccountFreshnessTest` |
 
 ## Entries in another's file
 
@@ -371,6 +374,11 @@ Seen once, or by reading. None has been reproduced as a bug of its own. The lead
 - When abandoned nodes returned, running replicas became unverified, and `force-recovery` then refused, in one run.
 - By reading, a jump of positions raises the start floor of F141 too, which could briefly cause 1213 or 9001.
 - One build of the startup cache failed with status 137 on a busy machine.
+- A revert together with an old or empty disk on one of three holders can stop the shard, or elect a log that lacks the write (L1; [chained-checksums.md](../chained-checksums.md)).
+- Growing a cluster was once followed by a stall of 3 s ([placement.md](../placement.md)). TPC-H query 9 once took 40 s instead of under 1 s.
+- On a machine with a load average of 130, a cluster without faults judged hosts slow and moved primaries. The integration tests therefore raise `cellgate.slowHostMarginMillis`, except `SlowHostIT`.
+- A host that loses packets kept its primaries for longer than 4.5 s in one simulator seed of ten.
+- Rows that a node loads from disk are in no memory budget, and a guard from another shard can read the disk on the event loop. Planning the largest join holds a router's event loop for about 1 s.
 
 **Checks of 89331305**, the last change of the product. Seeds 60,001 to 100,000 pass, and seeds 1 to 65,000 passed on the earlier dd86a71c. Seed 79645 is at the limit of its check (C1).
 Of 103 reproductions, 100 pass; the others are N11, N40 and the slow statements of N57. `verify --rate 100` passes on 256 shards through a site loss.
