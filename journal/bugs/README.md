@@ -344,6 +344,7 @@ Of 337 files, 264 are fixed, 32 are open, 4 were not reproduced, and 37 break no
 | [X-status](X-status-stopped-replica-is-starting.md) | A replica that stays stopped is reported as starting | fixed | `HistoryConflictIT` |
 | [X-verify](X-verify-default-rate-overloads-256-shards.md) | `verify` at its default rate fails on 256 shards | breaks no promise |  |
 | [X-verify](X-verify-outage-of-unwritten-shard.md) | On 256 shards, `verify` reports an outage of a shard that it did not write to | fixed | `VerifyCoverageIT` |
+| [M001](M001-named-cuts-fail-on-256-shards.md) | No named cut can be created on 256 shards | fixed | `NamedCutScenarioTest`, `NamedCutIdsTest` |
 | [M101](M101-reverted-primary-commits-alone.md) | A reverted primary commits an entry that no follower holds | fixed | `RevertedPrimaryTest` |
 | [M401](M401-upsert-with-explicit-and-generated-ids.md) | An upsert with explicit and generated ids stores other rows than MySQL | fixed | `InsertIdsTest` |
 | [M501](M501-lock-expiry-denies-commit.md) | A write that committed gets error 1317 when its named lock expires | fixed | `NamedLockTest` |

@@ -13,7 +13,7 @@ final class CheckpointDescriptors {
   /** Each open table holds a descriptor and its top-level index. */
   static final int MAX_PER_CHECKPOINT = 32;
 
-  /** Checkpoints that a snapshot can do without leave the rest to exports. */
+  /** Checkpoints that a snapshot can do without leave the rest to exports and named cuts. */
   private static final double OPTIONAL_SHARE = 1.0 / 3;
 
   /** The rest of the limit is left for new sockets, log segments and tables of live engines. */
@@ -34,6 +34,10 @@ final class CheckpointDescriptors {
 
   boolean hasSpare() {
     return reservedCount.get() + MAX_PER_CHECKPOINT <= capacity * OPTIONAL_SHARE;
+  }
+
+  boolean hasCapacity() {
+    return reservedCount.get() + MAX_PER_CHECKPOINT <= capacity;
   }
 
   /**

@@ -48,6 +48,11 @@ public interface Engine extends TieredReader, AutoCloseable {
     return true;
   }
 
+  /** Returns whether another checkpoint fits the file descriptors that a start allows for them. */
+  default boolean hasCheckpointDescriptors() {
+    return true;
+  }
+
   /** Returns the complete checkpoints that earlier processes left. The caller owns them. */
   List<Checkpoint> getStoredCheckpoints();
 

@@ -86,6 +86,10 @@ final class RocksCheckpoints implements AutoCloseable {
     return resources.getCheckpointDescriptors().hasSpare();
   }
 
+  boolean hasDescriptors() {
+    return resources.getCheckpointDescriptors().hasCapacity();
+  }
+
   private RocksCheckpoint openCheckpoint(
       Path path,
       byte[] description,

@@ -194,6 +194,11 @@ public final class RocksEngine implements Engine {
   }
 
   @Override
+  public boolean hasCheckpointDescriptors() {
+    return checkpoints.hasDescriptors();
+  }
+
+  @Override
   public List<Checkpoint> getStoredCheckpoints() {
     return checkpoints.getOpen();
   }

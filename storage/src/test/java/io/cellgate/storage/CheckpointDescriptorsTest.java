@@ -30,6 +30,7 @@ final class CheckpointDescriptorsTest {
       }
       assertThat(optional).hasSizeBetween(1, 4);
       assertThat(second.hasSpareCheckpointDescriptors()).isFalse();
+      assertThat(second.hasCheckpointDescriptors()).isTrue();
 
       List<Checkpoint> required = new ArrayList<>();
       assertThatThrownBy(
@@ -41,6 +42,7 @@ final class CheckpointDescriptorsTest {
           .isInstanceOf(UncheckedIOException.class)
           .hasMessageContaining("file descriptors");
       assertThat(required).hasSizeGreaterThan(optional.size());
+      assertThat(second.hasCheckpointDescriptors()).isFalse();
       assertThat(second.tryWrite(List.of(new Write(KEY, KEY)), List.of())).isTrue();
       second.flush();
 

@@ -7,7 +7,6 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.export.ExportException;
-import io.cellgate.transport.protocol.CutDirectory;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
@@ -88,9 +87,10 @@ public final class SnapshotRetainer {
       Duration timeout, Supplier<Request.ReadOptions> chooseCut, boolean isExact)
       throws InterruptedException {
     long startNanoTime = System.nanoTime();
+    NamedCutIds namedCutIds = new NamedCutIds(owner);
     while (true) {
       try {
-        return attemptRetention(chooseCut, isExact);
+        return attemptRetention(chooseCut, isExact, namedCutIds);
       } catch (ExportException e) {
         if (System.nanoTime() - startNanoTime >= timeout.toNanos()) {
           throw new ExportException("cannot retain a cut: " + e.getMessage(), e);
@@ -100,14 +100,14 @@ public final class SnapshotRetainer {
     }
   }
 
-  private DurableCut attemptRetention(Supplier<Request.ReadOptions> chooseCut, boolean isExact) {
+  private DurableCut attemptRetention(
+      Supplier<Request.ReadOptions> chooseCut, boolean isExact, NamedCutIds namedCutIds) {
     // The replies raise the position of the client to that of the cluster at this time, or later.
     Instant requestTime = Instant.now();
     Map<ReplicaSpec, Reply.SnapshotList> roles = client.listRetainedSnapshots();
     boolean isNamed = kind == SnapshotKind.NAMED;
-    if (isNamed && new CutDirectory(roles.values()).findCut(owner).isPresent()) {
-      throw ClusterError.SNAPSHOT_UNAVAILABLE.toException(
-          "A cut named '" + owner + "' exists; release it, or choose another name");
+    if (isNamed) {
+      namedCutIds.findUnreleasedIds(roles.values()).forEach(client::releaseCut);
     }
     List<List<ReplicaSpec>> candidates =
         IntStream.range(0, client.getTopology().getShardCount())
@@ -117,8 +117,7 @@ public final class SnapshotRetainer {
     Request.ReadOptions options = chooseCut.get();
     long snapshotId =
         isNamed
-            ? NamedCutIds.createId(
-                owner, computeCutTime(options, isExact, requestTime), roles.values())
+            ? namedCutIds.createId(computeCutTime(options, isExact, requestTime), roles.values())
             : new SecureRandom().nextLong();
     Map<ReplicaSpec, Reply> replies =
         client.callAll(

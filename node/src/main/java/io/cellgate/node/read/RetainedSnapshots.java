@@ -494,9 +494,15 @@ public final class RetainedSnapshots {
     }
   }
 
-  /** Without a checkpoint an export fails, while any other snapshot stays in memory. */
+  /**
+   * Without a checkpoint an export or named cut fails, while any other snapshot stays in memory.
+   */
   boolean hasDescriptorsFor(RetentionOptions terms) {
-    return terms.kind() == SnapshotKind.EXPORT || engine.hasSpareCheckpointDescriptors();
+    return switch (terms.kind()) {
+      case EXPORT -> true;
+      case NAMED -> engine.hasCheckpointDescriptors();
+      case TRANSACTION, SCAN -> engine.hasSpareCheckpointDescriptors();
+    };
   }
 
   /** The overlay turns any engine state from the retain up to the cut into the cut itself. */

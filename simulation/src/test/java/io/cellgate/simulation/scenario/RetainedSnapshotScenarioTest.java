@@ -57,7 +57,7 @@ class RetainedSnapshotScenarioTest extends Scenario {
   }
 
   @Test
-  void onlyAnExportGetsACheckpointWithoutSpareDescriptors() {
+  void onlyRequiredCheckpointsAreCreatedWithoutSpareDescriptors() {
     long position = run("a", planWrite(X)).getPosition();
     replica.getEngineFiles().setHasSpareDescriptors(false);
     RetentionOptions terms =
