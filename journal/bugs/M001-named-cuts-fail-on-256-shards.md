@@ -11,5 +11,5 @@ use the whole budget. Unlike exports they may not exceed it, because a start del
 **Second cause**, inferred from the times. A node that was killed during one attempt missed its release, and listed it again when it returned 45 s later. Its peers remember only 16 ended cuts,
 so the command took its own attempt for another command's cut. It now remembers its attempts' ids, and releases them again. The first guess was that this was the only cause.
 
-**Limits.** With a limit of 20,000, six nodes of 256 shards hold about two named cuts. If an export takes a node beyond the budget and the node then restarts, it deletes checkpoints of any kind,
+**Limits.** With a limit of 20,000, six nodes of 256 shards hold two named cuts, and refuse a third. The same `verify` run passes. If an export takes a node beyond the budget and the node then restarts, it deletes checkpoints of any kind,
 so a named cut can lose that holder. This was not run.

@@ -3,7 +3,7 @@
 Model testers found these in 8202c94 and in its fixes. N is a bug with a reproduction on 8202c94. L, W, S, C, B and T come from older notes: lost data, wrong answers, security, crashes,
 broken promises and suspect tests. F is a later find of a tester, X one that was made while fixing another, and M one from [the merge](../merge.md) or later.
 
-Of 337 files, 264 are fixed, 32 are open, 4 were not reproduced, and 37 break no promise.
+Of 345 files, 278 are fixed, 24 are open, 4 were not reproduced, and 39 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -379,12 +379,14 @@ Seen once, or by reading. None has been reproduced as a bug of its own. The lead
 - Growing a cluster was once followed by a stall of 3 s ([placement.md](../placement.md)). TPC-H query 9 once took 40 s instead of under 1 s.
 - On a machine with a load average of 130, a cluster without faults judged hosts slow and moved primaries. The integration tests therefore raise `cellgate.slowHostMarginMillis`, except `SlowHostIT`.
 - A host that loses packets kept its primaries for longer than 4.5 s in one simulator seed of ten.
+- `verify --rate 100` on 256 shards reported longest write outages of 11.8 and 14.3 s in site losses, on a busy machine. They were not traced.
+- By reading, a node that is restored from a backup older than its present replica of a shard starts that replica only once that shard and shard 0 have primaries.
+- By reading, the leases of named locks rest on the router's clock alone, and a `force-recovery` that stalls for 30 s between its check and its request can split the cluster generation.
+- The simulator's `Machine.getUndetectableNanos` omits a backward step of the wall clock that a paused process has not read, so a seed can report a false `Freshness` failure.
 - Rows that a node loads from disk are in no memory budget, and a guard from another shard can read the disk on the event loop. Planning the largest join holds a router's event loop for about 1 s.
 
-**Checks of 89331305**, the last change of the product. Seeds 60,001 to 100,000 pass, and seeds 1 to 65,000 passed on the earlier dd86a71c. Seed 79645 is at the limit of its check (C1).
-Of 103 reproductions, 100 pass; the others are N11, N40 and the slow statements of N57. `verify --rate 100` passes on 256 shards through a site loss.
-A model tester's record of 43 faults, 19,376 acknowledged writes and 89,463 reads had no violation. A hold of two hours was not run.
-All 133 mutants were caught on 9fd846e0. The 22 in files that have changed since are caught too; `cache-outlives-recovery` needed another test case, because F159's fix hid it.
-On an overloaded machine, `StatementCutIT` failed in 1 of 11 repetitions, with 1213 after elections (C18), and `VerifyIT` once reported low availability.
+**Checks since the merge.** Seeds 1 to 10,000 pass on 0dae52ac, and `verify --rate 100` passes on 93799e58 with 256 shards and three site losses. Before chained checksums, the second host
+and cluster generations were added, 105 of 107 reproductions passed; the others are N11 and N40's S3. Three records of clients' requests under faults and moves had no lost write or wrong read.
+All mutants apply, but only new ones and some refreshed ones were run. A hold of two hours was not run.
 
 **Fixes that no second tester has run on real processes:** C16, F155 and X-nodes-prepares-in-doubt's partial fix. The router's recheck of the epoch in F84 has no test.
