@@ -128,7 +128,7 @@ site faults, the surviving sites refused 6 of 8,517 reads (finding 5). Writes re
    A statement whose holders are really down now fails 3 s later.
 3. **Two default reads missed their router's write with no injected fault**, by 56 and 192 ms, at a load average near 250. The router counted
    them in `router_reads_behind_own_writes`, so it had seen a shard stall and applied the documented exception. The exception now needs evidence that
-   the shard has no primary: see [read-your-writes.md](read-your-writes.md#when-the-guarantee-yields).
+   the shard has no primary: see [read-your-writes.md](read-your-writes.md#a-rejected-option-yield-only-while-a-shard-has-no-primary).
 4. **Open: three of the last run's twenty errors 9006 came while only two nodes of one site were down**, although a snapshot's holders should be in two
    sites. The second holder is best effort and is not replaced, which would explain them, but that was not confirmed.
 5. **The refusals in surviving sites are promise 4 at work.** The recorder sleeps for up to 7 s inside 1% of its transactions. The record of those six was not kept, so
