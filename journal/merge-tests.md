@@ -55,3 +55,8 @@ Its cleanup probably signalled a pid that had been reused, since pids wrapped ev
 
 Comparing `/proc/PID/fd` with the lock file would be exact, but needs Linux and the right to trace the process.
 A process of another cluster with the same id and the same pid therefore still passes the check.
+
+## A race that only a fast machine lost
+
+`ResizeIT.consolidatesSingleReplicaNodesAndReplacesARouter` removed a router with `--no-wait`, and expected it to be gone once a later `remove-node` had returned. A router counts as removed
+only after 8 s without an answer. On a busy machine the moves took longer than that; on a less busy one the test failed. It now waits for that removal, with the same assertions.

@@ -35,7 +35,7 @@ Holding acknowledgements only after a stall has been noticed was rejected on pap
 
 ## The cost of the stricter exception
 
-Reads stop being raised once a shard [has no primary](read-your-writes.md#a-rejected-option-yield-only-while-a-shard-has-no-primary). For a silent site that is now known about 950 ms after the loss, not 400, which is
+In a design that was later rejected, reads stop being raised once a shard [has no primary](read-your-writes.md#a-rejected-option-yield-only-while-a-shard-has-no-primary). For a silent site that is now known about 950 ms after the loss, not 400, which is
 little before the election ends. In `ResilienceScenarioTest`, 27 reads of a just-written row waited, where at most 6 had. For a killed site it takes 200 ms.
 
 A read that waits for the monitor's positions was polled every 5 ms. It now wakes when the monitor has updated them.

@@ -11,4 +11,4 @@ A commit on four replicas, or an election by four, would tolerate it, but either
 
 **The part that is fixed.** A write that three other replicas had stored is never lost ([M101](M101-reverted-primary-commits-alone.md)). [The rejected fixes](../limits-of-five-replicas.md) cover the rest.
 
-Known issue: If a machine is reverted with its memory by under 1 s, or so that no clock shows it, and then reaches only replicas that missed its last writes, reads there can miss those writes. They are lost if fewer than three other replicas had stored them. Reboot a reverted machine instead of resuming it.
+Known issue: If a machine is reverted with its memory by under 1 s, or so that no clock shows it, and then reaches a router or replica that has missed or lost its last writes, reads there can miss those writes. They are lost if fewer than three other replicas had stored them. Reboot a reverted machine instead of resuming it.

@@ -387,6 +387,8 @@ Seen once, or by reading. None has been reproduced as a bug of its own. The lead
 
 **Checks since the merge.** Seeds 1 to 10,000 pass on 0dae52ac, and `verify --rate 100` passes on 93799e58 with 256 shards and three site losses. Before chained checksums, the second host
 and cluster generations were added, 105 of 107 reproductions passed; the others are N11 and N40's S3. Three records of clients' requests under faults and moves had no lost write or wrong read.
+Seed 10422 fails `SinglePrimary` on 93799e58, and is a case of L1: a follower's disk is corrupted 21 ms after its primary is reverted, so it loses the entries that the primary has forgotten,
+and accepts a closed position above them. The simulator excludes a disk fault before a revert, but not one just after it.
 All mutants apply, but only new ones and some refreshed ones were run. A hold of two hours was not run.
 
 **Fixes that no second tester has run on real processes:** C16, F155 and X-nodes-prepares-in-doubt's partial fix. The router's recheck of the epoch in F84 has no test.

@@ -120,6 +120,8 @@ class ResizeIT {
           .runCommand("cluster", "add-node", "--site", "a,b,c", "--count", "2", "--no-wait")
           .requireSuccess();
       cluster.runCommand("cluster", "remove-node", "--single-replica-nodes").requireSuccess();
+      // remove-node waits only for its own processes, and a router must first be down for 8 s.
+      Waiting.waitUntil("router-c-0 is removed", () -> cluster.getStatus().routers().size() == 3);
       long incrementCount = load.stopClients();
 
       ClusterStatus status = cluster.getStatus();
