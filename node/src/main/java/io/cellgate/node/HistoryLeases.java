@@ -1,14 +1,14 @@
 package io.cellgate.node;
 
 import io.cellgate.core.runtime.EventLoop;
-import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.stream.LongStream;
 
 /** The snapshots of transactions that may come to this replica later, as routers announce them. */
 final class HistoryLeases {
-  private static final long LEASE_NANOS = 4 * Request.RetainHistory.INTERVAL_NANOS;
+  private static final long LEASE_NANOS = 4 * ReplicaRequest.RetainHistory.INTERVAL_NANOS;
   private static final int MAX_LEASES = 16_384;
 
   private record Lease(long snapshot, long expiryNanoTime) {}

@@ -1,12 +1,6 @@
 package io.cellgate.node;
 
-import static io.cellgate.transport.MalformedMessageException.decodeMessage;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
-import io.cellgate.core.codec.ByteReader;
-import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.position.PositionClock;
-import io.cellgate.core.runtime.CoalescedTimer;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.primary.PrimaryTerm;
@@ -15,31 +9,22 @@ import io.cellgate.node.read.ChangeService;
 import io.cellgate.node.read.ReadService;
 import io.cellgate.node.read.RetainedSnapshots;
 import io.cellgate.node.read.SnapshotReads;
-import io.cellgate.node.service.Call;
 import io.cellgate.node.service.LoggedOutcomeMemory;
-import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.node.service.RequestMemory;
 import io.cellgate.node.service.SliceQueue;
 import io.cellgate.node.state.EntryDecoder;
-import io.cellgate.node.state.Fragments;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.StateTransfer;
 import io.cellgate.replication.EntryId;
-import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.storage.Engine;
-import io.cellgate.transport.Connection;
-import io.cellgate.transport.MalformedMessageException;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.Service;
-import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.ReplicaReport;
-import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.util.List;
 import java.util.function.Consumer;
@@ -50,15 +35,6 @@ import org.jspecify.annotations.Nullable;
  * One replica of one shard: applies the log, and serves reads and transactions, on one event loop.
  */
 public final class Replica {
-  private static final long APPLY_SLICE_NANOS = MICROSECONDS.toNanos(250);
-  private static final int MAX_ENTRIES_PER_SLICE = 1024;
-
-  /**
-   * Maintenance runs in a row that must find the apply behind. A large transaction puts every
-   * replica behind for a moment, and a transfer would only roll back the open transactions.
-   */
-  private static final int MAX_LAGGING_RUNS = 10;
-
   private static final long NOT_ELECTED = Long.MAX_VALUE;
 
   private final Supplier<Topology> topology;
@@ -72,28 +48,20 @@ public final class Replica {
   private final ReadService reads;
   private final ChangeService changeService;
   private final SnapshotReads snapshotReads;
-  private final EngineWriter engineWriter;
-  private final DecodingPermit decodingPermit;
+  private final ApplyLoop applyLoop;
   private final NodeReporter reporter;
   private final RequestMemory requestMemory;
-  private final MemoryBudget.Account outcomeMemory;
-  private final SliceQueue primaryQueue;
   private final SliceQueue applyQueue;
-  private final Runnable applyTask;
   private final RecoveryBudget recoveryBudget;
   private final Runnable maintenanceTask;
-  private final CoalescedTimer maintenanceTimer;
   private @Nullable PrimaryTerm primary;
 
   /** The first entry of the term that this replica was elected for and has not started serving. */
   private long firstIndexOfTerm = NOT_ELECTED;
 
-  private boolean applyScheduled;
   private boolean maintenanceScheduled;
-  private long applyDelayNanos;
   private boolean draining;
   private boolean primaryEligible = true;
-  private int laggingRunCount;
 
   Replica(
       NodeResources node,
@@ -108,7 +76,6 @@ public final class Replica {
     this.network = scope.guardNetwork(endpoint);
     this.loop = scope;
     this.applyQueue = node.applyQueue();
-    this.applyTask = scope.guardTask(this::applySlice);
     this.recoveryBudget = node.recoveryBudget();
     this.maintenanceTask = scope.guardTask(this::runMaintenance);
     this.state =
@@ -147,15 +114,18 @@ public final class Replica {
     changeService.addReplica(spec.shard(), reads);
     this.snapshotReads =
         new SnapshotReads(context, retainedSnapshots, reads, engine, network, topology);
-    this.engineWriter = new EngineWriter(context, engine, transfer, applyQueue, retainedSnapshots);
-    this.decodingPermit = new DecodingPermit(scope, this::scheduleApply);
+    EngineWriter engineWriter =
+        new EngineWriter(context, engine, transfer, applyQueue, retainedSnapshots);
+    this.applyLoop =
+        new ApplyLoop(
+            node, scope, context, transfer, engineWriter, reads, () -> primary, this::onApplied);
     this.reporter = node.reporter();
-    this.primaryQueue = node.primaryQueue();
     this.requestMemory = new RequestMemory(scope.openAccount(node.budgets().requests()));
-    this.outcomeMemory = scope.openAccount(node.budgets().commitOutcomes());
-    this.maintenanceTimer = node.maintenanceTimer();
     setReportSource(this::createReport);
-    network.listen(Service.SHARD, RequestHandler::new);
+    RequestDispatcher dispatcher =
+        new RequestDispatcher(
+            node, scope, context, requestMemory, reads, snapshotReads, engineWriter, () -> primary);
+    network.listen(Service.SHARD, dispatcher::createHandler);
   }
 
   public NodeStatus getStatus() {
@@ -197,8 +167,7 @@ public final class Replica {
 
   /** Injects lag: entries are applied only once they are {@code delayNanos} old. 0 removes it. */
   public void setApplyDelay(long delayNanos) {
-    applyDelayNanos = delayNanos;
-    scheduleApply();
+    applyLoop.setApplyDelay(delayNanos);
   }
 
   /** While draining, this replica still replicates, but takes no reads and no primary role. */
@@ -282,108 +251,19 @@ public final class Replica {
   }
 
   private void scheduleApply() {
-    if (!applyScheduled) {
-      applyScheduled = true;
-      applyQueue.enqueue(applyTask);
-    }
+    applyLoop.scheduleApply();
   }
 
   private <T> void decodeInBackground(Supplier<T> work, Consumer<T> callback) {
-    loop.executeBlocking(
-        work::get,
-        callback.andThen(_ -> {
-          decodingPermit.releaseIfGranted();
-          scheduleApply();
-        }));
+    loop.executeBlocking(work::get, callback.andThen(_ -> applyLoop.onDecoded()));
   }
 
-  private void continueApplyLater() {
-    applyScheduled = true;
-    loop.executeAfterIo(() -> applyQueue.enqueue(applyTask));
-  }
-
-  private void applySlice() {
-    applyScheduled = false;
-    long start = loop.nanoTime();
-    int entryCount = 0;
-    while (applyNextEntry()) {
-      if (++entryCount == MAX_ENTRIES_PER_SLICE || loop.nanoTime() - start > APPLY_SLICE_NANOS) {
-        // Replaying a long log would otherwise fill memory between two maintenance runs.
-        engineWriter.evictHistory(primary);
-        continueApplyLater();
-        break;
-      }
-    }
-    if (!state.isDecoding()) {
-      decodingPermit.releaseIfGranted();
-    }
-    // While the history is over its limit, almost every entry makes a new backlog.
-    if (!transfer.isInstalling() && engineWriter.evictBacklog() && !applyScheduled) {
-      continueApplyLater();
-    }
-    if (state.applyClosedPosition(log.getClosedPosition()) || entryCount > 0) {
-      reads.onProgress();
-      reporter.reportProgress();
-    }
-    recordHistoryMemory();
-    maintenanceTimer.runIfDue();
-  }
-
-  private void recordHistoryMemory() {
-    context
-        .historyMemory()
-        .setUsedBytes(
-            state.getVersions().getMemoryBytes()
-                + (primary == null ? 0 : primary.getUnappliedBytes()));
-    context.loggedOutcomeMemory().recordUsage(state.getOutcomes(), loop.nanoTime());
-    engineWriter.recordBacklog();
-  }
-
-  private boolean applyNextEntry() {
-    long index = state.getApplied().index() + 1;
-    if (transfer.isInstalling()
-        || index > log.getCommitted().index()
-        || engineWriter.isApplyBlocked()) {
-      return false;
-    }
-    LogEntry entry = findNextEntry();
-    if (entry == null
-        || (applyDelayNanos > 0
-            && context.clock().getPosition() - entry.position() < applyDelayNanos)) {
-      return false;
-    }
-    if (state.findUnfinishedEntry() == null
-        && Fragments.isLastFragment(entry.payload())
-        && !decodingPermit.tryAcquire()) {
-      return false;
-    }
-    if (!state.apply(entry)) {
-      if (!state.isDecoding()) {
-        continueApplyLater();
-      }
-      return false;
-    }
-    state
-        .getOutcomes()
-        .expireSingleShardBelow(entry.position() - context.limits().outcomeRetentionNanos());
-    state.getOutcomes().limitSingleShardMemory(outcomeMemory);
-    engineWriter.recordApplied(entry);
+  private void onApplied(long index) {
     if (primary != null) {
       primary.onApplied();
     } else if (index >= firstIndexOfTerm) {
       primary = new PrimaryTerm(context, topology, network, requestMemory);
     }
-    return true;
-  }
-
-  /** Returns null while the next committed entry is read from the disk. */
-  private @Nullable LogEntry findNextEntry() {
-    // The log would read a large entry from disk again.
-    LogEntry unfinished = state.findUnfinishedEntry();
-    long index = state.getApplied().index() + 1;
-    return unfinished != null || !log.prefetchEntry(index)
-        ? unfinished
-        : log.getCommittedEntry(index);
   }
 
   void scheduleMaintenance() {
@@ -395,35 +275,15 @@ public final class Replica {
 
   private void runMaintenance() {
     maintenanceScheduled = false;
-    recordHistoryMemory();
-    if (!transfer.isInstalling()) {
-      engineWriter.evictHistory(primary);
-      engineWriter.flushIfDue();
-    }
-    if (state.getApplied().index() < log.getCommitted().index()) {
-      scheduleApply();
-    }
+    applyLoop.runMaintenance();
     // A primary acknowledges a write only after applying it, so a slow applier gives up the role.
-    laggingRunCount = isApplyBehind() ? Math.min(laggingRunCount + 1, MAX_LAGGING_RUNS) : 0;
-    log.setDraining(draining || !primaryEligible || membership.isOutgoing() || isApplyLagging());
+    log.setDraining(
+        draining || !primaryEligible || membership.isOutgoing() || applyLoop.isApplyLagging());
     if (primary != null) {
       primary.runMaintenance(recoveryBudget);
     }
     reads.expire();
     snapshotReads.runMaintenance(primary != null);
-  }
-
-  private boolean isApplyLagging() {
-    return laggingRunCount == MAX_LAGGING_RUNS;
-  }
-
-  private boolean isApplyBehind() {
-    if (transfer.isInstalling() || state.getApplied().index() >= log.getCommitted().index()) {
-      return false;
-    }
-    LogEntry next = findNextEntry();
-    long position = next == null ? state.getApplied().position() : next.position();
-    return log.getCommitted().position() - position > ReplicatedLog.LEASE_NANOS;
   }
 
   private final class LogListener implements ReplicatedLog.Listener {
@@ -458,7 +318,7 @@ public final class Replica {
 
     @Override
     public boolean prepareTransfer() {
-      return primary == null || isApplyLagging() || primary.prepareTransfer();
+      return primary == null || applyLoop.isApplyLagging() || primary.prepareTransfer();
     }
 
     @Override
@@ -470,81 +330,6 @@ public final class Replica {
     public void onFreshnessProof(long nanoTime, long index) {
       state.getProofs().add(nanoTime, index);
       state.getProofs().advanceTo(state.getApplied().index());
-    }
-  }
-
-  private final class RequestHandler implements Connection.Handler {
-    private final Connection connection;
-
-    RequestHandler(Connection connection) {
-      this.connection = connection;
-    }
-
-    @Override
-    public void onMessage(ByteReader message) {
-      NodeLink.Envelope envelope = decodeMessage(message, NodeLink.Envelope::readFrom);
-      long requestId = envelope.requestId();
-      Runnable releaseMemory = requestMemory.tryReserve(message.getRemaining());
-      if (releaseMemory == null) {
-        new Call(connection, requestId, context.clock(), () -> {})
-            .fail(
-                ClusterError.OVERLOADED,
-                "Refused: replica " + context.spec().id() + " holds too many large requests");
-        return;
-      }
-      Request decoded;
-      try {
-        decoded =
-            decodeMessage(
-                message,
-                reader -> Request.readFrom(reader).checkReceiver(topology.get(), context.spec()));
-      } catch (MalformedMessageException e) {
-        releaseMemory.run();
-        throw e;
-      }
-      context.clock().observe(envelope.position());
-      Call call = new Call(connection, requestId, context.clock(), releaseMemory);
-      switch (decoded) {
-        case Request.AtCut request -> reads.submit(call, request);
-        case Request.ForRetainedSnapshot request ->
-            snapshotReads.handle(call, request, primary != null);
-        case Request.GetChanges request -> call.reply(changeService.listChanges(request));
-        case Request.GetLastPosition _ -> reads.sendLastPosition(call);
-        case Request.GetClock _ ->
-            call.reply(
-                reads.isReadable() ? new Reply.CurrentClock() : new Reply.Unavailable(false));
-        case Request.RetainHistory retain -> engineWriter.retainHistory(retain.snapshot());
-        case Request.Committed committed ->
-            state.recordCommit(committed.commitId(), committed.commitPosition());
-        case Request.InDoubt _ ->
-            call.fail(ClusterError.INTERNAL, "The request is for a router, not for a node");
-        case Request.ForPrimary request ->
-            primaryQueue.submit(loop.guardTask(() -> handleAsPrimary(call, request)));
-      }
-    }
-
-    private void handleAsPrimary(Call call, Request.ForPrimary request) {
-      if (primary == null) {
-        call.reply(new Reply.Unavailable(false));
-      } else {
-        primary.handle(call, request);
-      }
-    }
-
-    @Override
-    public void onClose() {
-      // Behind the connection's queued requests, whose transactions it must end too.
-      primaryQueue.submit(
-          loop.guardTask(() -> {
-            if (primary != null) {
-              primary.onConnectionClosed(connection);
-            }
-          }));
-    }
-
-    @Override
-    public boolean isIdle() {
-      return primary == null || !primary.hasOpenTransaction(connection);
     }
   }
 }

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsExceptio
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +24,7 @@ final class RequestCheckTest {
           .withMembers(List.of(RECEIVER, ReplicaSpec.createAdded(0, 1, "b", "node-2")), List.of());
 
   private static Request createOffer(String sourceId) {
-    return new Request.OfferSnapshot(
+    return new SnapshotRequest.OfferSnapshot(
         new RetentionOptions(1, SnapshotKind.NAMED, "account", "cut", 1, 1), 1, 1, 0, 1, sourceId);
   }
 
@@ -51,7 +53,8 @@ final class RequestCheckTest {
   @ValueSource(ints = {-1, 1})
   void refusesAShardThatIsOutOfRange(int shard) {
     Request changes =
-        new Request.GetChanges(0, 0, List.of(new Request.GetChanges.Cursor(shard, 0)));
+        new ReplicaRequest.GetChanges(
+            0, 0, List.of(new ReplicaRequest.GetChanges.Cursor(shard, 0)));
     for (Request request : List.of(changes, createInDoubt("shard-1-1@node-2", shard))) {
       assertThatIndexOutOfBoundsException().isThrownBy(() -> request.checkIndexes(TOPOLOGY));
     }

@@ -6,6 +6,8 @@ import io.cellgate.cli.export.ClusterExports;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.export.cut.NodeClient;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
@@ -41,8 +43,8 @@ public final class EngineFlush {
   }
 
   private static Request createCheckpointRequest(long position) {
-    return new Request.RetainSnapshot(
-        new Request.ReadOptions(position, Request.ReadOptions.UNCHECKED, SECONDS.toNanos(1)),
+    return new CutRequest.RetainSnapshot(
+        new ReadOptions(position, ReadOptions.UNCHECKED, SECONDS.toNanos(1)),
         OPTIONS,
         /* durable= */ true);
   }

@@ -21,9 +21,11 @@ import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.ReplicaReport;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import io.cellgate.transport.protocol.TransactionId;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -92,9 +94,9 @@ class MalformedMessageIT {
     RetentionOptions terms = RetentionOptions.createForExport(1, "test", 1L << 40, 1L << 30);
     for (Request request :
         List.of(
-            new Request.ExecuteAndPrepare(new TransactionId(1, 1), 1, List.of(), List.of()),
-            new Request.OfferSnapshot(terms, 1, 1, 0, terms.leaseNanos(), "unknown"),
-            new Request.OfferSnapshot(terms, 1, 1, 0, terms.leaseNanos(), REPLICA_ID))) {
+            new PrimaryRequest.ExecuteAndPrepare(new TransactionId(1, 1), 1, List.of(), List.of()),
+            new SnapshotRequest.OfferSnapshot(terms, 1, 1, 0, terms.leaseNanos(), "unknown"),
+            new SnapshotRequest.OfferSnapshot(terms, 1, 1, 0, terms.leaseNanos(), REPLICA_ID))) {
       ByteWriter frame = new ByteWriter();
       new NodeLink.Frame(1, 0, request).writeTo(frame);
       sendUntilClosed(endpoint, REPLICA_ID, Service.SHARD, frame.toByteArray());
@@ -108,7 +110,7 @@ class MalformedMessageIT {
     NettyNetwork network =
         new NettyNetwork(loop, config.createCredentials(Credentials.OPERATOR_ID));
     Request prepare =
-        new Request.ExecuteAndPrepare(new TransactionId(1, 1), 1, List.of(0, 99), List.of());
+        new PrimaryRequest.ExecuteAndPrepare(new TransactionId(1, 1), 1, List.of(0, 99), List.of());
     ByteWriter frame = new ByteWriter();
     new NodeLink.Frame(1, 0, prepare).writeTo(frame);
     sendUntilClosed(openEndpoint(network), REPLICA_ID, Service.SHARD, frame.toByteArray());

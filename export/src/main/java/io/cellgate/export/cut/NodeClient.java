@@ -14,6 +14,7 @@ import io.cellgate.transport.netty.NettyNetwork;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -73,7 +74,7 @@ public final class NodeClient implements AutoCloseable {
 
   private Map<ReplicaSpec, Reply.SnapshotList> listSnapshotsOf(List<ReplicaSpec> replicas) {
     Map<ReplicaSpec, Reply.SnapshotList> lists = new LinkedHashMap<>();
-    callAll(replicas, new Request.ListSnapshots())
+    callAll(replicas, new SnapshotRequest.ListSnapshots())
         .forEach((node, reply) -> {
           if (reply instanceof Reply.SnapshotList list) {
             lists.put(node, list);
@@ -84,12 +85,12 @@ public final class NodeClient implements AutoCloseable {
 
   /** Releases {@code snapshotId} on all nodes that are reachable, and waits for them. */
   public void releaseCut(long snapshotId) {
-    callAll(topology.getReplicas(), new Request.RenewSnapshot(snapshotId, 0, true));
+    callAll(topology.getReplicas(), new SnapshotRequest.RenewSnapshot(snapshotId, 0, true));
   }
 
   /** Restarts the lease of {@code snapshotId} on whichever nodes hold it now, without waiting. */
   public void renewLease(long snapshotId, Duration lease) {
-    Request request = new Request.RenewSnapshot(snapshotId, lease.toNanos(), true);
+    Request request = new SnapshotRequest.RenewSnapshot(snapshotId, lease.toNanos(), true);
     loop.execute(() -> topology.getReplicas().forEach(node -> getLink(node).send(request)));
     // So that the next renewal reaches the holders that moves have added.
     Thread.startVirtualThread(this::refreshTopology);

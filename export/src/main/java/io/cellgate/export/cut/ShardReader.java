@@ -15,7 +15,7 @@ import io.cellgate.export.ExportException;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogReader;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -133,7 +133,7 @@ public final class ShardReader {
   private void probeReplica(ReplicaSpec replica) {
     var _ =
         client
-            .call(replica, new Request.ListSnapshots())
+            .call(replica, new SnapshotRequest.ListSnapshots())
             .thenAccept(reply -> {
               if (reply instanceof Reply.SnapshotList list
                   && !list.primary()
@@ -152,7 +152,7 @@ public final class ShardReader {
   public OptionalLong estimateBytes(KeyRange range) {
     for (int offset = 0; offset < replicas.size(); offset++) {
       ReplicaSpec replica = replicas.get((replicaIndex + offset) % replicas.size());
-      if (client.call(replica, new Request.MeasureSnapshot(snapshotId, range)).join()
+      if (client.call(replica, new SnapshotRequest.MeasureSnapshot(snapshotId, range)).join()
           instanceof Reply.Size(long byteCount)) {
         return OptionalLong.of(byteCount);
       }
@@ -175,10 +175,11 @@ public final class ShardReader {
   }
 
   private CompletableFuture<Reply> sendRequest(ShardRequest work, boolean lowPriority) {
-    Request.ScanSnapshot scan = new Request.ScanSnapshot(snapshotId, lowPriority, work);
+    SnapshotRequest.ScanSnapshot scan =
+        new SnapshotRequest.ScanSnapshot(snapshotId, lowPriority, work);
     return client.call(
         replicas.get(replicaIndex),
-        sinceCut == null ? scan : new Request.ScanChanges(sinceCut.snapshotId(), scan));
+        sinceCut == null ? scan : new SnapshotRequest.ScanChanges(sinceCut.snapshotId(), scan));
   }
 
   private void requireRetryable(Reply reply, Map<String, Reply> failures, long elapsedNanos) {

@@ -7,8 +7,9 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.export.ExportException;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
@@ -61,7 +62,7 @@ public final class SnapshotRetainer {
         timeout,
         // Each holder proves that the cut has every write acknowledged before this call.
         () ->
-            new Request.ReadOptions(
+            new ReadOptions(
                 Math.max(minPosition, client.getPosition()),
                 Math.min(Cluster.MAX_STALENESS_NANOS, System.nanoTime() - startNanoTime),
                 PIN_WAIT_NANOS),
@@ -77,14 +78,14 @@ public final class SnapshotRetainer {
             throw ClusterError.INVALID_TOKEN.toException(
                 "The token is ahead of the cluster's clock");
           }
-          return new Request.ReadOptions(position, Request.ReadOptions.UNCHECKED, PIN_WAIT_NANOS);
+          return new ReadOptions(position, ReadOptions.UNCHECKED, PIN_WAIT_NANOS);
         },
         true);
   }
 
   /** An attempt is repeated after an {@link ExportException}, and not after a DatabaseException. */
   private DurableCut retainWithRetries(
-      Duration timeout, Supplier<Request.ReadOptions> chooseCut, boolean isExact)
+      Duration timeout, Supplier<ReadOptions> chooseCut, boolean isExact)
       throws InterruptedException {
     long startNanoTime = System.nanoTime();
     NamedCutIds namedCutIds = new NamedCutIds(owner);
@@ -101,7 +102,7 @@ public final class SnapshotRetainer {
   }
 
   private DurableCut attemptRetention(
-      Supplier<Request.ReadOptions> chooseCut, boolean isExact, NamedCutIds namedCutIds) {
+      Supplier<ReadOptions> chooseCut, boolean isExact, NamedCutIds namedCutIds) {
     // The replies raise the position of the client to that of the cluster at this time, or later.
     Instant requestTime = Instant.now();
     Map<ReplicaSpec, Reply.SnapshotList> roles = client.listRetainedSnapshots();
@@ -114,7 +115,7 @@ public final class SnapshotRetainer {
             .mapToObj(shard -> chooseHolders(shard, roles))
             .toList();
     List<ReplicaSpec> nodes = candidates.stream().flatMap(List::stream).toList();
-    Request.ReadOptions options = chooseCut.get();
+    ReadOptions options = chooseCut.get();
     long snapshotId =
         isNamed
             ? namedCutIds.createId(computeCutTime(options, isExact, requestTime), roles.values())
@@ -122,7 +123,7 @@ public final class SnapshotRetainer {
     Map<ReplicaSpec, Reply> replies =
         client.callAll(
             nodes,
-            new Request.RetainSnapshot(
+            new CutRequest.RetainSnapshot(
                 options,
                 new RetentionOptions(snapshotId, kind, "", owner, lease.toNanos(), diskBudgetBytes),
                 true));
@@ -144,8 +145,7 @@ public final class SnapshotRetainer {
   }
 
   /** Returns a time before which the cut of {@code options} lacks no acknowledged write. */
-  private Instant computeCutTime(
-      Request.ReadOptions options, boolean isExact, Instant requestTime) {
+  private Instant computeCutTime(ReadOptions options, boolean isExact, Instant requestTime) {
     return isExact
         ? requestTime.minusNanos(Math.max(0, client.getPosition() - options.position()))
         : Instant.now().minusNanos(options.maxStalenessNanos());

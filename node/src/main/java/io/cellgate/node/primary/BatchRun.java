@@ -16,8 +16,8 @@ import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.RowLoader;
 import io.cellgate.node.state.Suspension;
 import io.cellgate.transport.protocol.Guard;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +48,7 @@ final class BatchRun {
   private final ReadValidator validator;
   private final RowLoader loader;
   private final Call call;
-  private final Request.Execute request;
+  private final PrimaryRequest.Execute request;
   private final long deadlineNanoTime;
   private long snapshot;
   private @Nullable LockRequest awaitedLock;
@@ -65,7 +65,7 @@ final class BatchRun {
       PrimaryTerm term,
       OpenTransaction transaction,
       Call call,
-      Request.Execute request) {
+      PrimaryRequest.Execute request) {
     this.context = context;
     this.term = term;
     this.transaction = transaction;

@@ -19,9 +19,9 @@ import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -337,7 +337,7 @@ final class CommitParticipant {
    * another participant, which led to a seal, or that of this shard, which raised the watermark.
    * {@link InDoubtRecovery} then decides.
    */
-  void resolveForRouter(Request.Resolve request) {
+  void resolveForRouter(PrimaryRequest.Resolve request) {
     TransactionId id = request.commitId();
     if (deposed || encoder.tryDefer(id, () -> resolveForRouter(request))) {
       return;
@@ -377,7 +377,7 @@ final class CommitParticipant {
       whenApplied(entry.index(), () -> releaseLocks(transaction, commitPosition), () -> {});
       return;
     }
-    if (commitPosition != Request.Resolve.ABORTED) {
+    if (commitPosition != PrimaryRequest.Resolve.ABORTED) {
       // The outcome is already final, so no reader depends on this entry.
       addUnapplied(
           entry,
@@ -393,7 +393,7 @@ final class CommitParticipant {
     Objects.requireNonNull(transaction.owner().prepare).notifyWaiters();
   }
 
-  void queryStatus(Call call, Request.GetTransactionStatus request) {
+  void queryStatus(Call call, PrimaryRequest.GetTransactionStatus request) {
     TransactionId id = request.commitId();
     if (deposed) {
       call.reply(new Reply.Unavailable(false));

@@ -7,8 +7,8 @@ import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.RequestMemory;
 import io.cellgate.node.service.RowLoader;
 import io.cellgate.node.state.Suspension;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ final class DirectPrepare {
   private final LockTable locks;
   private final RequestMemory requestMemory;
   private final Call call;
-  private final Request.ExecuteAndPrepare request;
+  private final PrimaryRequest.ExecuteAndPrepare request;
   private final OpenTransaction transaction;
   private final RowLoader loader;
 
@@ -39,7 +39,7 @@ final class DirectPrepare {
       PrimaryTerm term,
       RequestMemory requestMemory,
       Call call,
-      Request.ExecuteAndPrepare request) {
+      PrimaryRequest.ExecuteAndPrepare request) {
     this.context = context;
     this.term = term;
     this.commits = term.getCommits();
@@ -77,7 +77,7 @@ final class DirectPrepare {
       call.reply(new Reply.Unavailable(false));
     } else {
       locks.releaseAll(transaction.owner);
-      commits.queryStatus(call, new Request.GetTransactionStatus(request.commitId(), true));
+      commits.queryStatus(call, new PrimaryRequest.GetTransactionStatus(request.commitId(), true));
     }
   }
 

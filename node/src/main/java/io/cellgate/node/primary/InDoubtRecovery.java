@@ -11,8 +11,8 @@ import io.cellgate.node.state.ShardState;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.PrepareVotes;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply.Outcome;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -207,8 +207,8 @@ final class InDoubtRecovery {
       getLink(replica.id())
           .call(
               statusQuery.isSealed
-                  ? new Request.SealVote(id)
-                  : new Request.GetTransactionStatus(id, true),
+                  ? new PrimaryRequest.SealVote(id)
+                  : new PrimaryRequest.GetTransactionStatus(id, true),
               reply -> {
                 if (reply instanceof Outcome outcome) {
                   recordOutcome(id, statusQuery, shard, outcome);
@@ -243,7 +243,7 @@ final class InDoubtRecovery {
           id,
           decision.state() == Outcome.State.COMMITTED
               ? decision.position()
-              : Request.Resolve.ABORTED);
+              : PrimaryRequest.Resolve.ABORTED);
       context.counters().getCounter("node_recovered_transactions_total").increment();
     }
   }

@@ -11,8 +11,8 @@ import io.cellgate.node.service.RequestMemory;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -82,20 +82,21 @@ public final class PrimaryTerm {
     this.transferGate = new TransferGate(context);
   }
 
-  public void handle(Call call, Request.ForPrimary request) {
+  public void handle(Call call, PrimaryRequest request) {
     switch (request) {
-      case Request.Execute execute -> executeBatch(call, execute);
-      case Request.ExecuteAndPrepare prepare ->
+      case PrimaryRequest.Execute execute -> executeBatch(call, execute);
+      case PrimaryRequest.ExecuteAndPrepare prepare ->
           new DirectPrepare(context, this, requestMemory, call, prepare).runPagesFrom(0);
-      case Request.Commit commit -> commit(call, commit);
-      case Request.Resolve resolve -> commits.resolveForRouter(resolve);
-      case Request.GetTransactionStatus queryStatus -> commits.queryStatus(call, queryStatus);
-      case Request.SealVote(TransactionId id) -> {
+      case PrimaryRequest.Commit commit -> commit(call, commit);
+      case PrimaryRequest.Resolve resolve -> commits.resolveForRouter(resolve);
+      case PrimaryRequest.GetTransactionStatus queryStatus ->
+          commits.queryStatus(call, queryStatus);
+      case PrimaryRequest.SealVote(TransactionId id) -> {
         commits.sealVote(id);
-        commits.queryStatus(call, new Request.GetTransactionStatus(id, true));
+        commits.queryStatus(call, new PrimaryRequest.GetTransactionStatus(id, true));
       }
-      case Request.GetResolveReports _ -> call.reply(resolveReports.createReply());
-      case Request.Rollback rollback -> {
+      case PrimaryRequest.GetResolveReports _ -> call.reply(resolveReports.createReply());
+      case PrimaryRequest.Rollback rollback -> {
         OpenTransaction transaction = findTransaction(call, rollback.owner());
         if (transaction != null) {
           abort(
@@ -104,22 +105,22 @@ public final class PrimaryTerm {
         }
         call.reply(new Reply.Released());
       }
-      case Request.CancelBatch cancel -> {
+      case PrimaryRequest.CancelBatch cancel -> {
         OpenTransaction transaction = findTransaction(call, cancel.owner());
         if (transaction != null && transaction.running != null) {
           transaction.running.cancel();
         }
       }
-      case Request.ReserveRow reserve ->
+      case PrimaryRequest.ReserveRow reserve ->
           new RowReservation(context.loop(), locks, call, reserve).start();
-      case Request.UnlockRanges unlock -> {
+      case PrimaryRequest.UnlockRanges unlock -> {
         OpenTransaction transaction = findTransaction(call, unlock.owner());
         if (transaction != null) {
           locks.releaseRanges(transaction.owner, 0, KeyRange.ALL_KEYS);
         }
         call.reply(new Reply.Released());
       }
-      case Request.DeadlockProbe probe -> {
+      case PrimaryRequest.DeadlockProbe probe -> {
         OpenTransaction holder = findTransaction(call, probe.holder());
         if (holder != null && holder.running != null) {
           deadlockDetector.followEdges(holder, probe);
@@ -128,7 +129,7 @@ public final class PrimaryTerm {
     }
   }
 
-  private void executeBatch(Call call, Request.Execute request) {
+  private void executeBatch(Call call, PrimaryRequest.Execute request) {
     OpenTransaction transaction = findTransaction(call, request.owner());
     if (transaction == null) {
       if (!request.opens() || mayHaveReadAnotherHistory(request)) {
@@ -156,7 +157,7 @@ public final class PrimaryTerm {
               request.snapshot(),
               commits.getAcknowledgedLimit());
       if (request.earlierReads()
-          instanceof Request.EarlierReads(int firstBatch, long position, _)) {
+          instanceof PrimaryRequest.EarlierReads(int firstBatch, long position, _)) {
         // Their keys are unknown here, so the snapshot can move only past an unchanged shard.
         transaction.snapshot = position;
         transaction.setStatement(request.statement(), transaction.uncertaintyLimit);
@@ -172,15 +173,15 @@ public final class PrimaryTerm {
    * Returns whether a restore or a forced recovery may have discarded rows that earlier batches
    * read. No version shows that, so validation would pass.
    */
-  private boolean mayHaveReadAnotherHistory(Request.Execute request) {
-    Request.EarlierReads reads = request.earlierReads();
+  private boolean mayHaveReadAnotherHistory(PrimaryRequest.Execute request) {
+    PrimaryRequest.EarlierReads reads = request.earlierReads();
     return reads != null
         && reads.firstBatch() < request.batch()
         && (reads.position() < context.getStartFloor()
             || reads.recoveryEpoch() < RecoveryEpoch.fromTerm(context.log().getTerm()));
   }
 
-  private void commit(Call call, Request.Commit request) {
+  private void commit(Call call, PrimaryRequest.Commit request) {
     OpenTransaction transaction = findTransaction(call, request.owner());
     if (transaction != null) {
       transaction.discardWritesFrom(request.firstDiscardedBatch());

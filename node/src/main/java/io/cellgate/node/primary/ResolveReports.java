@@ -7,8 +7,8 @@ import io.cellgate.node.state.LoggedOutcome;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.ResolveReport;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
@@ -75,7 +75,7 @@ final class ResolveReports {
     openLinks.put(shard, link);
     context.counters().getCounter("node_resolve_report_requests_total").increment();
     link.call(
-        new Request.GetResolveReports(),
+        new PrimaryRequest.GetResolveReports(),
         reply -> {
           openLinks.remove(shard);
           link.close();

@@ -7,8 +7,8 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.LockMode;
 import io.cellgate.node.service.Call;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 
 /**
  * One ReserveRow request: a lock that expires, and that blocks all but one transaction. No result
@@ -28,7 +28,7 @@ final class RowReservation {
   private final LockOwner owner;
   private Cancellable timer = Cancellable.NONE;
 
-  RowReservation(EventLoop loop, LockTable locks, Call call, Request.ReserveRow request) {
+  RowReservation(EventLoop loop, LockTable locks, Call call, PrimaryRequest.ReserveRow request) {
     this.loop = loop;
     this.locks = locks;
     this.call = call;

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.node.service.NodeContext;
-import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.PrimaryRequest;
 
 /**
  * Lets open transactions end before a planned transfer of the primary role, which would roll them
@@ -43,7 +43,7 @@ final class TransferGate {
    * transfer. One that began before the gate closed may hold up another shard's transfer, so
    * delaying it could deadlock the two.
    */
-  boolean admits(Request.Execute request) {
+  boolean admits(PrimaryRequest.Execute request) {
     return request.commitId() != null || request.owner().position() <= closePosition || !isClosed();
   }
 

@@ -1,14 +1,15 @@
 package io.cellgate.node.read;
 
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.transport.protocol.ReadOptions;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Answers {@link Request.GetChanges} for all running replicas of a node. */
+/** Answers {@link ReplicaRequest.GetChanges} for all running replicas of a node. */
 public final class ChangeService {
   /** Bounds a reply's size. A shard whose changes do not fit gets an incomplete list. */
   private static final int MAX_CHANGES_PER_REPLY = 32_768;
@@ -31,13 +32,12 @@ public final class ChangeService {
     readsByShard[shard] = null;
   }
 
-  public Reply.ChangeBatch listChanges(Request.GetChanges request) {
-    Request.ReadOptions options =
-        new Request.ReadOptions(request.minPosition(), request.maxStalenessNanos(), 0);
+  public Reply.ChangeBatch listChanges(ReplicaRequest.GetChanges request) {
+    ReadOptions options = new ReadOptions(request.minPosition(), request.maxStalenessNanos(), 0);
     long now = loop.nanoTime();
     int remainingCount = MAX_CHANGES_PER_REPLY;
     List<Reply.Changes> shards = new ArrayList<>(request.cursors().size());
-    for (Request.GetChanges.Cursor cursor : request.cursors()) {
+    for (ReplicaRequest.GetChanges.Cursor cursor : request.cursors()) {
       ReadService reads =
           cursor.shard() >= 0 && cursor.shard() < readsByShard.length
               ? readsByShard[cursor.shard()]

@@ -6,9 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.SnapshotKind;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +16,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Decides, from one round of {@link Request.ListSnapshots}, which cuts the learner of a move must
- * copy before it votes. Routers ask only a shard's members, so a move must not take a cut's holder
- * away. See journal/cuts-during-moves.md.
+ * Decides, from one round of {@link SnapshotRequest.ListSnapshots}, which cuts the learner of a
+ * move must copy before it votes. Routers ask only a shard's members, so a move must not take a
+ * cut's holder away. See journal/cuts-during-moves.md.
  */
 final class CutHandover {
   /** The repair of a shard waits no longer than this for a cut to get a second holder. */

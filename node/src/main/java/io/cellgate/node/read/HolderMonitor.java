@@ -10,7 +10,7 @@ import io.cellgate.core.topology.Topology;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +72,7 @@ final class HolderMonitor {
     return !isAwaitingPromotion && cuts.getMonitoredCuts().isEmpty();
   }
 
-  /** {@code getOwnList} returns this replica's answer to {@link Request.ListSnapshots}. */
+  /** {@code getOwnList} returns this replica's answer to {@link SnapshotRequest.ListSnapshots}. */
   void runMaintenance(boolean primary, Supplier<Reply.SnapshotList> getOwnList) {
     isAwaitingPromotion = primary && hasLearner(context.log().getCommittedConfiguration());
     if (!isAwaitingPromotion) {
@@ -162,7 +162,7 @@ final class HolderMonitor {
       if (!replica.equals(context.spec())) {
         links.callPeer(
             replica.id(),
-            new Request.ListSnapshots(),
+            new SnapshotRequest.ListSnapshots(),
             reply -> {
               current.put(replica, reply);
               if (reply instanceof Reply.SnapshotList list) {
@@ -212,6 +212,6 @@ final class HolderMonitor {
 
   /** Catches up on a release that this replica missed while it was unreachable or stopped. */
   private void releaseCut(RetainedSnapshot cut) {
-    cuts.renew(new Request.RenewSnapshot(cut.getId(), 0, true));
+    cuts.renew(new SnapshotRequest.RenewSnapshot(cut.getId(), 0, true));
   }
 }

@@ -2,9 +2,9 @@ package io.cellgate.node.read;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.SnapshotKind;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -16,7 +16,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * Decides, from the replicas' answers to {@link Request.ListSnapshots}, which should receive a cut.
+ * Decides, from the replicas' answers to {@link SnapshotRequest.ListSnapshots}, which should
+ * receive a cut.
  */
 final class HolderPlacement {
   private static final int REQUIRED_SITE_COUNT = 2;

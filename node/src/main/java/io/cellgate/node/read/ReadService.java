@@ -17,10 +17,12 @@ import io.cellgate.node.state.Intent;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.Suspension;
 import io.cellgate.replication.RecoveryEpoch;
+import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.ReadOptions;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
-import io.cellgate.transport.protocol.Request.ReadOptions;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -68,7 +70,7 @@ public final class ReadService {
   /** A pinned request. While it waits it holds no thread, only entries in the two sets. */
   private static final class PendingRead {
     final Call call;
-    final Request.AtCut request;
+    final CutRequest request;
     final long arrivalNanoTime;
     final long sequence;
     long awaitedPosition;
@@ -77,7 +79,7 @@ public final class ReadService {
     /** Null until the read has missed memory. */
     @Nullable RowLoader loader;
 
-    PendingRead(Call call, Request.AtCut request, long arrivalNanoTime, long sequence) {
+    PendingRead(Call call, CutRequest request, long arrivalNanoTime, long sequence) {
       this.call = call;
       this.request = request;
       this.arrivalNanoTime = arrivalNanoTime;
@@ -111,13 +113,13 @@ public final class ReadService {
     this.freshnessRefusals = context.counters().getCounter("node_reads_refused_not_fresh_total");
   }
 
-  public void submit(Call call, Request.AtCut request) {
+  public void submit(Call call, CutRequest request) {
     enqueueRead(new PendingRead(call, request, context.loop().nanoTime(), ++lastSequence));
   }
 
   /**
-   * Answers {@link Request.GetLastPosition}. The commit position would be too low: a follower can
-   * learn of a commit before the primary does.
+   * Answers {@link ReplicaRequest.GetLastPosition}. The commit position would be too low: a
+   * follower can learn of a commit before the primary does.
    */
   public void sendLastPosition(Call call) {
     long position = context.log().getLastAppended().position();
@@ -170,7 +172,7 @@ public final class ReadService {
 
   private void enqueueRead(PendingRead read) {
     boolean laterPage =
-        read.request instanceof Request.Read(ReadOptions _, ShardRequest work)
+        read.request instanceof CutRequest.Read(ReadOptions _, ShardRequest work)
             && work.continuation() != null;
     queue.submit(read.call, laterPage, context.loop().guardTask(() -> serveRead(read)));
   }
@@ -186,7 +188,7 @@ public final class ReadService {
     long awaitedPosition = getBlockingPosition(read.request.options());
     boolean isClosed = awaitedPosition <= state.getClosedPosition();
     PendingEntries pending =
-        isClosed || !(read.request instanceof Request.Read) || position < requiredPosition
+        isClosed || !(read.request instanceof CutRequest.Read) || position < requiredPosition
             ? null
             : PendingEntries.find(context, awaitedPosition);
     if (!isClosed && pending == null) {
@@ -207,7 +209,7 @@ public final class ReadService {
       try {
         executeRequest(read.call, read.request, requiredPosition, read.loader, pending);
       } catch (Suspension.OnDisk miss) {
-        loadRows(read, ((Request.Read) read.request).work(), miss);
+        loadRows(read, ((CutRequest.Read) read.request).work(), miss);
       } catch (Suspension.OnIntent suspension) {
         if (pending != null) {
           awaitClosedPosition(read, awaitedPosition);
@@ -252,7 +254,7 @@ public final class ReadService {
    */
   private void requestOutcome(PendingRead read, Intent intent) {
     long position = getBlockingPosition(read.request.options());
-    if (!(read.request instanceof Request.Read)
+    if (!(read.request instanceof CutRequest.Read)
         || !intent.isUndecidedAt(position)
         || !intent.raiseLookupPosition(position)) {
       return;
@@ -293,21 +295,21 @@ public final class ReadService {
     return proofFloor == FreshnessProofs.NO_PROOF ? proofFloor : Math.max(proofFloor, historyFloor);
   }
 
-  private long getStartFloor(Request.AtCut request) {
+  private long getStartFloor(CutRequest request) {
     boolean readsRows =
-        request instanceof Request.Read || request instanceof Request.RetainSnapshot;
+        request instanceof CutRequest.Read || request instanceof CutRequest.RetainSnapshot;
     return readsRows ? context.getStartFloor() : 0;
   }
 
   private void executeRequest(
       Call call,
-      Request.AtCut request,
+      CutRequest request,
       long floor,
       @Nullable RowLoader loader,
       @Nullable PendingEntries pending) {
     long position = request.options().position();
     switch (request) {
-      case Request.Read read -> {
+      case CutRequest.Read read -> {
         CutReader reader = new CutReader(state, position, read.options().uncertaintyLimit());
         Reply reply =
             runProgram(read.work(), pending == null ? reader : pending.guardReader(reader), loader);
@@ -335,14 +337,14 @@ public final class ReadService {
         }
         sendRows(call, reply);
       }
-      case Request.GetOutcome lookup ->
+      case CutRequest.GetOutcome lookup ->
           call.reply(
               Objects.requireNonNullElse(
                   state.findOutcome(lookup.commitId()), Reply.Outcome.EXPIRED));
-      case Request.GetLogIndex _ ->
+      case CutRequest.GetLogIndex _ ->
           call.reply(
               new Reply.Reached(state.getVersions().findLogIndex(position), getRecoveryEpoch()));
-      case Request.RetainSnapshot retain -> {
+      case CutRequest.RetainSnapshot retain -> {
         requireResolvedThrough(position);
         retainedSnapshots.retain(call, retain);
       }

@@ -15,10 +15,10 @@ import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.HistoryView;
 import io.cellgate.storage.SnapshotView;
 import io.cellgate.storage.Write;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -120,7 +120,7 @@ final class RetainedSnapshot {
    * Returns the cut of {@code offer}, which arrived at {@code nanoTime}, with the source's lease.
    */
   static RetainedSnapshot createFromOffer(
-      Request.OfferSnapshot offer, Checkpoint checkpoint, long nanoTime) {
+      SnapshotRequest.OfferSnapshot offer, Checkpoint checkpoint, long nanoTime) {
     RetainedSnapshot cut =
         new RetainedSnapshot(
             offer.terms(),
@@ -145,8 +145,8 @@ final class RetainedSnapshot {
         : null;
   }
 
-  Request.OfferSnapshot createOffer(String sourceId, long nanoTime) {
-    return new Request.OfferSnapshot(
+  SnapshotRequest.OfferSnapshot createOffer(String sourceId, long nanoTime) {
+    return new SnapshotRequest.OfferSnapshot(
         terms, position, logIndex, recoveryEpoch, getRemainingLeaseNanos(nanoTime), sourceId);
   }
 

@@ -17,6 +17,7 @@ import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -75,7 +76,7 @@ final class RetainedSnapshotReceiver {
     this.receivedBytes = context.counters().getCounter("node_cut_bytes_received_total");
   }
 
-  void handleOffer(Call call, Request.OfferSnapshot offer) {
+  void handleOffer(Call call, SnapshotRequest.OfferSnapshot offer) {
     long snapshotId = offer.terms().snapshotId();
     Transfer current = transfer;
     if (cuts.isReleasedByOwner(snapshotId)) {
@@ -127,7 +128,7 @@ final class RetainedSnapshotReceiver {
 
   /** One sequence of steps, of which exactly one is pending until {@link #endTransfer}. */
   private final class Transfer {
-    Request.OfferSnapshot offer;
+    SnapshotRequest.OfferSnapshot offer;
     long offerNanoTime = context.loop().nanoTime();
 
     /** Written by the blocking steps, and read on the event loop only after each has ended. */
@@ -138,7 +139,7 @@ final class RetainedSnapshotReceiver {
     private byte[] nextKey = {};
     private volatile long retainedBytes;
 
-    Transfer(Request.OfferSnapshot offer) {
+    Transfer(SnapshotRequest.OfferSnapshot offer) {
       this.offer = offer;
     }
 
@@ -175,7 +176,7 @@ final class RetainedSnapshotReceiver {
       RetentionOptions terms = offer.terms();
       long otherBytes = cuts.getOtherReplicasBytes();
       callSource(
-          new Request.MeasureSnapshot(getId(), RetainedSnapshot.DATA_KEYS),
+          new SnapshotRequest.MeasureSnapshot(getId(), RetainedSnapshot.DATA_KEYS),
           Reply.Size.class,
           size ->
               runStep(
@@ -188,7 +189,7 @@ final class RetainedSnapshotReceiver {
     private void requestChunk(boolean lowPriority) {
       long startNanoTime = context.loop().nanoTime();
       callSource(
-          new Request.ReadSnapshotChunk(getId(), lowPriority, nextKey),
+          new SnapshotRequest.ReadSnapshotChunk(getId(), lowPriority, nextKey),
           Reply.Chunk.class,
           chunk -> storeChunk(chunk, startNanoTime),
           () -> requestChunk(false));

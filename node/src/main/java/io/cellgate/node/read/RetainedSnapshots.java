@@ -18,12 +18,13 @@ import io.cellgate.storage.HistoryView;
 import io.cellgate.storage.SnapshotView;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.EndedCut;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -174,7 +175,7 @@ public final class RetainedSnapshots {
   }
 
   /** Retains the cut of {@code request}, at or below which nothing is in doubt, and answers. */
-  void retain(Call call, Request.RetainSnapshot request) {
+  void retain(Call call, CutRequest.RetainSnapshot request) {
     releaseInvalidCuts();
     RetainedSnapshot cut = cuts.get(request.terms().snapshotId());
     String quota = cut == null ? findExceededQuota(request.terms()) : null;
@@ -210,7 +211,7 @@ public final class RetainedSnapshots {
     }
   }
 
-  void renew(Request.RenewSnapshot request) {
+  void renew(SnapshotRequest.RenewSnapshot request) {
     RetainedSnapshot cut = cuts.get(request.snapshotId());
     if (request.replicated() && request.leaseNanos() == 0) {
       rememberRelease(request.snapshotId());

@@ -25,8 +25,8 @@ import io.cellgate.storage.StateChunk;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import io.cellgate.transport.protocol.VoterSets;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -102,30 +102,30 @@ public final class SnapshotReads {
     return holders.permitsPromotion(configurationVersion);
   }
 
-  public void handle(Call call, Request.ForRetainedSnapshot request, boolean primary) {
+  public void handle(Call call, SnapshotRequest request, boolean primary) {
     switch (request) {
-      case Request.ReadSnapshot read -> enqueuePage(call, read, new RowLoader(context));
-      case Request.ScanSnapshot scan -> scanPage(call, scan, primary, null);
-      case Request.ScanChanges changes -> {
+      case SnapshotRequest.ReadSnapshot read -> enqueuePage(call, read, new RowLoader(context));
+      case SnapshotRequest.ScanSnapshot scan -> scanPage(call, scan, primary, null);
+      case SnapshotRequest.ScanChanges changes -> {
         RetainedSnapshot older = findServableCut(changes.sinceId(), call);
         if (older != null) {
           scanPage(call, changes.scan(), primary, older);
         }
       }
-      case Request.MeasureSnapshot measure ->
+      case SnapshotRequest.MeasureSnapshot measure ->
           readCheckpoint(
               call,
               measure.snapshotId(),
               checkpoint -> new Reply.Size(checkpoint.estimateBytes(measure.range())));
-      case Request.RenewSnapshot renewal -> {
+      case SnapshotRequest.RenewSnapshot renewal -> {
         cuts.renew(renewal);
         if (call.requestId() != NodeLink.ONE_WAY) {
           call.reply(listCuts(primary));
         }
       }
-      case Request.ListSnapshots _ -> call.reply(listCuts(primary));
-      case Request.OfferSnapshot offer -> receiver.handleOffer(call, offer);
-      case Request.ReadSnapshotChunk read -> readChunk(call, read);
+      case SnapshotRequest.ListSnapshots _ -> call.reply(listCuts(primary));
+      case SnapshotRequest.OfferSnapshot offer -> receiver.handleOffer(call, offer);
+      case SnapshotRequest.ReadSnapshotChunk read -> readChunk(call, read);
     }
   }
 
@@ -164,7 +164,7 @@ public final class SnapshotReads {
     return cut;
   }
 
-  private void readChunk(Call call, Request.ReadSnapshotChunk request) {
+  private void readChunk(Call call, SnapshotRequest.ReadSnapshotChunk request) {
     if (request.lowPriority() && isBusy()) {
       refuseScan(call);
       return;
@@ -177,13 +177,13 @@ public final class SnapshotReads {
         checkpoint -> new Reply.Chunk(StateChunk.readChunk(checkpoint, range, chunkBytes).bytes()));
   }
 
-  private void enqueuePage(Call call, Request.ReadSnapshot request, RowLoader loader) {
+  private void enqueuePage(Call call, SnapshotRequest.ReadSnapshot request, RowLoader loader) {
     reads
         .getQueue()
         .submit(call, true, context.loop().guardTask(() -> readPage(call, request, loader)));
   }
 
-  private void readPage(Call call, Request.ReadSnapshot request, RowLoader loader) {
+  private void readPage(Call call, SnapshotRequest.ReadSnapshot request, RowLoader loader) {
     RetainedSnapshot cut = findServableCut(request.snapshotId(), call);
     if (cut != null && cut.view instanceof HistoryView history) {
       try {
@@ -251,7 +251,10 @@ public final class SnapshotReads {
 
   /** Scans the changes since {@code older}, unless that is null. */
   private void scanPage(
-      Call call, Request.ScanSnapshot request, boolean primary, @Nullable RetainedSnapshot older) {
+      Call call,
+      SnapshotRequest.ScanSnapshot request,
+      boolean primary,
+      @Nullable RetainedSnapshot older) {
     if (receiver.findStatus().filter(cut -> cut.id() == request.snapshotId()).isPresent()) {
       call.fail(
           ClusterError.OVERLOADED,

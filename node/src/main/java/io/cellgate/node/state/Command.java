@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.List;
 
@@ -161,7 +162,7 @@ public sealed interface Command {
     }
   }
 
-  /** Ends a PREPARE, at {@code commitPosition} or with {@link Request.Resolve#ABORTED}. */
+  /** Ends a PREPARE, at {@code commitPosition} or with {@link PrimaryRequest.Resolve#ABORTED}. */
   record Resolve(TransactionId id, long commitPosition) implements Command {
     static final int TAG = 3;
 

@@ -2,8 +2,8 @@ package io.cellgate.node.state;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply.Outcome;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.BitSet;
 import java.util.List;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A RESOLVE or a fence, as a shard remembers it.
  *
- * @param commitPosition or {@link Request.Resolve#ABORTED}
+ * @param commitPosition or {@link PrimaryRequest.Resolve#ABORTED}
  * @param participants null if the outcome was stored in format 1, which lacks them
  */
 public record LoggedOutcome(TransactionId id, long commitPosition, @Nullable BitSet participants) {
@@ -41,7 +41,7 @@ public record LoggedOutcome(TransactionId id, long commitPosition, @Nullable Bit
   }
 
   public boolean isCommitted() {
-    return commitPosition != Request.Resolve.ABORTED;
+    return commitPosition != PrimaryRequest.Resolve.ABORTED;
   }
 
   public boolean isBelow(long watermark) {

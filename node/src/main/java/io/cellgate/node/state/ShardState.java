@@ -17,8 +17,8 @@ import io.cellgate.storage.RowCache;
 import io.cellgate.storage.Version;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply.Outcome;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -221,7 +221,7 @@ public final class ShardState {
     } else if (command instanceof Command.Prepare prepare) {
       metadata.add(new Write(MetadataKey.PREPARE.getKey(prepare.id()), decoded.prepareRecord()));
     } else if (command instanceof Command.Resolve resolve
-        && resolve.commitPosition() != Request.Resolve.ABORTED) {
+        && resolve.commitPosition() != PrimaryRequest.Resolve.ABORTED) {
       Prepared transaction = requireNonNull(prepared.get(resolve.id()), "RESOLVE without PREPARE");
       writeSet =
           (transaction.hasValues() ? transaction.command() : readStoredPrepare(resolve.id()))
@@ -263,7 +263,7 @@ public final class ShardState {
       case Command.Resolve(TransactionId id, long commitPosition) -> {
         Prepared transaction = requireNonNull(prepared.remove(id), "RESOLVE without PREPARE");
         long preparePosition = transaction.intent().getPosition();
-        if (commitPosition != Request.Resolve.ABORTED) {
+        if (commitPosition != PrimaryRequest.Resolve.ABORTED) {
 
           proofs.recordResolvedCommit(preparePosition, commitPosition);
         }
@@ -276,7 +276,7 @@ public final class ShardState {
             preparedMemory.getUsedBytes() - transaction.command().getMemoryBytes());
       }
       case Command.Fence(TransactionId id) -> {
-        change.metadata().add(outcomes.addLogged(id, Request.Resolve.ABORTED, List.of()));
+        change.metadata().add(outcomes.addLogged(id, PrimaryRequest.Resolve.ABORTED, List.of()));
         Prepared sealed = prepared.get(id);
         if (sealed != null) {
           sealed.intent().markUndecided();

@@ -8,9 +8,9 @@ import io.cellgate.router.cache.ChangeIndex.Window;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ShardLinks;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.ReplicaRequest;
+import io.cellgate.transport.protocol.ReplicaRequest.GetChanges.Cursor;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
-import io.cellgate.transport.protocol.Request.GetChanges.Cursor;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -189,7 +189,7 @@ final class ChangePoller {
     node.sendNanoTime = now;
     client.getMetrics().changeRequests().increment();
     link.call(
-        new Request.GetChanges(siteCut, MAX_PROOF_AGE_NANOS, cursors),
+        new ReplicaRequest.GetChanges(siteCut, MAX_PROOF_AGE_NANOS, cursors),
         reply -> onReply(node, cursors, reply, expiryProofTime));
   }
 

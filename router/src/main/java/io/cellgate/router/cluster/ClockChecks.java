@@ -6,6 +6,7 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.router.routing.HostDirectory;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.ArrayList;
@@ -130,7 +131,7 @@ public final class ClockChecks {
       if (!awaitedLinks.contains(link) && link.isWritable()) {
         awaitedLinks.add(link);
         requestCount.increment();
-        link.call(new Request.GetClock(), reply -> recordReply(source, reply));
+        link.call(new ReplicaRequest.GetClock(), reply -> recordReply(source, reply));
       }
     }
 

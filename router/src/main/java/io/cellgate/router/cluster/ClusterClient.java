@@ -24,6 +24,9 @@ import io.cellgate.router.routing.ReadMetrics.RefusalCause;
 import io.cellgate.router.routing.RecentWrites;
 import io.cellgate.transport.MalformedMessageException;
 import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.PrimaryRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
@@ -165,7 +168,7 @@ public final class ClusterClient implements Cluster {
   @Override
   public void getLogIndexes(long position, Callback<List<Long>> callback) {
     ReplicaCall.Target target =
-        new ReplicaCall.Target(position, Request.ReadOptions.UNCHECKED, loop.nanoTime());
+        new ReplicaCall.Target(position, ReadOptions.UNCHECKED, loop.nanoTime());
     ReplyCollector.collect(
         getShardCount(),
         (shard, onReply) ->
@@ -174,7 +177,7 @@ public final class ClusterClient implements Cluster {
                     shard,
                     target,
                     0,
-                    Request.GetLogIndex::new,
+                    CutRequest.GetLogIndex::new,
                     (reply, _) -> onReply.accept(reply))
                 .start(),
         replies -> {
@@ -329,7 +332,7 @@ public final class ClusterClient implements Cluster {
   }
 
   private void onNotification(Request request) {
-    if (request instanceof Request.DeadlockProbe probe) {
+    if (request instanceof PrimaryRequest.DeadlockProbe probe) {
       transactions.onProbe(probe);
     } else if (request instanceof Request.InDoubt inDoubt) {
       MalformedMessageException.decodeMessage(

@@ -7,8 +7,8 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.CutOwner;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.SnapshotKind;
 import java.util.BitSet;
 import java.util.List;
@@ -120,8 +120,7 @@ final class CutRetention {
 
   private void retainUnfinishedShards(long position) {
     ReplicaCall.Target target =
-        new ReplicaCall.Target(
-            position, Request.ReadOptions.UNCHECKED, client.getLoop().nanoTime());
+        new ReplicaCall.Target(position, ReadOptions.UNCHECKED, client.getLoop().nanoTime());
     for (int shard : requireNonNull(unfinishedShards)) {
       if (!getLease().hasShard(shard)) {
         // If this fails, the scan goes on until the history ends, and is then refused.

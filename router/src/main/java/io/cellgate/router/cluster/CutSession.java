@@ -15,8 +15,8 @@ import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.router.cache.ReadCache;
+import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -361,7 +361,7 @@ final class CutSession implements ShardSession {
             request.shard(),
             checked ? target : target.withoutFreshnessCheck(),
             0,
-            readOptions -> new Request.Read(readOptions, request),
+            readOptions -> new CutRequest.Read(readOptions, request),
             listener);
     if (position == 0) {
       call.start();

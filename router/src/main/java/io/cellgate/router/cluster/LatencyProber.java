@@ -2,6 +2,7 @@ package io.cellgate.router.cluster;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.router.routing.NodeLatency;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.function.Function;
@@ -36,8 +37,7 @@ final class LatencyProber {
   }
 
   /** May repeat the read that got {@code reply}, at the site cut. */
-  void considerProbe(
-      ShardLinks links, Reply reply, Function<Request.ReadOptions, Request> createRequest) {
+  void considerProbe(ShardLinks links, Reply reply, Function<ReadOptions, Request> createRequest) {
     if (!isKeyLookup(reply) || ++lookupCount < LOOKUPS_PER_PROBE) {
       return;
     }
@@ -49,9 +49,8 @@ final class LatencyProber {
       NodeLatency latency = links.getLatency(replicaIndex);
       latency.recordSend(now);
       client.getMetrics().probes().increment();
-      Request.ReadOptions options =
-          new Request.ReadOptions(
-              position, Request.ReadOptions.UNCHECKED, ReplicaCall.TIMEOUT_NANOS);
+      ReadOptions options =
+          new ReadOptions(position, ReadOptions.UNCHECKED, ReplicaCall.TIMEOUT_NANOS);
       links
           .getLink(replicaIndex)
           .call(createRequest.apply(options), answer -> recordReply(latency, true, now, answer));

@@ -15,8 +15,8 @@ import io.cellgate.router.routing.ShardRoute;
 import io.cellgate.router.routing.ShardRoute.Rank;
 import io.cellgate.transport.protocol.CutDirectory;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -171,7 +171,8 @@ final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
     List<ShardLinks.Member> members = client.getLinks(shard).getMembers();
     ReplyCollector.collect(
         members.size(),
-        (index, onReply) -> members.get(index).link().call(new Request.ListSnapshots(), onReply),
+        (index, onReply) ->
+            members.get(index).link().call(new SnapshotRequest.ListSnapshots(), onReply),
         replies ->
             callback.accept(
                 CutDirectory.createForShard(
@@ -230,7 +231,10 @@ final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
             onReply.accept(reply);
           };
       new SnapshotRead(
-              client, NamedCutReader.this, new Request.ReadSnapshot(cut.id(), request), listener)
+              client,
+              NamedCutReader.this,
+              new SnapshotRequest.ReadSnapshot(cut.id(), request),
+              listener)
           .tryAllHolders();
     }
 

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.router.routing.ShardRoute;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -60,7 +60,7 @@ public final class PrimaryProbe {
     for (NodeLink link : links) {
       if (!link.isBackingOff()) {
         link.call(
-            new Request.GetLastPosition(),
+            new ReplicaRequest.GetLastPosition(),
             reply -> {
               // That is the reply of a failed connection. A follower's own refusal has no effect.
               if (!reply.equals(new Reply.Unavailable(true))) {

@@ -8,6 +8,8 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.router.routing.ShardRoute.Rank;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.function.Consumer;
@@ -30,7 +32,7 @@ public final class ReplicaCall {
   /** A hedge goes to another site only after this, since the answer costs a round trip anyway. */
   private static final long REMOTE_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(150);
 
-  /** The {@link Request.ReadOptions} of a batch, and the time at which the batch began. */
+  /** The {@link ReadOptions} of a batch, and the time at which the batch began. */
   public record Target(
       long position,
       long maxStalenessNanos,
@@ -42,8 +44,7 @@ public final class ReplicaCall {
     }
 
     Target withoutFreshnessCheck() {
-      return new Target(
-          position, Request.ReadOptions.UNCHECKED, startNanoTime, 0, uncertaintyLimit);
+      return new Target(position, ReadOptions.UNCHECKED, startNanoTime, 0, uncertaintyLimit);
     }
 
     /** Returns the target of a later batch of the same statement. */
@@ -52,7 +53,7 @@ public final class ReplicaCall {
           position,
           maxStalenessNanos,
           nanoTime,
-          maxStalenessNanos == Request.ReadOptions.UNCHECKED
+          maxStalenessNanos == ReadOptions.UNCHECKED
               ? 0
               : statementAgeNanos + nanoTime - startNanoTime,
           uncertaintyLimit);
@@ -75,7 +76,7 @@ public final class ReplicaCall {
   private final int shard;
   private final ShardLinks links;
   private final Target target;
-  private final Function<Request.ReadOptions, Request> createRequest;
+  private final Function<ReadOptions, Request> createRequest;
   private final int excludedMask;
   private @Nullable Listener listener;
   private Listener lateListener = (_, _) -> {};
@@ -95,7 +96,7 @@ public final class ReplicaCall {
       int shard,
       Target target,
       int excludedMask,
-      Function<Request.ReadOptions, Request> createRequest,
+      Function<ReadOptions, Request> createRequest,
       Listener listener) {
     this.client = client;
     this.shard = shard;
@@ -200,18 +201,18 @@ public final class ReplicaCall {
     long now = client.getLoop().nanoTime();
     long elapsedNanos = now - target.startNanoTime();
     long maxStalenessNanos =
-        target.maxStalenessNanos() == Request.ReadOptions.UNCHECKED
-            ? Request.ReadOptions.UNCHECKED
+        target.maxStalenessNanos() == ReadOptions.UNCHECKED
+            ? ReadOptions.UNCHECKED
             : target.maxStalenessNanos() + elapsedNanos;
-    Request.ReadOptions options =
-        new Request.ReadOptions(
+    ReadOptions options =
+        new ReadOptions(
             target.position(),
             maxStalenessNanos,
             Math.max(0, TIMEOUT_NANOS - elapsedNanos),
             target.statementAgeNanos(),
             target.uncertaintyLimit());
     Request request = createRequest.apply(options);
-    isRead = request instanceof Request.Read;
+    isRead = request instanceof CutRequest.Read;
     boolean isTimed = isRead && isAnsweredAtOnce(replicaIndex);
     if (isTimed) {
       links.getLatency(replicaIndex).recordSend(now);
@@ -224,7 +225,7 @@ public final class ReplicaCall {
           }
           onReply(reply, replicaIndex);
         };
-    if (maxStalenessNanos == Request.ReadOptions.UNCHECKED) {
+    if (maxStalenessNanos == ReadOptions.UNCHECKED) {
       links.getLink(replicaIndex).call(request, callback);
     } else {
       client.getClockChecks().callAfterCheck(links.getLink(replicaIndex), request, callback);

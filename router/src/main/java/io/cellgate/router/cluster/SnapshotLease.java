@@ -11,10 +11,12 @@ import io.cellgate.core.shard.CutOwner;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.router.cluster.SnapshotRead.Holder;
+import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -112,7 +114,8 @@ final class SnapshotLease implements SnapshotRead.Holders {
   }
 
   void read(ShardRequest request, ReplicaCall.Listener callback) {
-    new SnapshotRead(client, this, new Request.ReadSnapshot(id, request), callback).tryAllHolders();
+    new SnapshotRead(client, this, new SnapshotRequest.ReadSnapshot(id, request), callback)
+        .tryAllHolders();
   }
 
   void release() {
@@ -182,7 +185,7 @@ final class SnapshotLease implements SnapshotRead.Holders {
             shard,
             target,
             excludedMask,
-            options -> new Request.RetainSnapshot(options, terms, false),
+            options -> new CutRequest.RetainSnapshot(options, terms, false),
             (reply, replicaIndex) -> {
               recordHolder(shard, reply, replicaIndex);
               listener.onReply(reply, replicaIndex);
@@ -222,7 +225,7 @@ final class SnapshotLease implements SnapshotRead.Holders {
 
   private void sendLeases(long leaseNanos) {
     for (int shard : holdersByShard.keySet()) {
-      Request renewal = new Request.RenewSnapshot(id, leaseNanos, isReplicated(shard));
+      Request renewal = new SnapshotRequest.RenewSnapshot(id, leaseNanos, isReplicated(shard));
       getPossibleHolders(shard).forEach(holder -> holder.link().send(renewal));
     }
   }

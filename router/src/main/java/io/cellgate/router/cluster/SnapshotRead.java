@@ -7,7 +7,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -44,7 +44,7 @@ final class SnapshotRead {
 
   private final ClusterClient client;
   private final Holders holders;
-  private final Request.ReadSnapshot request;
+  private final SnapshotRequest.ReadSnapshot request;
   private final int shard;
   private final ReplicaCall.Listener callback;
   private boolean hasUnreachableHolder;
@@ -55,7 +55,7 @@ final class SnapshotRead {
   SnapshotRead(
       ClusterClient client,
       Holders holders,
-      Request.ReadSnapshot request,
+      SnapshotRequest.ReadSnapshot request,
       ReplicaCall.Listener callback) {
     this.client = client;
     this.holders = holders;

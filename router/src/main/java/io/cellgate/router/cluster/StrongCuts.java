@@ -6,8 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -217,7 +217,7 @@ public final class StrongCuts {
           .getClockChecks()
           .callAfterCheck(
               primary,
-              new Request.GetLastPosition(),
+              new ReplicaRequest.GetLastPosition(),
               reply -> {
                 outstandingCount--;
                 onReply.accept(reply);

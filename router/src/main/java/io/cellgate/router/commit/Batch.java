@@ -11,6 +11,7 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ReplicaCall;
 import io.cellgate.router.cluster.ReplyCollector;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
@@ -116,7 +117,7 @@ final class Batch {
   void cancel() {
     if (ending != Ending.CONFIRM_LOCKS) {
       isCancelled = true;
-      transaction.sendToAll(new Request.CancelBatch(transaction.id));
+      transaction.sendToAll(new PrimaryRequest.CancelBatch(transaction.id));
     }
   }
 
@@ -214,7 +215,7 @@ final class Batch {
             participant,
             ends && ending == Ending.COMMIT,
             commitId ->
-                new Request.Execute(
+                new PrimaryRequest.Execute(
                     transaction.id,
                     !participant.hasLocks,
                     participant.getEarlierReads(

@@ -14,6 +14,7 @@ import io.cellgate.router.routing.RecentWrites;
 import io.cellgate.transport.protocol.Guard;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.PrepareVotes;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
@@ -64,7 +65,8 @@ final class CommitDriver {
       callShard(
           participant.shard,
           requireNonNull(participant.link),
-          new Request.Commit(owner, commitId, participant.firstDiscardedBatch, shards, guards));
+          new PrimaryRequest.Commit(
+              owner, commitId, participant.firstDiscardedBatch, shards, guards));
     }
     timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::queryStatus);
   }
@@ -76,7 +78,7 @@ final class CommitDriver {
         callShard(
             shard,
             requireNonNull(primaries.get(shard)),
-            new Request.ExecuteAndPrepare(commitId, snapshot, shards, works)));
+            new PrimaryRequest.ExecuteAndPrepare(commitId, snapshot, shards, works)));
     timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::queryStatus);
   }
 
@@ -89,7 +91,8 @@ final class CommitDriver {
     for (int shard : votes.getUndecidedShards()) {
       NodeLink primary = client.getLinks(shard).findPrimary();
       if (primary != null && !primary.equals(outstanding.get(shard))) {
-        callShard(shard, primary, new Request.GetTransactionStatus(commitId, shards.size() > 1));
+        callShard(
+            shard, primary, new PrimaryRequest.GetTransactionStatus(commitId, shards.size() > 1));
       }
     }
     timer = client.getLoop().schedule(CHECK_INTERVAL_NANOS, this::queryStatus);
@@ -105,9 +108,9 @@ final class CommitDriver {
             recordVote(shard, outcome);
           } else if (reply instanceof Reply.Failed(DatabaseException error)) {
             rejection = error;
-            if (request instanceof Request.Commit commit) {
+            if (request instanceof PrimaryRequest.Commit commit) {
               // A node that lacks memory refuses a request undecoded, and keeps the transaction.
-              link.send(new Request.Rollback(commit.owner()));
+              link.send(new PrimaryRequest.Rollback(commit.owner()));
             }
           }
         });
@@ -135,7 +138,7 @@ final class CommitDriver {
         client.acknowledgeCommit(decision.position(), () -> reportCommit(decision, finished));
       }
       case ABORTED -> {
-        scheduleResolve(Request.Resolve.ABORTED);
+        scheduleResolve(PrimaryRequest.Resolve.ABORTED);
         finished.onFailure(
             rejection != null
                 ? rejection
@@ -174,7 +177,7 @@ final class CommitDriver {
     for (int shard : shards) {
       NodeLink primary = client.getLinks(shard).findPrimary();
       if (primary != null) {
-        primary.send(new Request.Resolve(commitId, commitPosition));
+        primary.send(new PrimaryRequest.Resolve(commitId, commitPosition));
       }
     }
   }

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ShardLinks;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.PrimaryRequest;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.HashMap;
@@ -33,7 +35,7 @@ public final class OpenTransactions {
     this.client = client;
   }
 
-  public void onProbe(Request.DeadlockProbe probe) {
+  public void onProbe(PrimaryRequest.DeadlockProbe probe) {
     PrimaryTransaction holder = transactions.get(probe.holder());
     if (holder != null) {
       holder.onProbe(probe);
@@ -52,7 +54,7 @@ public final class OpenTransactions {
   private void scheduleRetention() {
     if (!isScheduled && !transactions.isEmpty()) {
       isScheduled = true;
-      client.getLoop().schedule(Request.RetainHistory.INTERVAL_NANOS, this::retainHistory);
+      client.getLoop().schedule(ReplicaRequest.RetainHistory.INTERVAL_NANOS, this::retainHistory);
     }
   }
 
@@ -70,7 +72,7 @@ public final class OpenTransactions {
     if (now - oldestCut < MIN_RETAINED_AGE_NANOS) {
       return;
     }
-    Request request = new Request.RetainHistory(oldestCut);
+    Request request = new ReplicaRequest.RetainHistory(oldestCut);
     for (int shard = 0; shard < client.getShardCount(); shard++) {
       ShardLinks links = client.getLinks(shard);
       NodeLink primary = links.findPrimary();

@@ -2,7 +2,10 @@ package io.cellgate.router.commit;
 
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ReplicaCall;
+import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.PrepareVotes;
+import io.cellgate.transport.protocol.ReadOptions;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
@@ -28,14 +31,14 @@ public final class OutcomeLookup {
     votes.record(inDoubt.shard(), new Outcome(Outcome.State.PREPARED, inDoubt.preparePosition()));
     ReplicaCall.Target target =
         new ReplicaCall.Target(
-            inDoubt.position(), Request.ReadOptions.UNCHECKED, client.getLoop().nanoTime());
+            inDoubt.position(), ReadOptions.UNCHECKED, client.getLoop().nanoTime());
     for (int shard : votes.getUndecidedShards()) {
       new ReplicaCall(
               client,
               shard,
               target,
               0,
-              options -> new Request.GetOutcome(options, inDoubt.commitId()),
+              options -> new CutRequest.GetOutcome(options, inDoubt.commitId()),
               (reply, _) -> recordReply(shard, reply))
           .start();
     }
@@ -51,7 +54,8 @@ public final class OutcomeLookup {
       client.getMonitor().getCounters().getCounter("router_commits_looked_up_total").increment();
       client
           .getLinks(inDoubt.shard())
-          .sendTo(inDoubt.nodeId(), new Request.Committed(inDoubt.commitId(), commitPosition));
+          .sendTo(
+              inDoubt.nodeId(), new ReplicaRequest.Committed(inDoubt.commitId(), commitPosition));
     }
   }
 }

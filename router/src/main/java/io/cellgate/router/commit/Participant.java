@@ -1,6 +1,7 @@
 package io.cellgate.router.commit;
 
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ final class Participant {
   @Nullable NodeLink link;
 
   /** What a primary that has lost the transaction must assume, or null before the first reply. */
-  private Request.@Nullable EarlierReads earlierReads;
+  private PrimaryRequest.@Nullable EarlierReads earlierReads;
 
   private int lastAnsweredBatch;
 
@@ -54,10 +55,10 @@ final class Participant {
    *
    * @param firstValidatedBatch the reads of earlier batches belong to other snapshots
    */
-  Request.@Nullable EarlierReads getEarlierReads(long cut, int firstValidatedBatch) {
+  PrimaryRequest.@Nullable EarlierReads getEarlierReads(long cut, int firstValidatedBatch) {
     return earlierReads == null || hasLocks || lastAnsweredBatch < firstValidatedBatch
         ? null
-        : new Request.EarlierReads(
+        : new PrimaryRequest.EarlierReads(
             earlierReads.firstBatch(), Math.min(cut, earlierReads.position()), recoveryEpoch);
   }
 
@@ -67,7 +68,7 @@ final class Participant {
             ? lastBatch
             : earlierReads.firstBatch();
     earlierReads =
-        new Request.EarlierReads(
+        new PrimaryRequest.EarlierReads(
             firstBatch, Math.max(reply.snapshot(), reply.validPosition()), recoveryEpoch);
     lastAnsweredBatch = lastBatch;
     validPosition = reply.validPosition();

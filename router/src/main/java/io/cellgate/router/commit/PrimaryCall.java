@@ -9,9 +9,9 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ShardLinks;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.List;
 import java.util.function.Consumer;
@@ -47,7 +47,7 @@ final class PrimaryCall {
   private final PrimaryTransaction transaction;
   private final Participant participant;
   private final boolean commits;
-  private final Function<@Nullable TransactionId, Request.Execute> createRequest;
+  private final Function<@Nullable TransactionId, PrimaryRequest.Execute> createRequest;
   private final Consumer<Reply> callback;
   private @Nullable Long deadlineNanoTime;
   private boolean isDeadlineExtended;
@@ -59,7 +59,7 @@ final class PrimaryCall {
       PrimaryTransaction transaction,
       Participant participant,
       boolean commits,
-      Function<@Nullable TransactionId, Request.Execute> createRequest,
+      Function<@Nullable TransactionId, PrimaryRequest.Execute> createRequest,
       Consumer<Reply> callback) {
     this.client = client;
     this.transaction = transaction;
@@ -87,12 +87,12 @@ final class PrimaryCall {
       backoffNanos = MIN_BACKOFF_NANOS;
       if (participant.isOpened()) {
         // The previous replica may still be primary, and would keep the transaction open.
-        participant.send(new Request.Rollback(transaction.id));
+        participant.send(new PrimaryRequest.Rollback(transaction.id));
       }
     }
     participant.link = link;
     TransactionId commitId = commits ? client.createId() : null;
-    Request.Execute request = createRequest.apply(commitId);
+    PrimaryRequest.Execute request = createRequest.apply(commitId);
     if (!link.isWritable() && isLarge(request)) {
       waitForConnection();
       return;
@@ -149,7 +149,7 @@ final class PrimaryCall {
     }
   }
 
-  private static boolean isLarge(Request.Execute request) {
+  private static boolean isLarge(PrimaryRequest.Execute request) {
     return request.works().stream().mapToLong(work -> work.arguments().length).sum()
         > MAX_SMALL_ARGUMENT_BYTES;
   }

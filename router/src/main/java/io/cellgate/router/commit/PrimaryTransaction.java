@@ -19,6 +19,7 @@ import io.cellgate.router.cluster.CommitWait;
 import io.cellgate.router.commit.Batch.Ending;
 import io.cellgate.transport.protocol.Guard;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
@@ -302,12 +303,12 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   /** Passes {@code probe} on to where this transaction may be waiting, or ends a deadlock. */
-  void onProbe(Request.DeadlockProbe probe) {
+  void onProbe(PrimaryRequest.DeadlockProbe probe) {
     if (running == null) {
       return;
     }
     if (probe.hasFoundCycle()) {
-      abort(ClusterError.CONFLICT.toException(Request.DeadlockProbe.ERROR_MESSAGE));
+      abort(ClusterError.CONFLICT.toException(PrimaryRequest.DeadlockProbe.ERROR_MESSAGE));
     } else {
       running.sendToWaitingShards(probe);
     }
@@ -322,9 +323,9 @@ public final class PrimaryTransaction implements Transaction {
     client.getOpenTransactions().remove(this);
     for (Participant participant : participants.values()) {
       if (participant.link != null && (participant.hasLocks || running != null)) {
-        lockRelease.sendRequest(participant.link, new Request.Rollback(id));
+        lockRelease.sendRequest(participant.link, new PrimaryRequest.Rollback(id));
       } else {
-        participant.send(new Request.Rollback(id));
+        participant.send(new PrimaryRequest.Rollback(id));
       }
     }
     // A batch that can commit must report what really happened, so it waits for its reply.
@@ -361,7 +362,7 @@ public final class PrimaryTransaction implements Transaction {
     }
     NodeLink primary = client.getLinks(shard).findPrimary();
     if (primary != null) {
-      primary.call(new Request.ReserveRow(id, key), _ -> next.run());
+      primary.call(new PrimaryRequest.ReserveRow(id, key), _ -> next.run());
     }
     return primary != null;
   }
@@ -434,7 +435,7 @@ public final class PrimaryTransaction implements Transaction {
     for (Participant participant : participants.values()) {
       if (active && participant.hasStatementRanges && participant.link != null) {
         participant.hasStatementRanges = false;
-        lockRelease.sendRequest(participant.link, new Request.UnlockRanges(id));
+        lockRelease.sendRequest(participant.link, new PrimaryRequest.UnlockRanges(id));
       }
     }
   }

@@ -7,8 +7,9 @@ import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.Page;
 import io.cellgate.simulation.runtime.InvariantViolation;
 import io.cellgate.simulation.workload.ListProgram;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -46,8 +47,8 @@ public final class ReplicaConvergence {
       return;
     }
     long position = requireNonNull(primary.findStatus()).closedPosition();
-    Request.ReadOptions options =
-        new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1));
+    ReadOptions options =
+        new ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1));
     SimulatedRouter router =
         cluster.getRouters().stream()
             .filter(candidate ->
@@ -58,7 +59,7 @@ public final class ReplicaConvergence {
     router.call(
         replica,
         List.of(
-            new Request.Read(
+            new CutRequest.Read(
                 options, ListProgram.createFullScan(replica.getShard(), Integer.MAX_VALUE))),
         reply -> handleReply(replica, reply));
   }

@@ -11,10 +11,13 @@ import io.cellgate.node.NodeStatus;
 import io.cellgate.simulation.runtime.InvariantViolation;
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.ListProgram;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -63,14 +66,15 @@ public final class SimulatedExport {
             .mapToLong(NodeStatus::closedPosition)
             .max()
             .orElse(0);
-    Request.ReadOptions options =
-        new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1));
+    ReadOptions options =
+        new ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1));
     RetentionOptions terms =
         RetentionOptions.createForExport(
             SNAPSHOT_ID, "export", LEASE_NANOS, RetentionOptions.DEFAULT_DISK_BUDGET_BYTES);
     for (HostedReplica holder : holders) {
-      callReplica(holder, new Request.RetainSnapshot(options, terms, true), _ -> {});
-      callReplica(holder, new Request.Read(options, fullScan), reply -> checkRows(holder, reply));
+      callReplica(holder, new CutRequest.RetainSnapshot(options, terms, true), _ -> {});
+      callReplica(
+          holder, new CutRequest.Read(options, fullScan), reply -> checkRows(holder, reply));
     }
     scheduler.schedule(INTERVAL_NANOS, this::renewAndScan);
   }
@@ -128,7 +132,7 @@ public final class SimulatedExport {
     for (HostedReplica replica : getHolders()) {
       callReplica(
           replica,
-          new Request.ScanSnapshot(SNAPSHOT_ID, false, fullScan),
+          new SnapshotRequest.ScanSnapshot(SNAPSHOT_ID, false, fullScan),
           reply -> {
             if (checkRows(replica, reply)) {
               scannedReplicas.add(replica);
@@ -142,7 +146,9 @@ public final class SimulatedExport {
         .getReplicas(shard)
         .forEach(replica ->
             callReplica(
-                replica, new Request.RenewSnapshot(SNAPSHOT_ID, leaseNanos, true), _ -> {}));
+                replica,
+                new SnapshotRequest.RenewSnapshot(SNAPSHOT_ID, leaseNanos, true),
+                _ -> {}));
   }
 
   /** Returns whether {@code reply} has rows. */

@@ -5,8 +5,8 @@ import io.cellgate.simulation.runtime.SimulatedNetwork;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.transport.Message;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +28,14 @@ public enum CommitStep {
       return null;
     }
     return switch (frame.body()) {
-      case Request.Execute execute -> execute.commitId() == null ? EXECUTE : EXECUTE_AND_COMMIT;
-      case Request.Commit commit -> commit.participants().size() == 1 ? COMMIT : PREPARE;
-      case Request.ExecuteAndPrepare _ -> PREPARE;
+      case PrimaryRequest.Execute execute ->
+          execute.commitId() == null ? EXECUTE : EXECUTE_AND_COMMIT;
+      case PrimaryRequest.Commit commit -> commit.participants().size() == 1 ? COMMIT : PREPARE;
+      case PrimaryRequest.ExecuteAndPrepare _ -> PREPARE;
       case Reply.Outcome _ -> OUTCOME;
-      case Request.GetTransactionStatus _, Request.SealVote _ -> GET_TRANSACTION_STATUS;
-      case Request.Resolve _ -> RESOLVE;
+      case PrimaryRequest.GetTransactionStatus _, PrimaryRequest.SealVote _ ->
+          GET_TRANSACTION_STATUS;
+      case PrimaryRequest.Resolve _ -> RESOLVE;
       default -> null;
     };
   }

@@ -13,6 +13,7 @@ import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.workload.CounterProgram;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
@@ -67,7 +68,7 @@ final class AllocationScenarioTest extends Scenario {
       List<Request> requests =
           IntStream.range(0, CLIENT_COUNT)
               .<Request>mapToObj(key ->
-                  new Request.ExecuteAndPrepare(
+                  new PrimaryRequest.ExecuteAndPrepare(
                       new TransactionId(position, key),
                       position,
                       List.of(0, 1),

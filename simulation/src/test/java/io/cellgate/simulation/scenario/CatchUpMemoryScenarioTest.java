@@ -11,6 +11,8 @@ import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.simulation.workload.Row;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Request;
 import java.util.Collections;
 import java.util.List;
@@ -70,9 +72,8 @@ final class CatchUpMemoryScenarioTest extends Scenario {
     for (HostedReplica replica : replicas) {
       long futurePosition = replica.findStatus().closedPosition() + SECONDS.toNanos(100);
       Request read =
-          new Request.Read(
-              new Request.ReadOptions(
-                  futurePosition, Request.ReadOptions.UNCHECKED, SECONDS.toNanos(2)),
+          new CutRequest.Read(
+              new ReadOptions(futurePosition, ReadOptions.UNCHECKED, SECONDS.toNanos(2)),
               ListProgram.createFullScan(replica.getShard(), 1));
       getRouter("c").call(replica, Collections.nCopies(100, read), _ -> {});
     }

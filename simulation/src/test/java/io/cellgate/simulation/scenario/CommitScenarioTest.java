@@ -18,8 +18,9 @@ import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.SessionRecord.Outcome;
 import io.cellgate.simulation.workload.Statement;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -224,12 +225,11 @@ final class CommitScenarioTest extends Scenario {
     runForMillis(5500);
 
     // The first page ends before the row, and no later page is checked for freshness.
-    Request.ReadOptions options =
-        new Request.ReadOptions(
-            write.getPosition() - 1, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(3));
+    ReadOptions options =
+        new ReadOptions(write.getPosition() - 1, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(3));
     assertThat(
             callDirectly(
-                getReplica(0, 2), new Request.Read(options, ListProgram.createFullScan(0, 1))))
+                getReplica(0, 2), new CutRequest.Read(options, ListProgram.createFullScan(0, 1))))
         .isInstanceOf(Reply.TooOld.class);
   }
 

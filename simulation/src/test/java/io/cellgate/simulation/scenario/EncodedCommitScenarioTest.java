@@ -10,6 +10,7 @@ import io.cellgate.node.NodeLimits;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.workload.CounterProgram.Action;
 import io.cellgate.transport.protocol.Guard;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.StatementOptions;
@@ -70,7 +71,7 @@ final class EncodedCommitScenarioTest extends Scenario {
                 createExecute(id, PUT_LARGE),
                 createCommit(id),
                 createCommit(id),
-                new Request.GetTransactionStatus(id, false)))
+                new PrimaryRequest.GetTransactionStatus(id, false)))
         .containsExactly("COMMITTED", "COMMITTED", "COMMITTED");
   }
 
@@ -109,7 +110,7 @@ final class EncodedCommitScenarioTest extends Scenario {
   }
 
   private static Request createExecute(TransactionId id, Action action) {
-    return new Request.Execute(
+    return new PrimaryRequest.Execute(
         id,
         /* opens= */ true,
         /* earlierReads= */ null,
@@ -124,7 +125,8 @@ final class EncodedCommitScenarioTest extends Scenario {
   }
 
   private static Request createCommit(TransactionId id, Guard... guards) {
-    return new Request.Commit(id, id, /* firstDiscardedBatch= */ 1, List.of(0), List.of(guards));
+    return new PrimaryRequest.Commit(
+        id, id, /* firstDiscardedBatch= */ 1, List.of(0), List.of(guards));
   }
 
   /** Sends {@code requests} at once to the primary of shard 0, and returns outcomes and errors. */

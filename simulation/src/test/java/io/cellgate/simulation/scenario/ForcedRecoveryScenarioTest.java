@@ -27,11 +27,16 @@ import io.cellgate.simulation.workload.SessionPlan;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
 import io.cellgate.transport.protocol.CutDirectory;
+import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.PrimaryRequest;
+import io.cellgate.transport.protocol.ReadOptions;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.List;
 import java.util.Set;
@@ -45,7 +50,7 @@ import org.junit.jupiter.api.Test;
 final class ForcedRecoveryScenarioTest extends Scenario {
   private static final Row Z = new Row(2, 0);
   private static final Request SCAN_CUT =
-      new Request.ScanSnapshot(1, true, ListProgram.createFullScan(1, 100));
+      new SnapshotRequest.ScanSnapshot(1, true, ListProgram.createFullScan(1, 100));
 
   private List<DataDirectory> backups;
   private TransactionId commitId;
@@ -132,7 +137,7 @@ final class ForcedRecoveryScenarioTest extends Scenario {
       runForMillis(1);
     }
     delayApply(holder, 60);
-    callDirectly(holder, new Request.RenewSnapshot(1, SECONDS.toNanos(600), true));
+    callDirectly(holder, new SnapshotRequest.RenewSnapshot(1, SECONDS.toNanos(600), true));
     runForMillis(10_000);
 
     heal();
@@ -210,7 +215,7 @@ final class ForcedRecoveryScenarioTest extends Scenario {
   }
 
   private Reply.SnapshotList listSnapshots(HostedReplica replica) {
-    return (Reply.SnapshotList) callAfterReboot(replica, new Request.ListSnapshots());
+    return (Reply.SnapshotList) callAfterReboot(replica, new SnapshotRequest.ListSnapshots());
   }
 
   /** Repeats {@code request} if it met the router's idle connection to the previous process. */
@@ -251,8 +256,8 @@ final class ForcedRecoveryScenarioTest extends Scenario {
     long position = runUntilSuccessful("a", planWrite(Y)).getPosition();
     callAfterReboot(
         holder,
-        new Request.RetainSnapshot(
-            new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1)),
+        new CutRequest.RetainSnapshot(
+            new ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1)),
             new RetentionOptions(1, kind, "", "test", SECONDS.toNanos(600), 1 << 30),
             true));
     assertThat(callDirectly(holder, SCAN_CUT)).isInstanceOf(Reply.Rows.class);
@@ -326,7 +331,7 @@ final class ForcedRecoveryScenarioTest extends Scenario {
         .getNetwork()
         .addSendListener((_, _, message) -> {
           if (message instanceof NodeLink.Frame frame
-              && frame.body() instanceof Request.GetTransactionStatus request) {
+              && frame.body() instanceof PrimaryRequest.GetTransactionStatus request) {
             commitId = request.commitId();
           }
         });
@@ -347,7 +352,8 @@ final class ForcedRecoveryScenarioTest extends Scenario {
   }
 
   private void sendResolve(int shard) {
-    sendFromRouter(new Request.Resolve(commitId, commitPosition), cluster.findPrimary(shard));
+    sendFromRouter(
+        new PrimaryRequest.Resolve(commitId, commitPosition), cluster.findPrimary(shard));
   }
 
   private void isolateShardOne() {
@@ -446,7 +452,8 @@ final class ForcedRecoveryScenarioTest extends Scenario {
     sendResolve(0);
 
     assertThat(
-            callDirectly(cluster.findPrimary(0), new Request.GetTransactionStatus(commitId, true)))
+            callDirectly(
+                cluster.findPrimary(0), new PrimaryRequest.GetTransactionStatus(commitId, true)))
         .isInstanceOfSatisfying(
             Reply.Outcome.class,
             outcome -> assertThat(outcome.state()).isEqualTo(Reply.Outcome.State.EXPIRED));
@@ -457,7 +464,7 @@ final class ForcedRecoveryScenarioTest extends Scenario {
   void followerForgetsACommitThatARouterLookedUp() {
     HostedReplica follower = getReplica(0, 4);
     Runnable sendLookupResult =
-        () -> sendFromRouter(new Request.Committed(commitId, commitPosition), follower);
+        () -> sendFromRouter(new ReplicaRequest.Committed(commitId, commitPosition), follower);
     long[] cachedPosition = new long[1];
     abortOnlyOnShardTwo(() -> {
       sendLookupResult.run();
@@ -473,8 +480,7 @@ final class ForcedRecoveryScenarioTest extends Scenario {
   }
 
   private Reply readAtClosedPosition(HostedReplica replica) {
-    return readDirectly(
-        replica, replica.findStatus().closedPosition(), Request.ReadOptions.UNCHECKED);
+    return readDirectly(replica, replica.findStatus().closedPosition(), ReadOptions.UNCHECKED);
   }
 
   @Test

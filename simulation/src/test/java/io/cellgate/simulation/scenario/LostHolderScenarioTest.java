@@ -9,6 +9,7 @@ import io.cellgate.simulation.cluster.SimulatedExport;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
@@ -102,7 +103,7 @@ class LostHolderScenarioTest extends Scenario {
     Reply reply =
         callDirectly(
             replicaInC,
-            new Request.ReadSnapshotChunk(SimulatedExport.SNAPSHOT_ID, false, new byte[0]));
+            new SnapshotRequest.ReadSnapshotChunk(SimulatedExport.SNAPSHOT_ID, false, new byte[0]));
     assertThat(((Reply.Failed) reply).error()).hasMessageContaining("its files are corrupted");
 
     runForMillis(3000);
@@ -113,7 +114,8 @@ class LostHolderScenarioTest extends Scenario {
   @Test
   void ioErrorRefusesTheReadAndKeepsTheCut() {
     startExport(replicaInA, secondInB, replicaInC);
-    Request read = new Request.ReadSnapshotChunk(SimulatedExport.SNAPSHOT_ID, false, new byte[0]);
+    Request read =
+        new SnapshotRequest.ReadSnapshotChunk(SimulatedExport.SNAPSHOT_ID, false, new byte[0]);
     addFault(replicaInC.getEngineFiles().failCheckpointScans());
     Reply.Failed refusal = (Reply.Failed) callDirectly(replicaInC, read);
     assertThat(refusal.error()).hasMessageContaining("cannot read its files");

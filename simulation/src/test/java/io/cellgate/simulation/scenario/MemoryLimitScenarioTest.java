@@ -16,6 +16,8 @@ import io.cellgate.simulation.workload.CounterProgram.Action;
 import io.cellgate.simulation.workload.Gateway;
 import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.simulation.workload.Row;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.ArrayList;
@@ -45,9 +47,8 @@ final class MemoryLimitScenarioTest extends Scenario {
     HostedReplica replica = getReplica(0, 2);
     long futurePosition = replica.findStatus().closedPosition() + SECONDS.toNanos(100);
     Request read =
-        new Request.Read(
-            new Request.ReadOptions(
-                futurePosition, Request.ReadOptions.UNCHECKED, SECONDS.toNanos(1)),
+        new CutRequest.Read(
+            new ReadOptions(futurePosition, ReadOptions.UNCHECKED, SECONDS.toNanos(1)),
             ListProgram.createFullScan(0, 1).withContinuation(new byte[10 << 10]));
     for (int round = 0; round < 2; round++) {
       List<Reply> replies = new ArrayList<>();

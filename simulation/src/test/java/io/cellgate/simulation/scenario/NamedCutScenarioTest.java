@@ -5,10 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.simulation.cluster.HostedReplica;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -98,12 +101,12 @@ final class NamedCutScenarioTest extends Scenario {
 
   private void retainCut(long id, String name, List<HostedReplica> replicas) {
     Request retain =
-        new Request.RetainSnapshot(
-            new Request.ReadOptions(cutId, Request.ReadOptions.UNCHECKED, SECONDS.toNanos(1)),
+        new CutRequest.RetainSnapshot(
+            new ReadOptions(cutId, ReadOptions.UNCHECKED, SECONDS.toNanos(1)),
             new RetentionOptions(
                 id, SnapshotKind.NAMED, "", name, HOURS.toNanos(1), Long.MAX_VALUE),
             true);
-    releases.add(new Request.RenewSnapshot(id, 0, true));
+    releases.add(new SnapshotRequest.RenewSnapshot(id, 0, true));
     replicas.forEach(holder -> getRouter("c").call(holder, List.of(retain), _ -> {}));
   }
 

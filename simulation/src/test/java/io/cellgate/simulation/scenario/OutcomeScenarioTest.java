@@ -16,6 +16,8 @@ import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.PrimaryRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
@@ -44,7 +46,7 @@ final class OutcomeScenarioTest extends Scenario {
         .getNetwork()
         .addSendListener((_, _, message) -> {
           if (message instanceof NodeLink.Frame frame
-              && frame.body() instanceof Request.Commit commit) {
+              && frame.body() instanceof PrimaryRequest.Commit commit) {
             commitIds.add(commit.commitId());
           }
         });
@@ -115,10 +117,10 @@ final class OutcomeScenarioTest extends Scenario {
     HostedReplica primary = getPrimary(1);
     isolateFromPeers(primary);
     TransactionId id = commitIds.getLast();
-    getRouter("b").call(primary, List.of(new Request.Resolve(id, commitPosition)), _ -> {});
+    getRouter("b").call(primary, List.of(new PrimaryRequest.Resolve(id, commitPosition)), _ -> {});
     runForMillis(50);
 
-    assertThat(callDirectly(primary, new Request.GetResolveReports()))
+    assertThat(callDirectly(primary, new PrimaryRequest.GetResolveReports()))
         .isInstanceOfSatisfying(
             Reply.ResolveReports.class,
             reply -> assertThat(reply.reports().getFirst().inDoubt()).containsExactly(id));
@@ -129,7 +131,7 @@ final class OutcomeScenarioTest extends Scenario {
     run("a", planWrite(X, Y));
     TransactionId id = commitIds.getLast();
 
-    assertThat(collectAnswers(new Request.GetTransactionStatus(id, true)))
+    assertThat(collectAnswers(new PrimaryRequest.GetTransactionStatus(id, true)))
         .containsExactly(Outcome.State.COMMITTED, Outcome.State.EXPIRED);
   }
 
@@ -213,7 +215,7 @@ final class OutcomeScenarioTest extends Scenario {
 
     assertThat(List.of(countOutcomes(0), countOutcomes(1))).containsOnly(0);
     assertThat(follower.findStatus().inDoubt()).hasSize(1);
-    assertThat(readDirectly(follower, commitPosition, Request.ReadOptions.UNCHECKED))
+    assertThat(readDirectly(follower, commitPosition, ReadOptions.UNCHECKED))
         .isInstanceOf(Reply.Failed.class);
   }
 
@@ -232,7 +234,7 @@ final class OutcomeScenarioTest extends Scenario {
   }
 
   private Request createPrepare(TransactionId id) {
-    return new Request.ExecuteAndPrepare(
+    return new PrimaryRequest.ExecuteAndPrepare(
         id,
         getPrimary(0).findStatus().closedPosition(),
         List.of(0, 1),
@@ -244,7 +246,7 @@ final class OutcomeScenarioTest extends Scenario {
   }
 
   private Reply queryStatus(int shard, TransactionId id) {
-    return callDirectly(getPrimary(shard), new Request.GetTransactionStatus(id, true));
+    return callDirectly(getPrimary(shard), new PrimaryRequest.GetTransactionStatus(id, true));
   }
 
   private void separateShards(int first, int second) {

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.transport.protocol.NodeLink;
-import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** The locks of a page last until the statement's next page, however often its batch was sent. */
 final class PagedBatchScenarioTest extends Scenario {
   private final List<ScriptedTransaction> transactions = new ArrayList<>();
-  private final List<Request.Execute> requests = new ArrayList<>();
+  private final List<PrimaryRequest.Execute> requests = new ArrayList<>();
 
   @BeforeEach
   void createCounters() {
@@ -32,7 +32,7 @@ final class PagedBatchScenarioTest extends Scenario {
         cluster
             .getNetwork()
             .addSendListener((_, _, message) -> {
-              if (message instanceof NodeLink.Frame(_, _, Request.Execute request)) {
+              if (message instanceof NodeLink.Frame(_, _, PrimaryRequest.Execute request)) {
                 requests.add(request);
               }
             }));

@@ -7,8 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.simulation.workload.Row;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import org.junit.jupiter.api.Test;
 
 /** Only the first page of a scan is checked for staleness, so that check must cover all pages. */
@@ -29,11 +30,11 @@ final class PagedReadScenarioTest extends Scenario {
 
   private Reply readFirstPage(long maxStalenessMillis) {
     HostedReplica primary = getReplica(0, 0);
-    Request.ReadOptions options =
-        new Request.ReadOptions(
+    ReadOptions options =
+        new ReadOptions(
             primary.findStatus().closedPosition(),
             MILLISECONDS.toNanos(maxStalenessMillis),
             MILLISECONDS.toNanos(50));
-    return callDirectly(primary, new Request.Read(options, ListProgram.createFullScan(0, 1)));
+    return callDirectly(primary, new CutRequest.Read(options, ListProgram.createFullScan(0, 1)));
   }
 }

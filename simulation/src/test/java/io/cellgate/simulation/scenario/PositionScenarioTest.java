@@ -16,8 +16,8 @@ import io.cellgate.simulation.workload.SessionPlan;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -169,10 +169,9 @@ final class PositionScenarioTest extends Scenario {
     assertThat(readDirectly(replica, oldPosition, Cluster.MAX_STALENESS_NANOS))
         .isInstanceOf(Reply.TooOld.class);
     runForMillis(5000);
-    assertThat(readDirectly(replica, oldPosition, Request.ReadOptions.UNCHECKED))
+    assertThat(readDirectly(replica, oldPosition, ReadOptions.UNCHECKED))
         .isNotInstanceOf(Reply.Rows.class);
-    assertThat(
-            readDirectly(replica, newPosition + SECONDS.toNanos(60), Request.ReadOptions.UNCHECKED))
+    assertThat(readDirectly(replica, newPosition + SECONDS.toNanos(60), ReadOptions.UNCHECKED))
         .isNotInstanceOf(Reply.Rows.class);
   }
 }

@@ -19,6 +19,9 @@ import io.cellgate.simulation.workload.SessionPlan;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.PrimaryRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.StatementOptions;
@@ -50,9 +53,8 @@ final class ReplicaScenarioTest extends Scenario {
                         && receiver.equals(getRouter("a").getMachine()),
                 MILLISECONDS.toNanos(500)));
     Request read =
-        new Request.Read(
-            new Request.ReadOptions(position, Request.ReadOptions.UNCHECKED, 0),
-            ListProgram.createFullScan(0, 10));
+        new CutRequest.Read(
+            new ReadOptions(position, ReadOptions.UNCHECKED, 0), ListProgram.createFullScan(0, 10));
     List<Reply> replies = new ArrayList<>();
     getRouter("a").call(replica, Collections.nCopies(readCount, read), replies::add);
     runForMillis(400);
@@ -69,7 +71,7 @@ final class ReplicaScenarioTest extends Scenario {
     HostedReplica replica = getReplica(0, 4);
     long position = run("a", planWrite(X)).getPosition();
     runForMillis(500);
-    assertThat(readDirectly(replica, position, Request.ReadOptions.UNCHECKED))
+    assertThat(readDirectly(replica, position, ReadOptions.UNCHECKED))
         .isInstanceOf(Reply.Rows.class);
     isolateFromPeers(replica);
     run("a", planWrite(X));
@@ -79,7 +81,7 @@ final class ReplicaScenarioTest extends Scenario {
 
     assertThat(cluster.getCounters().getValues().get("replication_snapshot_sent_bytes_total"))
         .isPositive();
-    assertThat(readDirectly(replica, position, Request.ReadOptions.UNCHECKED))
+    assertThat(readDirectly(replica, position, ReadOptions.UNCHECKED))
         .isNotInstanceOf(Reply.Rows.class);
   }
 
@@ -332,7 +334,7 @@ final class ReplicaScenarioTest extends Scenario {
   }
 
   private static Request createPrimaryRead(long snapshot) {
-    return new Request.Execute(
+    return new PrimaryRequest.Execute(
         new TransactionId(snapshot, 1),
         true,
         null,

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.workload.ListProgram;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -19,9 +22,9 @@ import org.junit.jupiter.api.Test;
 final class RestartedHolderScenarioTest extends Scenario {
   private static final List<Request> READS =
       List.of(
-          new Request.ReadSnapshot(1, ListProgram.createFullScan(0, 100)),
-          new Request.ScanChanges(
-              1, new Request.ScanSnapshot(2, false, ListProgram.createFullScan(0, 100))));
+          new SnapshotRequest.ReadSnapshot(1, ListProgram.createFullScan(0, 100)),
+          new SnapshotRequest.ScanChanges(
+              1, new SnapshotRequest.ScanSnapshot(2, false, ListProgram.createFullScan(0, 100))));
 
   @Test
   void namedCutsAndTheirChangesAreRefusedUntilTheHolderHasCaughtUp() {
@@ -42,19 +45,17 @@ final class RestartedHolderScenarioTest extends Scenario {
     assertThat(READS).allMatch(read -> callDirectly(holder, read) instanceof Reply.Rows);
 
     for (HostedReplica replica : cluster.getReplicas(0)) {
-      callDirectly(replica, new Request.RenewSnapshot(1, 0, true));
-      callDirectly(replica, new Request.RenewSnapshot(2, 0, true));
+      callDirectly(replica, new SnapshotRequest.RenewSnapshot(1, 0, true));
+      callDirectly(replica, new SnapshotRequest.RenewSnapshot(2, 0, true));
     }
   }
 
   private void retainNamedCut(HostedReplica holder, long id) {
     callDirectly(
         holder,
-        new Request.RetainSnapshot(
-            new Request.ReadOptions(
-                holder.findStatus().closedPosition(),
-                Request.ReadOptions.UNCHECKED,
-                SECONDS.toNanos(1)),
+        new CutRequest.RetainSnapshot(
+            new ReadOptions(
+                holder.findStatus().closedPosition(), ReadOptions.UNCHECKED, SECONDS.toNanos(1)),
             new RetentionOptions(
                 id, SnapshotKind.NAMED, "", "cut-" + id, HOURS.toNanos(1), Long.MAX_VALUE),
             true));

@@ -9,9 +9,10 @@ import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.workload.CounterProgram.Action;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
-import io.cellgate.transport.protocol.Request.ReadOptions;
 import io.cellgate.transport.protocol.RetentionOptions;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +42,7 @@ final class RestoredShardScenarioTest extends Scenario {
     assertThat(readAllReplicas(position, ReadOptions.UNCHECKED))
         .hasOnlyElementsOfType(Reply.TooOld.class);
     Request retainRequest =
-        new Request.RetainSnapshot(
+        new CutRequest.RetainSnapshot(
             new ReadOptions(position, ReadOptions.UNCHECKED, 0),
             RetentionOptions.createForExport(1, "test", TimeUnit.SECONDS.toNanos(10), 1 << 30),
             true);

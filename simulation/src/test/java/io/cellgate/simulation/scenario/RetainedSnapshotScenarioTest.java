@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.workload.ListProgram;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +22,8 @@ class RetainedSnapshotScenarioTest extends Scenario {
   private static final long SNAPSHOT_ID = 7;
   private static final long LEASE_MILLIS = 60_000;
   private static final Request SCAN =
-      new Request.ScanSnapshot(SNAPSHOT_ID, true, ListProgram.createFullScan(0, Integer.MAX_VALUE));
+      new SnapshotRequest.ScanSnapshot(
+          SNAPSHOT_ID, true, ListProgram.createFullScan(0, Integer.MAX_VALUE));
 
   private HostedReplica replica;
 
@@ -32,7 +36,7 @@ class RetainedSnapshotScenarioTest extends Scenario {
   void durableCutSurvivesWritesAndAPowerLossUntilItsLeaseExpires() {
     long position = run("a", planWrite(X, Y)).getPosition();
     run("a", planWrite(X, Y));
-    byte[] expected = getOutput(readDirectly(replica, position, Request.ReadOptions.UNCHECKED));
+    byte[] expected = getOutput(readDirectly(replica, position, ReadOptions.UNCHECKED));
     assertThat(retainSnapshot(replica, position)).isInstanceOf(Reply.Reached.class);
 
     replica.getNode().losePower();
@@ -52,7 +56,7 @@ class RetainedSnapshotScenarioTest extends Scenario {
     addFault(() -> replica.getEngineFiles().setFull(false));
 
     assertRefused(retainSnapshot(replica, position), "its disk is full");
-    assertThat(readDirectly(replica, position, Request.ReadOptions.UNCHECKED))
+    assertThat(readDirectly(replica, position, ReadOptions.UNCHECKED))
         .isInstanceOf(Reply.Rows.class);
   }
 
@@ -100,8 +104,8 @@ class RetainedSnapshotScenarioTest extends Scenario {
   private Reply retainSnapshot(HostedReplica replica, long position, RetentionOptions terms) {
     return callDirectly(
         replica,
-        new Request.RetainSnapshot(
-            new Request.ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1)),
+        new CutRequest.RetainSnapshot(
+            new ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1)),
             terms,
             true));
   }

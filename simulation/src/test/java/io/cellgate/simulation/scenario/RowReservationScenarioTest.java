@@ -5,6 +5,7 @@ import static io.cellgate.simulation.workload.CounterProgram.Action.INCREMENT;
 import static io.cellgate.simulation.workload.CounterProgram.Action.SUM_SKIP_LOCKED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
@@ -16,7 +17,7 @@ final class RowReservationScenarioTest extends Scenario {
   @Test
   void skipLockedReturnsARowThatIsOnlyReserved() {
     assertThat(beginTransaction().startAutocommit(INCREMENT, 0, 0).await()).isEqualTo("0");
-    Request reservation = new Request.ReserveRow(new TransactionId(1, 1), COUNTER_KEY);
+    Request reservation = new PrimaryRequest.ReserveRow(new TransactionId(1, 1), COUNTER_KEY);
     assertThat(callDirectly(cluster.findPrimary(0), reservation))
         .isInstanceOf(Reply.Reserved.class);
 

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.node.NodeLimits;
 import io.cellgate.simulation.cluster.ClusterConfig;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -48,17 +50,17 @@ final class ScanOverlayScenarioTest extends Scenario {
         .isInstanceOf(Reply.Reached.class);
     for (int id = 0; id <= SCAN_COUNT; id++) {
       getRouter("c")
-          .call(getReplica(0, 4), List.of(new Request.RenewSnapshot(id, 0, false)), _ -> {});
+          .call(
+              getReplica(0, 4), List.of(new SnapshotRequest.RenewSnapshot(id, 0, false)), _ -> {});
     }
     runForMillis(1000);
   }
 
   private Reply retainScan(int id, long position) {
-    Request.ReadOptions options =
-        new Request.ReadOptions(position, Request.ReadOptions.UNCHECKED, SECONDS.toNanos(1));
+    ReadOptions options = new ReadOptions(position, ReadOptions.UNCHECKED, SECONDS.toNanos(1));
     RetentionOptions terms =
         new RetentionOptions(
             id, SnapshotKind.SCAN, "app", "test", SECONDS.toNanos(120), Long.MAX_VALUE);
-    return callDirectly(getReplica(0, 4), new Request.RetainSnapshot(options, terms, false));
+    return callDirectly(getReplica(0, 4), new CutRequest.RetainSnapshot(options, terms, false));
   }
 }

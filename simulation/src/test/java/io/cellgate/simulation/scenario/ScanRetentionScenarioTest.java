@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.simulation.workload.Row;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -38,8 +41,7 @@ final class ScanRetentionScenarioTest extends Scenario {
       if (round < 100) {
         assertThat(retainSnapshot(position, "app", Long.MAX_VALUE))
             .isInstanceOf(Reply.Reached.class);
-        expectedOutputs.add(
-            getOutput(readDirectly(replica, position, Request.ReadOptions.UNCHECKED)));
+        expectedOutputs.add(getOutput(readDirectly(replica, position, ReadOptions.UNCHECKED)));
       }
       int id = round * 7 % snapshotCount;
       assertThat(getOutput(readSnapshot(id))).isEqualTo(expectedOutputs.get(id));
@@ -90,7 +92,8 @@ final class ScanRetentionScenarioTest extends Scenario {
 
   private void releaseSnapshots() {
     for (int id = 0; id < snapshotCount; id++) {
-      getRouter("c").call(replica, List.of(new Request.RenewSnapshot(id, 0, false)), _ -> {});
+      getRouter("c")
+          .call(replica, List.of(new SnapshotRequest.RenewSnapshot(id, 0, false)), _ -> {});
     }
     runForMillis(1000);
     assertThat(replica.getEngineFiles().getOpenReaderCount()).isZero();
@@ -101,17 +104,17 @@ final class ScanRetentionScenarioTest extends Scenario {
   }
 
   private Request createRetainRequest(long position, String account, long diskBudgetBytes) {
-    Request.ReadOptions options =
-        new Request.ReadOptions(position, Request.ReadOptions.UNCHECKED, SECONDS.toNanos(1));
+    ReadOptions options = new ReadOptions(position, ReadOptions.UNCHECKED, SECONDS.toNanos(1));
     RetentionOptions terms =
         new RetentionOptions(
             snapshotCount++, SnapshotKind.SCAN, account, "test", LEASE_NANOS, diskBudgetBytes);
-    return new Request.RetainSnapshot(options, terms, false);
+    return new CutRequest.RetainSnapshot(options, terms, false);
   }
 
   private Reply readSnapshot(int id) {
     return callDirectly(
-        replica, new Request.ReadSnapshot(id, ListProgram.createFullScan(0, Integer.MAX_VALUE)));
+        replica,
+        new SnapshotRequest.ReadSnapshot(id, ListProgram.createFullScan(0, Integer.MAX_VALUE)));
   }
 
   private static byte[] getOutput(Reply reply) {

@@ -27,6 +27,9 @@ import io.cellgate.simulation.workload.SessionPlan;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.ArrayList;
@@ -220,11 +223,10 @@ abstract class Scenario {
 
   /** Asks {@code replica} for all its rows at {@code position}, as a confused router could. */
   Reply readDirectly(HostedReplica replica, long position, long maxStalenessNanos) {
-    Request.ReadOptions options =
-        new Request.ReadOptions(position, maxStalenessNanos, SECONDS.toNanos(1));
+    ReadOptions options = new ReadOptions(position, maxStalenessNanos, SECONDS.toNanos(1));
     return callDirectly(
         replica,
-        new Request.Read(
+        new CutRequest.Read(
             options, ListProgram.createFullScan(replica.getShard(), Integer.MAX_VALUE)));
   }
 
@@ -233,10 +235,10 @@ abstract class Scenario {
    */
   Reply.Changes fetchChanges(HostedReplica replica, long position, long knownPosition) {
     Request request =
-        new Request.GetChanges(
+        new ReplicaRequest.GetChanges(
             position,
             Cluster.MAX_STALENESS_NANOS,
-            List.of(new Request.GetChanges.Cursor(replica.getShard(), knownPosition)));
+            List.of(new ReplicaRequest.GetChanges.Cursor(replica.getShard(), knownPosition)));
     Reply.Changes changes =
         ((Reply.ChangeBatch) callDirectly(replica, request)).shards().getFirst();
     assertThat(changes.isAvailable()).isTrue();

@@ -12,10 +12,13 @@ import io.cellgate.core.shard.ShardSession;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.workload.Gateway;
 import io.cellgate.simulation.workload.ListProgram;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -33,8 +36,8 @@ final class ScriptedNamedCut {
     this.scenario = scenario;
     this.gateway = scenario.getRouter("a").findGateway();
     Request request =
-        new Request.RetainSnapshot(
-            new Request.ReadOptions(position, Request.ReadOptions.UNCHECKED, SECONDS.toNanos(1)),
+        new CutRequest.RetainSnapshot(
+            new ReadOptions(position, ReadOptions.UNCHECKED, SECONDS.toNanos(1)),
             new RetentionOptions(ID, SnapshotKind.NAMED, "", NAME, HOURS.toNanos(1), 1 << 30),
             true);
     for (int shard = 0; shard < gateway.cluster().getShardCount(); shard++) {
@@ -59,7 +62,7 @@ final class ScriptedNamedCut {
 
   void releaseCut() {
     for (HostedReplica replica : scenario.cluster.getReplicas()) {
-      scenario.callDirectly(replica, new Request.RenewSnapshot(ID, 0, true));
+      scenario.callDirectly(replica, new SnapshotRequest.RenewSnapshot(ID, 0, true));
     }
   }
 

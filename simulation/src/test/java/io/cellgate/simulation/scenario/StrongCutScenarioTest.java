@@ -17,8 +17,10 @@ import io.cellgate.simulation.workload.SessionPlan;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -57,7 +59,7 @@ final class StrongCutScenarioTest extends Scenario {
     isolateFromPeers(getReplica(0, 0));
     runForMillis(800);
 
-    assertThat(callDirectly(getReplica(0, 0), new Request.GetLastPosition()))
+    assertThat(callDirectly(getReplica(0, 0), new ReplicaRequest.GetLastPosition()))
         .isInstanceOf(Reply.Unavailable.class);
   }
 
@@ -108,12 +110,11 @@ final class StrongCutScenarioTest extends Scenario {
     // Shard 1 is further from the router, so it prepares last.
     long position = run("a", planWrite(X, Y)).getPosition();
     runForMillis(500);
-    Request.ReadOptions options =
-        new Request.ReadOptions(position - 1, Request.ReadOptions.UNCHECKED, 0, 0, position - 1);
+    ReadOptions options = new ReadOptions(position - 1, ReadOptions.UNCHECKED, 0, 0, position - 1);
 
     assertThat(
             callDirectly(
-                getReplica(0, 4), new Request.Read(options, ListProgram.createFullScan(0, 100))))
+                getReplica(0, 4), new CutRequest.Read(options, ListProgram.createFullScan(0, 100))))
         .isEqualTo(new Reply.TooOld(position));
   }
 

@@ -12,6 +12,7 @@ import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.HashMap;
@@ -47,7 +48,7 @@ final class SuccessiveRecoveryScenarioTest extends Scenario {
     List<DataDirectory> secondBackups = createBackups(3);
     prepareOnSeparatedShards();
     Request resolve =
-        new Request.Resolve(commitId, cluster.findPrimary(0).findStatus().closedPosition());
+        new PrimaryRequest.Resolve(commitId, cluster.findPrimary(0).findStatus().closedPosition());
     getRouter("b").call(cluster.findPrimary(3), List.of(resolve), _ -> {});
     forceRecovery(1, firstBackups);
     connectShards(0, 1);
@@ -85,7 +86,7 @@ final class SuccessiveRecoveryScenarioTest extends Scenario {
         .getNetwork()
         .addSendListener((_, _, message) -> {
           if (message instanceof NodeLink.Frame frame
-              && frame.body() instanceof Request.GetTransactionStatus request) {
+              && frame.body() instanceof PrimaryRequest.GetTransactionStatus request) {
             commitId = request.commitId();
           }
         });

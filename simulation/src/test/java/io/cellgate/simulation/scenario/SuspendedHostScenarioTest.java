@@ -17,8 +17,8 @@ import io.cellgate.simulation.workload.SessionPlan;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -129,13 +129,14 @@ final class SuspendedHostScenarioTest extends Scenario {
   @Test
   void nodeThatHasJustStartedConfirmsNoClock() {
     HostedReplica replica = getReplica(0, 4);
-    assertThat(callDirectly(replica, new Request.GetClock())).isEqualTo(new Reply.CurrentClock());
+    assertThat(callDirectly(replica, new ReplicaRequest.GetClock()))
+        .isEqualTo(new Reply.CurrentClock());
     isolateFromPeers(replica);
     replica.getNode().crash();
     replica.getNode().start();
     runForMillis(500);
 
-    assertThat(callDirectly(replica, new Request.GetClock()))
+    assertThat(callDirectly(replica, new ReplicaRequest.GetClock()))
         .isEqualTo(new Reply.Unavailable(false));
   }
 

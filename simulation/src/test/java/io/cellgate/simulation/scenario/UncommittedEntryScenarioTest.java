@@ -12,6 +12,8 @@ import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import org.junit.jupiter.api.Test;
@@ -78,10 +80,10 @@ final class UncommittedEntryScenarioTest extends Scenario {
     // The follower has closed every position below that of the write.
     long uncertaintyLimit = follower.closedPosition() + 1;
     Request read =
-        new Request.Read(
-            new Request.ReadOptions(
+        new CutRequest.Read(
+            new ReadOptions(
                 follower.closedPosition(),
-                Request.ReadOptions.UNCHECKED,
+                ReadOptions.UNCHECKED,
                 MILLISECONDS.toNanos(500),
                 0,
                 uncertaintyLimit),

@@ -9,7 +9,7 @@ import io.cellgate.simulation.fault.CommitStep;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.transport.protocol.NodeLink;
-import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.PrimaryRequest;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +40,7 @@ final class WideCommitScenarioTest extends Scenario {
             .getNetwork()
             .addSendListener((_, _, message) -> {
               if (message instanceof NodeLink.Frame frame
-                  && frame.body() instanceof Request.GetTransactionStatus) {
+                  && frame.body() instanceof PrimaryRequest.GetTransactionStatus) {
                 statusQueryCount.incrementAndGet();
               }
             }));
@@ -63,7 +63,7 @@ final class WideCommitScenarioTest extends Scenario {
             .getNetwork()
             .addSendListener((sender, _, message) -> {
               if (message instanceof NodeLink.Frame frame
-                  && frame.body() instanceof Request.GetTransactionStatus) {
+                  && frame.body() instanceof PrimaryRequest.GetTransactionStatus) {
                 statusQueryCountsByBurst.merge(
                     List.of(sender, scheduler.getTime()), 1, Integer::sum);
               }

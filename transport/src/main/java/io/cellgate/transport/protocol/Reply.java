@@ -141,7 +141,9 @@ public sealed interface Reply extends Message {
     }
   }
 
-  /** One element of {@code shards} per cursor of a {@link Request.GetChanges}, in its order. */
+  /**
+   * One element of {@code shards} per cursor of a {@link ReplicaRequest.GetChanges}, in its order.
+   */
   record ChangeBatch(List<Changes> shards) implements Reply {
     static final int TAG = 32;
 
@@ -295,7 +297,7 @@ public sealed interface Reply extends Message {
     }
   }
 
-  /** See {@link Request.ReserveRow}. */
+  /** See {@link PrimaryRequest.ReserveRow}. */
   record Reserved() implements Reply {
     static final int TAG = 16;
 

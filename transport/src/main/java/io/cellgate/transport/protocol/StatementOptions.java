@@ -5,13 +5,13 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.IsolationLevel;
 
 /**
- * How the statement of a {@link Request.Execute} reads and locks.
+ * How the statement of a {@link PrimaryRequest.Execute} reads and locks.
  *
  * @param firstBatch the number of the statement's first batch
  * @param snapshotBatch the number of the batch that took the snapshot, or {@link #NO_SNAPSHOT}
  * @param isStrongCut whether the snapshot is known to cover every write acknowledged before it
  * @param repeatsSnapshot whether the statement only reads the snapshot of an earlier one
- * @param locksRanges whether READ COMMITTED locks ranges, until {@link Request.UnlockRanges}
+ * @param locksRanges whether READ COMMITTED locks ranges, until {@link PrimaryRequest.UnlockRanges}
  */
 public record StatementOptions(
     IsolationLevel isolation,

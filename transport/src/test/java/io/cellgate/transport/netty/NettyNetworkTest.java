@@ -9,8 +9,8 @@ import io.cellgate.core.position.PositionClock;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Service;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -231,7 +231,7 @@ class NettyNetworkTest {
       client.setFailureListener((_, reason) -> failures.add(reason));
       // The server echoes a string of the request id's length, which is too short for a reply.
       new NodeLink("server", loop, client, clock, _ -> {})
-          .call(new Request.GetLastPosition(), reply::complete);
+          .call(new ReplicaRequest.GetLastPosition(), reply::complete);
     });
     assertThat(reply.get()).isEqualTo(new Reply.Unavailable(true));
     assertThat(failures.take()).contains("cannot be decoded");

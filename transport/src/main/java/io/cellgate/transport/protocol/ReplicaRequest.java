@@ -1,0 +1,90 @@
+package io.cellgate.transport.protocol;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import java.util.List;
+
+/** A request that any replica handles at once, without waiting for a cut. */
+public sealed interface ReplicaRequest extends Request {
+  /**
+   * Asks the node of any replica what changed in several of its shards. Answered at once, by {@link
+   * Reply.ChangeBatch}.
+   *
+   * @param minPosition a replica that has not closed this position lists nothing
+   * @param maxStalenessNanos the bound on the age of each replica's freshness proof
+   */
+  record GetChanges(long minPosition, long maxStalenessNanos, List<Cursor> cursors)
+      implements ReplicaRequest {
+    static final int TAG = 32;
+
+    /** Selects the changes of {@code shard} above {@code knownPosition}. */
+    public record Cursor(int shard, long knownPosition) {
+      void writeTo(ByteWriter writer) {
+        writer.writeVarInt(shard).writeLong(knownPosition);
+      }
+
+      static Cursor readFrom(ByteReader reader) {
+        return new Cursor(reader.readVarInt(), reader.readLong());
+      }
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer
+          .writeByte(TAG)
+          .writeLong(minPosition)
+          .writeVarLong(maxStalenessNanos)
+          .writeList(cursors, Cursor::writeTo);
+    }
+  }
+
+  /**
+   * Asks a primary for the position of its last appended entry. Answered at once, by {@link
+   * Reply.LastPosition} under a lease and otherwise by {@link Reply.Unavailable}.
+   */
+  record GetLastPosition() implements ReplicaRequest {
+    static final int TAG = 70;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG);
+    }
+  }
+
+  /**
+   * Asks a replica for its clock. Answered at once, by {@link Reply.CurrentClock} if it holds a
+   * freshness proof, and otherwise by {@link Reply.Unavailable}.
+   */
+  record GetClock() implements ReplicaRequest {
+    static final int TAG = 72;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG);
+    }
+  }
+
+  /** Tells any replica that every PREPARE of {@code commitId} is committed. Not answered. */
+  record Committed(TransactionId commitId, long commitPosition) implements ReplicaRequest {
+    static final int TAG = 42;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      commitId.writeTo(writer.writeByte(TAG));
+      writer.writeLong(commitPosition);
+    }
+  }
+
+  /** Keeps a snapshot readable for a transaction that may still come here. Not answered. */
+  record RetainHistory(long snapshot) implements ReplicaRequest {
+    /** The request is in force for a few of these intervals. */
+    public static final long INTERVAL_NANOS = 1_000_000_000L;
+
+    static final int TAG = 14;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(snapshot);
+    }
+  }
+}
