@@ -8,7 +8,7 @@
 | A lock in the catalog, as `LOCK TABLES` has | Each call would be a transaction over all shards |
 | **A replicated key with a lease** | Chosen. Two round trips and a commit on one shard |
 
-The lease is 30 s of positions, and the holder's router gives up after 20 s on its own clock, which counts suspensions too, checked before each statement.
+The lease is 30 s of positions, and the holder's router gives up after 20 s on its own clock, which counts suspensions too, checked for each statement, [with a second host](bugs/M604-resumed-router-accepts-revoked-account.md).
 Waiters poll, so there is no queue order.
 
 The calls have effects, and plans assume pure expressions. So the router runs them first: it evaluates the select list until it meets a call without a result, runs

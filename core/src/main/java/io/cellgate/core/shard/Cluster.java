@@ -3,6 +3,7 @@ package io.cellgate.core.shard;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The sharded, transactional key-value store, as one event loop of a router sees it. */
@@ -60,6 +61,14 @@ public interface Cluster {
   /** Returns how much time the monotonic clock may have missed, as in a suspended machine. */
   default long getMissedNanos() {
     return 0;
+  }
+
+  /**
+   * Brings {@link #getMissedNanos} up to date from another host, as the reply to a read does too.
+   * {@code callback} gets false if no such host has answered in time.
+   */
+  default void checkClock(Consumer<Boolean> callback) {
+    callback.accept(true);
   }
 
   /**

@@ -32,6 +32,7 @@ import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -217,6 +218,11 @@ public final class ClusterClient implements Cluster {
   @Override
   public long getMissedNanos() {
     return monitor.getClock().getMissedNanos();
+  }
+
+  @Override
+  public void checkClock(Consumer<Boolean> callback) {
+    clockChecks.checkClock(callback::accept);
   }
 
   @Override

@@ -22,9 +22,15 @@ final class AccountChecks {
     this.state = state;
   }
 
-  boolean checkIsFresh(Staleness staleness) {
-    return state.getUser().equals(Account.ROOT_USER)
-        || state.loop.getAccountFreshness(staleness).checkIsFresh(state.getUser());
+  boolean isExempt() {
+    return state.getUser().equals(Account.ROOT_USER);
+  }
+
+  /** See {@link AccountFreshness#checkRemainingNanos}. */
+  long checkRemainingNanos(Staleness staleness) {
+    return isExempt()
+        ? Long.MAX_VALUE
+        : state.loop.getAccountFreshness(staleness).checkRemainingNanos(state.getUser());
   }
 
   /** Runs {@code callback} when the accounts are fresh. A {@code timeoutNanos} of 0 means none. */
@@ -58,7 +64,7 @@ final class AccountChecks {
   void confirmLogin(Account account) {
     loginWait.cancel();
     unconfirmedHash = null;
-    if (!checkIsFresh(Staleness.CURRENT)) {
+    if (checkRemainingNanos(Staleness.CURRENT) < 0) {
       unconfirmedHash = account.passwordHash().encode();
       awaitLoginConfirmation();
     }

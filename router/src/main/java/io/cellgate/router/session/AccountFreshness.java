@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes the requests of one event loop wait while the router's last catalog read of a given {@link
  * Staleness} is too old to authorize them, as after a pause or a partition. They share their reads.
+ * A suspended machine underestimates that age until another host replies (journal/second-host.md).
  */
 final class AccountFreshness {
   private static final long MAX_AGE_NANOS = SECONDS.toNanos(2);
@@ -45,8 +46,20 @@ final class AccountFreshness {
   /** Bounds the reads of single accounts in each interval, which pile up if no shard answers. */
   private static final int MAX_ACCOUNT_READS = 16;
 
-  private record Waiter(
-      String user, ClusterTime arrival, long arrivalNanoTime, Callback<Catalog> callback) {}
+  private static final class Waiter {
+    private final String user;
+    private final long arrivalNanoTime;
+    private final Callback<Catalog> callback;
+
+    /** The latest {@link ClusterTime#proofTime} of the arrival; null before the clock check. */
+    private @Nullable Long arrivalProofTime;
+
+    Waiter(String user, long arrivalNanoTime, Callback<Catalog> callback) {
+      this.user = user;
+      this.arrivalNanoTime = arrivalNanoTime;
+      this.callback = callback;
+    }
+  }
 
   private final EventLoop loop;
   private final Cluster cluster;
@@ -69,23 +82,48 @@ final class AccountFreshness {
     this.staleness = staleness;
   }
 
-  /** Returns whether the cached account {@code user} may authorize a request that arrives now. */
-  boolean checkIsFresh(String user) {
+  /**
+   * Returns for how long the cached account {@code user} may still authorize requests, by this
+   * host's clock alone. It is negative if that time has passed.
+   */
+  long checkRemainingNanos(String user) {
     long ageNanos = getAgeNanos(user, ClusterTime.getCurrent(cluster, loop));
     if (ageNanos > REFRESH_AGE_NANOS) {
       overdueUsers.add(user);
       startRead();
     }
-    return ageNanos <= MAX_AGE_NANOS;
+    return MAX_AGE_NANOS - ageNanos;
   }
 
-  /** Runs {@code callback} in a later task, once the accounts are fresh for the present instant. */
+  /**
+   * Runs {@code callback} in a later task, once the accounts are fresh for the present instant, by
+   * the clock of another host too.
+   */
   Cancellable awaitAccounts(String user, Callback<Catalog> callback) {
-    Waiter waiter =
-        new Waiter(user, ClusterTime.getCurrent(cluster, loop), loop.nanoTime(), callback);
+    Waiter waiter = new Waiter(user, loop.nanoTime(), callback);
     waiters.add(waiter);
-    startRead();
+    checkRemainingNanos(user);
+    loop.execute(() -> checkClock(waiter));
     return () -> waiters.remove(waiter);
+  }
+
+  private void checkClock(Waiter waiter) {
+    cluster.checkClock(isCurrent -> {
+      if (!waiters.contains(waiter)) {
+        return;
+      }
+      if (isCurrent) {
+        waiter.arrivalProofTime = waiter.arrivalNanoTime + cluster.getMissedNanos();
+      } else {
+        checkClock(waiter);
+      }
+      if (hasFreshAccount(waiter)) {
+        waiters.remove(waiter);
+        waiter.callback.onSuccess(catalogs.getCatalog());
+      } else {
+        startRead();
+      }
+    });
   }
 
   private long getAgeNanos(String user, ClusterTime time) {
@@ -121,7 +159,7 @@ final class AccountFreshness {
               && !CatalogCache.hasUsableReplica(cluster, loop)) {
             resumeWaiters();
             finishWaiters(
-                waiter -> startNanoTime - waiter.arrivalNanoTime() >= 0,
+                waiter -> startNanoTime - waiter.arrivalNanoTime >= 0,
                 callback -> callback.onFailure(error));
           }
         };
@@ -143,7 +181,7 @@ final class AccountFreshness {
 
   /** DDL in doubt blocks the catalog on every shard, for as long as one of them has no quorum. */
   private void confirmAccounts() {
-    waiters.forEach(waiter -> overdueUsers.add(waiter.user()));
+    waiters.forEach(waiter -> overdueUsers.add(waiter.user));
     List<String> users = new ArrayList<>(overdueUsers);
     overdueUsers.clear();
     Collections.shuffle(users, loop.getRandom());
@@ -157,7 +195,7 @@ final class AccountFreshness {
     resumeWaiters();
     long now = loop.nanoTime();
     finishWaiters(
-        waiter -> now - waiter.arrivalNanoTime() > TIMEOUT_NANOS,
+        waiter -> now - waiter.arrivalNanoTime > TIMEOUT_NANOS,
         callback -> callback.onFailure(createTimeoutError()));
     if (!waiters.isEmpty()) {
       startRead();
@@ -165,20 +203,21 @@ final class AccountFreshness {
   }
 
   private void resumeWaiters() {
+    finishWaiters(this::hasFreshAccount, callback -> callback.onSuccess(catalogs.getCatalog()));
+  }
+
+  private boolean hasFreshAccount(Waiter waiter) {
     // A waiter will read at the present cut, which may have jumped since its arrival.
-    long cut = cluster.chooseCut(0);
-    finishWaiters(
-        waiter ->
-            getAgeNanos(waiter.user(), new ClusterTime(waiter.arrival().proofTime(), cut))
-                <= MAX_AGE_NANOS,
-        callback -> callback.onSuccess(catalogs.getCatalog()));
+    return waiter.arrivalProofTime != null
+        && getAgeNanos(waiter.user, new ClusterTime(waiter.arrivalProofTime, cluster.chooseCut(0)))
+            <= MAX_AGE_NANOS;
   }
 
   private void finishWaiters(Predicate<Waiter> isFinished, Consumer<Callback<Catalog>> finish) {
     for (Waiter waiter : waiters.stream().filter(isFinished).toList()) {
       // The callback of an earlier waiter can cancel this one.
       if (waiters.remove(waiter)) {
-        finish.accept(waiter.callback());
+        finish.accept(waiter.callback);
       }
     }
   }

@@ -133,6 +133,36 @@ final class NamedLocks {
     return locks.isEmpty() || checkLeases(ClusterError.INTERRUPTED);
   }
 
+  /**
+   * Runs {@code callback} once the clock of another host agrees that no lock has expired, or at
+   * once if there is none. Otherwise the connection is closed.
+   */
+  void confirmLeases(Callback<Boolean> callback) {
+    if (locks.isEmpty()) {
+      callback.onSuccess(true);
+      return;
+    }
+    state.loop.cluster.checkClock(isCurrent -> {
+      if (!checkLeases()) {
+        return;
+      }
+      if (isCurrent) {
+        callback.onSuccess(true);
+      } else {
+        confirmLeases(callback);
+      }
+    });
+  }
+
+  /** Returns for how long all locks stay valid, by this host's clock alone. */
+  long getRemainingNanos() {
+    long now = getProofTime();
+    return locks.values().stream()
+        .mapToLong(held -> held.validUntilTime - now)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   private boolean checkLeases(ClusterError code) {
     for (Map.Entry<String, HeldLock> lock : locks.entrySet()) {
       if (getProofTime() - lock.getValue().validUntilTime >= 0) {

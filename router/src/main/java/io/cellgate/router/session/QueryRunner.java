@@ -86,6 +86,9 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   /** The part of its timeout that the statement has used before it runs. */
   private long waitedNanos;
 
+  /** Null once a row has passed it, and for a statement that needs none. */
+  private @Nullable DeferredCheck deferredCheck;
+
   QueryRunner(SessionState state, Responder responder) {
     this.state = state;
     this.transaction = state.transaction;
@@ -96,6 +99,10 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
 
   void setWaitedNanos(long nanos) {
     waitedNanos = nanos;
+  }
+
+  void setDeferredCheck(@Nullable DeferredCheck check) {
+    deferredCheck = check;
   }
 
   void run(StatementTemplate statement, @Nullable Object[] values) {
@@ -198,9 +205,10 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
 
   @Override
   public void writeRow(byte[] buffer, int offset, int length) {
-    if (!isCatalogChecked && hasSkippedShards()) {
+    if ((!isCatalogChecked && hasSkippedShards()) || hasFailedDeferredCheck()) {
       return; // onSuccess runs the statement again.
     }
+    deferredCheck = null;
     beginResultSet();
     if (isRunningLastRowQuery) {
       responses.writeUnbudgetedRow(columns, buffer, offset, length);
@@ -229,6 +237,10 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     if (usesShards) {
       catalogChecks.recordUsedTables(requireNonNull(plan));
       transaction.finishStatement();
+    }
+    if (hasFailedDeferredCheck()) {
+      restartStatement();
+      return;
     }
     Statement statement = requireNonNull(template).getStatement();
     boolean setsFoundRows = !state.diagnostics.isKeepingConditions() && !responder.keepsFoundRows();
@@ -472,13 +484,34 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
         && lastRowQuery == null;
   }
 
-  private void sendError(DatabaseException error) {
+  private boolean hasFailedDeferredCheck() {
+    return deferredCheck != null && deferredCheck.hasFailed(state.loop.cluster);
+  }
+
+  private void restartStatement() {
+    Runnable restart = requireNonNull(deferredCheck).restart();
+    DatabaseException error = interruption;
     clearStatement();
-    responder.sendError(error);
+    if (error == null) {
+      responder.runGuarded(restart);
+    } else {
+      responder.sendError(error);
+    }
+  }
+
+  private void sendError(DatabaseException error) {
+    // The text of a statement's own error can show rows and definitions.
+    if (CatalogChecks.isStatementError(error) && hasFailedDeferredCheck()) {
+      restartStatement();
+    } else {
+      clearStatement();
+      responder.sendError(error);
+    }
   }
 
   private void clearStatement() {
     template = null;
+    deferredCheck = null;
     lastRowQuery = null;
     isRunningLastRowQuery = false;
     awaitedCatalogRead = null;

@@ -91,6 +91,14 @@ final class Session implements CommandHandler {
   @Override
   public void verifyPassword(
       String user, Predicate<PasswordHash> isMatch, Callback<Boolean> callback) {
+    verifyPassword(user, isMatch, /* hasFreshAccounts= */ false, callback);
+  }
+
+  private void verifyPassword(
+      String user,
+      Predicate<PasswordHash> isMatch,
+      boolean hasFreshAccounts,
+      Callback<Boolean> callback) {
     Function<Catalog, @Nullable Account> findMatch =
         catalog -> {
           Account account = server.findAccount(catalog, user);
@@ -113,11 +121,11 @@ final class Session implements CommandHandler {
     }
     hasRefusableLogin = !isAdministrator;
     boolean isRoot = user.equals(Account.ROOT_USER);
-    if (!isRoot
-        && cached != null
-        && !state.loop.getAccountFreshness(Staleness.REPLICA_READ).checkIsFresh(user)) {
+    if (!isRoot && cached != null && !hasFreshAccounts) {
       state.accountChecks.awaitLoginAccount(
-          user, responder.continueWith(_ -> verifyPassword(user, isMatch, callback)));
+          user,
+          responder.continueWith(
+              _ -> verifyPassword(user, isMatch, /* hasFreshAccounts= */ true, callback)));
     } else if (isRoot || (cached != null && cached.level() != AccessLevel.NONE)) {
       responder.runGuarded(() -> respond.accept(cached));
     } else {
@@ -255,7 +263,7 @@ final class Session implements CommandHandler {
   @Override
   public void acknowledgeCommand() {
     state.diagnostics.keepConditions();
-    responder.sendOk();
+    state.namedLocks.confirmLeases(responder.continueWith(_ -> responder.sendOk()));
   }
 
   @Override
@@ -470,7 +478,7 @@ final class Session implements CommandHandler {
   private void describeColumns(StatementTemplate template, Consumer<StatementDescription> respond) {
     if (AccessControl.usesCachedAccounts(template.getStatement(), state)
         && !transaction.isLongSnapshot()
-        && !state.accountChecks.checkIsFresh(Staleness.REPLICA_READ)) {
+        && state.accountChecks.checkRemainingNanos(Staleness.REPLICA_READ) < 0) {
       state.accountChecks.awaitAccounts(
           Staleness.REPLICA_READ,
           0,
@@ -502,7 +510,11 @@ final class Session implements CommandHandler {
     }
     transaction.catalogChecks.readCatalogToPrepare(
         statement,
-        responder.continueUnlessAbandoned(catalog -> planColumns(template, catalog, respond)));
+        responder.continueUnlessAbandoned(catalog -> {
+          // That read has renewed accounts whose age a suspension may have hidden.
+          AccessControl.checkStatement(statement, state);
+          planColumns(template, catalog, respond);
+        }));
   }
 
   private void planColumns(

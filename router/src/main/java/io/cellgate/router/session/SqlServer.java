@@ -159,16 +159,10 @@ public final class SqlServer implements AutoCloseable {
   private boolean awaitAccounts(String user) {
     LoopState loop = server.loops.getFirst();
     CompletableFuture<Boolean> isFresh = new CompletableFuture<>();
-    loop.loop.execute(() -> {
-      AccountFreshness freshness = loop.getAccountFreshness(Staleness.REPLICA_READ);
-      if (freshness.checkIsFresh(user)) {
-        isFresh.complete(true);
-      } else {
-        var _ =
-            freshness.awaitAccounts(
-                user, Callback.of(_ -> isFresh.complete(true), _ -> isFresh.complete(false)));
-      }
-    });
+    loop.loop.execute(() ->
+        loop.getAccountFreshness(Staleness.REPLICA_READ)
+            .awaitAccounts(
+                user, Callback.of(_ -> isFresh.complete(true), _ -> isFresh.complete(false))));
     return isFresh.completeOnTimeout(false, HTTP_ACCOUNT_TIMEOUT_SECONDS, SECONDS).join();
   }
 

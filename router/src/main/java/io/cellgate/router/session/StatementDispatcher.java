@@ -63,16 +63,59 @@ final class StatementDispatcher {
     if (hintToken != null) {
       state.requestPosition(state.decodeToken(hintToken));
     }
-    Statement statement = template.getStatement();
     queries.setWaitedNanos(0);
-    if (AccessControl.usesCachedAccounts(statement, state)) {
-      Staleness staleness = AccessControl.getAccountStaleness(statement, state);
-      if (!state.accountChecks.checkIsFresh(staleness)) {
-        awaitAccounts(statement, staleness, () -> executeAtToken(template, parameters));
-        return;
-      }
+    queries.setDeferredCheck(null);
+    boolean usesAccounts =
+        !state.accountChecks.isExempt()
+            && AccessControl.usesCachedAccounts(template.getStatement(), state);
+    if (usesAccounts || !state.namedLocks.isEmpty()) {
+      checkExpiryAndExecute(template, parameters, usesAccounts);
+    } else {
+      executeAtToken(template, parameters);
     }
-    executeAtToken(template, parameters);
+  }
+
+  /**
+   * Cached accounts and named locks expire, and only another host can show a suspension of this
+   * one. A plain read gets such a reply anyway, before its result. Other statements ask first.
+   */
+  private void checkExpiryAndExecute(
+      StatementTemplate template, @Nullable Object[] parameters, boolean usesAccounts) {
+    Statement statement = template.getStatement();
+    Staleness staleness = AccessControl.getAccountStaleness(statement, state);
+    long missedNanos = state.loop.cluster.getMissedNanos();
+    long remainingNanos =
+        Math.min(
+            usesAccounts ? state.accountChecks.checkRemainingNanos(staleness) : Long.MAX_VALUE,
+            state.namedLocks.isEmpty() ? Long.MAX_VALUE : state.namedLocks.getRemainingNanos());
+    if (remainingNanos >= 0 && isPlainRead(statement)) {
+      queries.setDeferredCheck(
+          new DeferredCheck(
+              missedNanos, remainingNanos, () -> execute(template, parameters, null)));
+      executeAtToken(template, parameters);
+    } else if (usesAccounts) {
+      awaitAccounts(statement, staleness, () -> confirmLeasesAndExecute(template, parameters));
+    } else {
+      confirmLeasesAndExecute(template, parameters);
+    }
+  }
+
+  /** A node on the router's host serves a retained snapshot without a check of the clock. */
+  private boolean isPlainRead(Statement statement) {
+    return statement instanceof Select select
+        && select.hasTables()
+        && select.getLockClauses().isEmpty()
+        && !transaction.hasFixedCatalog()
+        && !transaction.readCut.isSet()
+        && !transaction.needsLongSnapshot();
+  }
+
+  private void confirmLeasesAndExecute(StatementTemplate template, @Nullable Object[] parameters) {
+    Consumer<Boolean> execute = _ -> executeAtToken(template, parameters);
+    state.namedLocks.confirmLeases(
+        template.getStatement() instanceof SessionStatement
+            ? responder.continueWith(execute)
+            : responder.continueUnlessAbandoned(execute));
   }
 
   private void awaitAccounts(Statement statement, Staleness staleness, Runnable next) {
@@ -512,8 +555,7 @@ final class StatementDispatcher {
             next.accept(
                 new ConnectionRights(
                     state.getPrincipal(), isFresh && state.hasAccess(AccessLevel.ADMIN)));
-    if (state.hasAccess(AccessLevel.ADMIN)
-        && !state.accountChecks.checkIsFresh(Staleness.REPLICA_READ)) {
+    if (state.hasAccess(AccessLevel.ADMIN) && !state.accountChecks.isExempt()) {
       state.accountChecks.tryAwaitAccounts(0, responder.continueUnlessAbandoned(run));
     } else {
       run.accept(true);

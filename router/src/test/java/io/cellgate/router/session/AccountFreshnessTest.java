@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The first router's periodic catalog refresh is stuck, and another router changes the accounts.
@@ -82,16 +81,60 @@ class AccountFreshnessTest extends SessionFixture {
     assertFails(statement::executeQuery, 1142);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        TOTAL,
+        INCREMENT,
+        "SELECT 1 UNION ALL SELECT COUNT(*) FROM stock",
+        "SELECT (SELECT 1 FROM stock)",
+        "START TRANSACTION WITH CONSISTENT SNAPSHOT"
+      })
+  void revokedRightIsDeniedAfterASuspensionThatNoClockShows(String statement) throws SQLException {
+    executeDuringHiddenSuspension("REVOKE ALL ON *.* FROM ann");
+    assertFails(client, statement, 1142);
+    assertThat(queryRow(otherRouter, TOTAL)).isEqualTo("60");
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "M604: accounts expire on the router's clock alone",
-      withExceptions = AssertionError.class)
-  void revokedRightIsDeniedAfterASuspensionThatNoClockShows() throws SQLException {
-    // Cancels the real time of this test, which must not age the accounts.
+  void droppedAccountCannotLogInAfterHiddenSuspension() throws SQLException {
+    executeDuringHiddenSuspension("DROP USER ann");
+    assertFails(() -> server.connectAs("ann", "secret"), 1045);
+  }
+
+  @Test
+  void droppedAccountCannotPrepareAfterHiddenSuspension() throws SQLException {
+    executeDuringHiddenSuspension("DROP USER ann");
+    assertFails(() -> client.prepareStatement(TOTAL), 1142);
+  }
+
+  @Test
+  void droppedAdminCannotKillAfterHiddenSuspension() throws SQLException {
+    executeDuringHiddenSuspension("DROP USER ann");
+    assertFails(client, "KILL " + queryRow(connection, "SELECT CONNECTION_ID()"), 1095);
+  }
+
+  @Test
+  void statusPageRefusesDroppedAccountAfterHiddenSuspension() throws SQLException {
+    executeDuringHiddenSuspension("DROP USER ann");
+    assertThat(server.getFirstRouter().verifyReader("ann", "secret")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET autocommit = 1", "BEGIN", "START TRANSACTION READ ONLY"})
+  void unchangedAccountGetsItsRowsOnceAfterHiddenSuspension(String begin) throws SQLException {
+    execute(client, begin, TOTAL);
+    executeDuringHiddenSuspension("DROP USER reader");
+    assertThat(queryRows(client, TOTAL)).containsExactly("60");
+  }
+
+  @Test
+  void readWithFreshAccountsAsksNoSecondHost() throws SQLException {
+    // Keeps a slow machine from ageing the accounts.
     cluster.missedNanos.addAndGet(-SECONDS.toNanos(600));
-    cluster.delaysCatalogReads = true;
-    execute(otherRouter, "REVOKE ALL ON *.* FROM ann");
-    assertFails(client, TOTAL, 1142);
+    int checkCount = cluster.clockCheckCount.get();
+    execute(client, TOTAL, "BEGIN", TOTAL, "COMMIT");
+    assertThat(cluster.clockCheckCount).hasValue(checkCount);
   }
 
   @Test
@@ -319,6 +362,11 @@ class AccountFreshnessTest extends SessionFixture {
     // A read of the accounts is valid for 2 s, and replicas can be 5 s stale.
     assertThat(System.nanoTime() - startNanoTime).isGreaterThan(SECONDS.toNanos(7));
     assertFails(client, TOTAL, 1142);
+  }
+
+  private void executeDuringHiddenSuspension(String statement) throws SQLException {
+    execute(otherRouter, statement);
+    cluster.hiddenNanos.set(PAUSE_NANOS);
   }
 
   private void executeDuringPause(String statement) throws SQLException {

@@ -92,6 +92,23 @@ class NamedLockTest extends SessionFixture {
     assertThatThrownBy(() -> Sql.execute(connection, TOTAL)).isInstanceOf(SQLException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {TOTAL, INCREMENT, "SELECT 1", "SELECT GET_LOCK('job', 0)", "/* ping */"})
+  void closesHolderAfterASuspensionThatNoClockShows(String statement) throws SQLException {
+    Connection holder = server.connectWithOptions("mysql", "useServerPrepStmts=false");
+    Sql.execute(holder, "DO GET_LOCK('job', 0)", statement);
+    cluster.hiddenNanos.set(NamedLockStore.LEASE.toNanos());
+    assertThatThrownBy(() -> Sql.execute(holder, statement)).isInstanceOf(SQLException.class);
+  }
+
+  @Test
+  void readOfHolderAsksNoSecondHost() throws SQLException {
+    Sql.execute(connection, "DO GET_LOCK('job', 0)");
+    int checkCount = cluster.clockCheckCount.get();
+    assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo("60");
+    assertThat(cluster.clockCheckCount).hasValue(checkCount);
+  }
+
   @Test
   void expiryDuringCommitReportsUnknownOutcome() throws SQLException {
     Connection holder = server.connect();

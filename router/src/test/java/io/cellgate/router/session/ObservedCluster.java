@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** A {@link MemoryCluster} that records the sessions of client statements and injects failures. */
 final class ObservedCluster implements Cluster {
@@ -39,6 +40,7 @@ final class ObservedCluster implements Cluster {
   final List<IsolationLevel> isolationLevels = new CopyOnWriteArrayList<>();
   final AtomicInteger openSessionCount = new AtomicInteger();
   final AtomicInteger batchCount = new AtomicInteger();
+  final AtomicInteger clockCheckCount = new AtomicInteger();
   final AtomicInteger longSnapshotCount = new AtomicInteger();
 
   /** Each fails one batch, and rolls its transaction back. */
@@ -56,6 +58,12 @@ final class ObservedCluster implements Cluster {
 
   /** Raising it ages the cached catalog, as a pause of the router does. */
   final AtomicLong missedNanos = new AtomicLong();
+
+  /**
+   * The length of a suspension that the next clock check or statement's batch adds to {@link
+   * #missedNanos}.
+   */
+  final AtomicLong hiddenNanos = new AtomicLong();
 
   /** Raising it moves the router's cut, as the end of a partition does. */
   volatile long cutOffset;
@@ -178,6 +186,19 @@ final class ObservedCluster implements Cluster {
   }
 
   @Override
+  public void checkClock(Consumer<Boolean> callback) {
+    clockCheckCount.incrementAndGet();
+    loop.execute(() -> {
+      revealSuspension();
+      callback.accept(true);
+    });
+  }
+
+  private void revealSuspension() {
+    missedNanos.addAndGet(hiddenNanos.getAndSet(0));
+  }
+
+  @Override
   public void getLogIndexes(long position, Callback<List<Long>> callback) {
     if (position < historyStartPosition) {
       callback.onFailure(ClusterError.NOT_FRESH.toException("older than the history"));
@@ -292,6 +313,9 @@ final class ObservedCluster implements Cluster {
       if (isDelayed && isCatalogProgram(requests)) {
         delayedCatalogReads.add(() -> loop.execute(batch));
       } else if (admitBatch(requests, callback)) {
+        if (hasDeclaredStatement) {
+          revealSuspension();
+        }
         batch.run();
       }
     }
