@@ -2,7 +2,7 @@
 
 Raft assumes that a term and an index name one entry. A primary that is reverted with its memory breaks that: it continues its term, and the log **forks** into two branches
 ([M101](bugs/M101-reverted-primary-commits-alone.md)). A reverted voter can cause a fork too, by voting twice in one term. Clock evidence shows neither below 1 s.
-The goal: one reverted machine loses no acknowledged write that three other replicas had stored.
+The goal: one reverted machine loses no acknowledged write that three other replicas still hold.
 
 ## The checksum
 
@@ -51,7 +51,9 @@ Both fault generators avoid [what remains of L1](limits-of-five-replicas.md), an
 They also avoid three cases that are not limits, and that no seed therefore covers: a revert across a change of term, a revert while another replica has a corrupted disk, and a revert while a paused replica has unread appends.
 A review allowed one corrupted disk beside each revert. With the forgotten entries on all four others, 400 seeds passed. With three holders, of which the corruption can take one, 20 of 400 failed:
 of the ten that were read, nine stopped with a fork of two against two, and one elected a primary that lacked a committed entry.
-There the third holder got an old disk, and all five voted while unverified: the reverted primary, its lagging follower and that disk outvoted two holders, as three restored disks do in L2. This is open.
+There the third holder got an old disk, and all five voted while unverified: the reverted primary, its lagging follower and that disk outvoted two holders, as three restored disks do in L2.
+That election loses nothing, although the simulator's `PrimaryIsComplete` reports it. A commit would need one of the two holders, and they stop with `CONFLICT` and keep the write
+(`RevertedPrimaryTest.twoHoldersKeepAWriteAfterTheThirdIsRestored`). The shard then waits for an operator. No rule can choose for them: the same five disks result if both branches were acknowledged.
 
 - A wrong guess: a follower first refused a snapshot that ended inside the fork, since a crash would make its engine look foreign. After a power loss no later snapshot can exist before that follower
   acknowledges, and 1 of 100 seeds stalled. It now accepts the snapshot, and a start tolerates an engine that replaces an uncommitted branch of an earlier term.

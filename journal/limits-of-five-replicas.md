@@ -17,7 +17,8 @@ A site loss leaves three replicas. So A, B and C must commit without D and E, an
 - **Closed positions.** A reverted primary and a lagging follower have the same inputs as an idle primary and its follower. Only a holder of the write knows better, and it may be in another site. The reverted primary likewise regains its lease, and forgets the snapshots that it served.
 - **L2.** The five disks equal those of a shard that stopped before the write. No copy is left to keep.
 
-A holder whose disk is restored or emptied before the fork is found no longer counts, so its write falls under the first case.
+A holder whose disk is restored or emptied before the fork is found is unverified, so it completes no quorum for the other branch and accepts no closed position.
+The two other holders keep the write, but the shard can stop until an operator chooses a branch.
 
 A fork is also missed if the reverted side purges its log past the fork before a holder of the other branch returns, which then gets a snapshot. That branch was on at most two other replicas.
 

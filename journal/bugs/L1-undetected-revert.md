@@ -9,6 +9,8 @@ All three have the same inputs in both histories. In the other one they are thre
 can be shorter than a round trip. Detection takes a counter outside the machine.
 A commit on four replicas, or an election by four, would tolerate it, but either stops a shard when its two-replica site is lost.
 
-**The part that is fixed.** A write that three other replicas had stored is never lost ([M101](M101-reverted-primary-commits-alone.md)). [The rejected fixes](../limits-of-five-replicas.md) cover the rest.
+**The part that is fixed.** A write that three other replicas still hold is never lost ([M101](M101-reverted-primary-commits-alone.md)). [The rejected fixes](../limits-of-five-replicas.md) cover the rest.
 
-Known issue: If a machine is reverted with its memory by under 1 s, or so that no clock shows it, and then reaches a router or replica that has missed or lost its last writes, reads there can miss those writes. They are lost if fewer than three other replicas had stored them. Reboot a reverted machine instead of resuming it.
+A follower that loses its disk after the revert no longer accepts the reverted primary's closed positions ([P401](P401-unverified-follower-accepts-closed-position.md)).
+
+Known issue: If a machine is reverted with its memory by under 1 s, or so that no clock shows it, and then reaches a router or replica that has missed or lost its last writes, reads there can miss those writes. They are lost if fewer than three other replicas still hold them. Reboot a reverted machine instead of resuming it.

@@ -306,8 +306,14 @@ public final class LocalReplica {
     return closed;
   }
 
-  /** Adopts the current primary's {@code offered} closed position, if its entry is committed. */
+  /**
+   * Adopts the current primary's {@code offered} closed position, if its entry is committed. An
+   * unverified replica adopts none: it may have lost the entries that refute a reverted primary's.
+   */
   void offerClosedPosition(ClosedPosition offered) {
+    if (!isVerified()) {
+      return;
+    }
     startPendingTerm();
     if (offered.index() <= pendingMatchIndex && offered.position() > pendingClosed.position()) {
       pendingClosed = offered;

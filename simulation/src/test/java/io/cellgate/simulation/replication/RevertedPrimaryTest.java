@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.replication.EntryId;
+import io.cellgate.simulation.replication.SimulatedReplica.Backup;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,50 @@ final class RevertedPrimaryTest {
     shard.replicas.forEach(SimulatedReplica::restart);
     partition.cancel();
     assertAllReplicasKeep(acknowledged, forked);
+  }
+
+  /** Gives replica 4, one of three holders of the returned write, a disk from before that write. */
+  private EntryId commitRevertAndRestoreHolder() {
+    Backup backup = shard.getReplica(4).createBackup();
+    EntryId acknowledged = commitAndRevert(2, 3, 4);
+    partition.cancel();
+    partition = shard.isolate(shard.getReplicas(2, 3));
+    shard.getReplica(4).restore(backup);
+    shard.getReplica(4).start();
+    return acknowledged;
+  }
+
+  @Test
+  void restoredFollowerClosesNoPositionAboveAForgottenWrite() {
+    EntryId acknowledged = commitRevertAndRestoreHolder();
+    SimulatedReplica restored = shard.getReplica(4);
+    shard.waitUntil("a known primary", () -> restored.log.getPrimaryIndex() == 0);
+    shard.runFor(300);
+    assertThat(primary.log.getClosedPosition().position()).isGreaterThan(acknowledged.position());
+    assertThat(restored.log.getClosedPosition().position()).isLessThan(acknowledged.position());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoHoldersKeepAWriteAfterTheThirdIsRestored(boolean losesPower) {
+    EntryId acknowledged = commitRevertAndRestoreHolder();
+    EntryId forked = writeSecondBranch();
+    waitUntilSynced(1, forked);
+    waitUntilSynced(4, forked);
+    // The second branch is on three disks, so it can win an election although it lacks the write.
+    shard.invariants.expireCommits();
+    if (losesPower) {
+      shard.replicas.forEach(SimulatedReplica::powerOff);
+    }
+    shard.replicas.forEach(SimulatedReplica::restart);
+    partition.cancel();
+    shard.conflictExpected = true;
+    shard.runFor(30_000);
+    assertThat(shard.getReplicas(0, 1, 4))
+        .allMatch(replica -> replica.log.getCommitted().index() < acknowledged.index());
+    assertThat(shard.getReplicas(2, 3))
+        .allMatch(replica -> replica.rebuildCount == 0)
+        .allMatch(replica -> replica.log.getLastAppended().equals(acknowledged));
   }
 
   /** Returns the last entries of the branches of replicas 1 and 2, and of replicas 0, 3 and 4. */
