@@ -18,7 +18,7 @@ B is an eighth of the heap. A replica's part of a shared budget follows the rule
 | Outcomes and outputs of single-shard commits | B / 2 | The oldest expire |
 | Overlays of retained snapshots | B for each kind, checked before each new one | 9002 |
 | Descriptors of live tables | Half of the limit | Tables are closed |
-| Descriptors of checkpoints | Three eighths of the limit, less 10 per replica | SQL snapshots stay in memory; exports fail |
+| Descriptors of checkpoints | A quarter of the limit | The least recently read are closed |
 | Chunks of states that arrive | 8 transfers of 2 MiB and one row | The sender waits |
 | Chunks of states to send | One per transfer, and 8 transfers per receiving node | It waits for the connection |
 | Log entries in memory | 8 times `cachedBytes` | Read from disk |

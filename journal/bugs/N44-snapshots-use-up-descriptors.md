@@ -1,6 +1,6 @@
 # N44: Long snapshots use up the descriptors, and nodes exit
 
-Verdict: fixed. Test: `CheckpointDescriptorsTest`, `RetainedSnapshotScenarioTest.onlyRequiredCheckpointsAreCreatedWithoutSpareDescriptors`
+Verdict: fixed. Test: `CheckpointDescriptorsTest`. [M001](M001-named-cuts-fail-on-256-shards.md) replaced the fix below.
 
 Found by a model tester of stress. At 256 shards, 24 to 36 long snapshots reached a limit of 20,000 descriptors, and nodes of two sites exited.
 

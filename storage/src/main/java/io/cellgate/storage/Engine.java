@@ -40,19 +40,6 @@ public interface Engine extends TieredReader, AutoCloseable {
   /** Returns an incomplete checkpoint with no keys, for writes in ascending order. It blocks. */
   Checkpoint createEmptyCheckpoint();
 
-  /**
-   * Returns whether the node has file descriptors for a checkpoint that is optional. The rest are
-   * reserved for those that are not; without any, creating a checkpoint fails with an I/O error.
-   */
-  default boolean hasSpareCheckpointDescriptors() {
-    return true;
-  }
-
-  /** Returns whether another checkpoint fits the file descriptors that a start allows for them. */
-  default boolean hasCheckpointDescriptors() {
-    return true;
-  }
-
   /** Returns the complete checkpoints that earlier processes left. The caller owns them. */
   List<Checkpoint> getStoredCheckpoints();
 

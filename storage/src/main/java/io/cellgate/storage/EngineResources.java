@@ -38,7 +38,7 @@ public final class EngineResources implements AutoCloseable {
 
   private final long writeBufferBytes;
   private final int maxOpenFiles;
-  private final CheckpointDescriptors checkpointDescriptors;
+  private final OpenCheckpoints openCheckpoints;
   private final DiskDelay diskDelay;
 
   /** Closes and deletes databases off the event loop. It has a thread only while it is busy. */
@@ -92,7 +92,7 @@ public final class EngineResources implements AutoCloseable {
             MAX_WRITE_BUFFER_BYTES);
     // The other half is left for sockets, checkpoints and the log.
     this.maxOpenFiles = Math.clamp(descriptorLimit / 2 / engineCount, 1, 1 << 20);
-    this.checkpointDescriptors = new CheckpointDescriptors(descriptorLimit, engineCount);
+    this.openCheckpoints = new OpenCheckpoints(descriptorLimit / 4);
     int threadCount = Math.min(engineCount, MAX_BACKGROUND_THREADS);
     Env.getDefault().incBackgroundThreadsIfNeeded(threadCount, Priority.HIGH);
     Env.getDefault().incBackgroundThreadsIfNeeded(threadCount, Priority.LOW);
@@ -110,14 +110,12 @@ public final class EngineResources implements AutoCloseable {
 
   Options createCheckpointOptions() {
     return RocksOptions.create(
-            checkpointCache,
-            MIN_WRITE_BUFFER_BYTES,
-            Math.min(maxOpenFiles, CheckpointDescriptors.MAX_PER_CHECKPOINT))
+            checkpointCache, MIN_WRITE_BUFFER_BYTES, OpenCheckpoints.DESCRIPTORS_PER_CHECKPOINT)
         .setDisableAutoCompactions(true);
   }
 
-  CheckpointDescriptors getCheckpointDescriptors() {
-    return checkpointDescriptors;
+  OpenCheckpoints getOpenCheckpoints() {
+    return openCheckpoints;
   }
 
   DiskDelay getDiskDelay() {

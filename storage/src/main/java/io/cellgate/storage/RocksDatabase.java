@@ -36,6 +36,13 @@ import org.slf4j.LoggerFactory;
 final class RocksDatabase implements TieredReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksDatabase.class);
 
+  /** Only the scans of a generation fill the cache, and a complete checkpoint is read-only. */
+  enum Mode {
+    GENERATION,
+    INCOMPLETE_CHECKPOINT,
+    COMPLETE_CHECKPOINT
+  }
+
   private final Path path;
   private final Options options;
   private final RocksDB database;
@@ -48,7 +55,6 @@ final class RocksDatabase implements TieredReader {
   private final DiskDelay diskDelay;
   private final RocksReader reader;
   private volatile boolean obsolete;
-  private volatile Runnable onClosed = () -> {};
 
   /** Opens the database with one reference, and takes ownership of {@code options}. */
   RocksDatabase(
@@ -57,23 +63,27 @@ final class RocksDatabase implements TieredReader {
       Executor disposalExecutor,
       OpenHandles handles,
       DiskDelay diskDelay,
-      boolean scansFillCache) {
+      Mode mode) {
+    boolean isReadOnly = mode == Mode.COMPLETE_CHECKPOINT;
     this.diskDelay = diskDelay;
     this.handles = handles;
     this.path = path;
     this.options = options;
     this.disposalExecutor = disposalExecutor;
     try {
-      this.database = RocksDB.open(options, path.toString());
+      this.database =
+          isReadOnly
+              ? RocksDB.openReadOnly(options, path.toString())
+              : RocksDB.open(options, path.toString());
     } catch (RocksDBException e) {
       blockingWrite.close();
       nonBlockingWrite.close();
       options.close();
       throw translate(e);
     }
-    this.reader = new RocksReader(this, null, scansFillCache);
+    this.reader = new RocksReader(this, null, /* scansFillCache= */ mode == Mode.GENERATION);
     try {
-      requireTableFiles();
+      requireTableFiles(isReadOnly);
     } catch (RuntimeException e) {
       closeDatabase();
       throw e;
@@ -81,13 +91,17 @@ final class RocksDatabase implements TieredReader {
   }
 
   /** RocksDB itself checks only the few tables that it opens in advance. */
-  private void requireTableFiles() {
+  private void requireTableFiles(boolean isReadOnly) {
     try {
-      database.disableFileDeletions();
+      if (!isReadOnly) {
+        database.disableFileDeletions();
+      }
       for (LiveFileMetaData file : database.getLiveFilesMetaData()) {
         EngineDirectory.requireFile(Path.of(file.path(), file.fileName()));
       }
-      database.enableFileDeletions();
+      if (!isReadOnly) {
+        database.enableFileDeletions();
+      }
     } catch (NoSuchFileException e) {
       throw new EngineCorruptedException(e.getFile() + " is missing", e);
     } catch (IOException e) {
@@ -291,9 +305,14 @@ final class RocksDatabase implements TieredReader {
   }
 
   void retain() {
-    if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+    if (!tryRetain()) {
       throw new IllegalStateException(path + " is closed");
     }
+  }
+
+  /** Returns false if the last reference has been released. */
+  boolean tryRetain() {
+    return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
   }
 
   void release() {
@@ -302,9 +321,11 @@ final class RocksDatabase implements TieredReader {
     }
   }
 
-  /** Sets what runs once the database holds no file descriptor any more. */
-  void setOnClosed(Runnable action) {
-    onClosed = action;
+  /** Releases a reference, and after the last one closes the database on this thread. */
+  void releaseBlocking() {
+    if (referenceCount.decrementAndGet() == 0) {
+      closeDatabase();
+    }
   }
 
   /** Releases a reference, and deletes the files after the last one. */
@@ -319,13 +340,16 @@ final class RocksDatabase implements TieredReader {
     blockingWrite.close();
     nonBlockingWrite.close();
     options.close();
-    onClosed.run();
     if (obsolete) {
-      try {
-        EngineDirectory.deleteTree(path);
-      } catch (UncheckedIOException e) {
-        LOGGER.warn("The obsolete files in {} remain until the engine is opened again", path, e);
-      }
+      deleteObsoleteFiles(path);
+    }
+  }
+
+  static void deleteObsoleteFiles(Path directory) {
+    try {
+      EngineDirectory.deleteTree(directory);
+    } catch (UncheckedIOException e) {
+      LOGGER.warn("The obsolete files in {} remain until the engine is opened again", directory, e);
     }
   }
 

@@ -98,7 +98,7 @@ public final class RocksEngine implements Engine {
         this::executeDisposal,
         handles,
         resources.getDiskDelay(),
-        /* scansFillCache= */ true);
+        RocksDatabase.Mode.GENERATION);
   }
 
   private void executeDisposal(Runnable task) {
@@ -186,16 +186,6 @@ public final class RocksEngine implements Engine {
     RocksDatabase database = getActive();
     database.retain();
     return database;
-  }
-
-  @Override
-  public boolean hasSpareCheckpointDescriptors() {
-    return checkpoints.hasSpareDescriptors();
-  }
-
-  @Override
-  public boolean hasCheckpointDescriptors() {
-    return checkpoints.hasDescriptors();
   }
 
   @Override

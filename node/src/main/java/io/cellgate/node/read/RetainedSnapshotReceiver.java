@@ -100,7 +100,6 @@ final class RetainedSnapshotReceiver {
       if (current != null
           || context.loop().getBudgets().snapshotCopies().isExhausted()
           || cuts.findExceededQuota(offer.terms()) != null
-          || !cuts.hasDescriptorsFor(offer.terms())
           || refusalEndNanoTimes.containsKey(snapshotId)) {
         call.fail(
             ClusterError.OVERLOADED,

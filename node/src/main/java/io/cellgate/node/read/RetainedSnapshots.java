@@ -495,22 +495,8 @@ public final class RetainedSnapshots {
     }
   }
 
-  /**
-   * Without a checkpoint an export or named cut fails, while any other snapshot stays in memory.
-   */
-  boolean hasDescriptorsFor(RetentionOptions terms) {
-    return switch (terms.kind()) {
-      case EXPORT -> true;
-      case NAMED -> engine.hasCheckpointDescriptors();
-      case TRANSACTION, SCAN -> engine.hasSpareCheckpointDescriptors();
-    };
-  }
-
   /** The overlay turns any engine state from the retain up to the cut into the cut itself. */
   private Optional<Checkpoint> createCheckpoint(RetainedSnapshot cut, List<Write> overlay) {
-    if (!hasDescriptorsFor(cut.terms)) {
-      return Optional.empty();
-    }
     Checkpoint checkpoint = null;
     try {
       if (cut.isNamed()) {

@@ -31,7 +31,6 @@ public final class SimulatedEngineFiles {
   private boolean full;
   private boolean stalled;
   private boolean failsCheckpointScans;
-  private boolean hasSpareDescriptors = true;
 
   /** The operations that succeed before all report corruption, or -1 for healthy files. */
   private int intactOperationCount = -1;
@@ -54,10 +53,6 @@ public final class SimulatedEngineFiles {
 
   public void setFull(boolean full) {
     this.full = full;
-  }
-
-  public void setHasSpareDescriptors(boolean hasSpareDescriptors) {
-    this.hasSpareDescriptors = hasSpareDescriptors;
   }
 
   /** Makes every scan of the checkpoints that exist now find a bad checksum. */
@@ -208,11 +203,6 @@ public final class SimulatedEngineFiles {
     public Checkpoint createEmptyCheckpoint() {
       beginFileWrite();
       return openCheckpoint(new MemoryEngine());
-    }
-
-    @Override
-    public boolean hasSpareCheckpointDescriptors() {
-      return hasSpareDescriptors;
     }
 
     private Checkpoint openCheckpoint(MemoryEngine state) {

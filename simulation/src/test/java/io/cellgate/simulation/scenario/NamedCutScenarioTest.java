@@ -55,16 +55,6 @@ final class NamedCutScenarioTest extends Scenario {
   }
 
   @Test
-  void cutUsesTheDescriptorsThatOptionalCheckpointsLeave() {
-    holders.forEach(holder -> holder.getEngineFiles().setHasSpareDescriptors(false));
-    retainCut(cutId + 1, "tuesday", holders);
-    runForMillis(1000);
-
-    assertThat(holders).allSatisfy(holder -> assertThat(countCuts(holder)).isEqualTo(2));
-    releaseCut(holders);
-  }
-
-  @Test
   void everySiteKeepsEveryCutWhileAllHoldersMove() {
     for (int index = 1; index < 30; index++) {
       retainCut(cutId + index, "cut" + index, holders);

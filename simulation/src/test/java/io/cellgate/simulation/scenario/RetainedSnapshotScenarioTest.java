@@ -12,7 +12,6 @@ import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
-import io.cellgate.transport.protocol.SnapshotKind;
 import io.cellgate.transport.protocol.SnapshotRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,18 +57,6 @@ class RetainedSnapshotScenarioTest extends Scenario {
     assertRefused(retainSnapshot(replica, position), "its disk is full");
     assertThat(readDirectly(replica, position, ReadOptions.UNCHECKED))
         .isInstanceOf(Reply.Rows.class);
-  }
-
-  @Test
-  void onlyRequiredCheckpointsAreCreatedWithoutSpareDescriptors() {
-    long position = run("a", planWrite(X)).getPosition();
-    replica.getEngineFiles().setHasSpareDescriptors(false);
-    RetentionOptions terms =
-        new RetentionOptions(
-            SNAPSHOT_ID + 1, SnapshotKind.TRANSACTION, "", "test", SECONDS.toNanos(60), 1);
-
-    assertRefused(retainSnapshot(replica, position, terms), "no file descriptors left");
-    assertThat(retainSnapshot(replica, position)).isInstanceOf(Reply.Reached.class);
   }
 
   @Test

@@ -1,0 +1,190 @@
+package io.cellgate.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.KeyValueReader;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A RocksDB directory of hard links, or of received keys. It is open for writing until it is
+ * complete. Afterwards a read opens it read-only, which needs no disk space, and {@link
+ * OpenCheckpoints} closes it again. So the number of checkpoints has no limit in descriptors.
+ */
+final class RocksCheckpoint implements Checkpoint {
+  private final RocksCheckpoints owner;
+  private final OpenCheckpoints openCheckpoints;
+  private final Path path;
+  private final KeyValueReader memoryTier = new MemoryTier();
+
+  /** Holds one reference. It is set under this object's lock, which the event loop never takes. */
+  private final AtomicReference<@Nullable RocksDatabase> database;
+
+  private volatile byte[] description;
+  private volatile boolean isComplete;
+  private volatile boolean isClosed;
+  private volatile boolean hasUnlistedTables;
+
+  /** Takes ownership of {@code writableDatabase}, which is null for a complete checkpoint. */
+  RocksCheckpoint(
+      RocksCheckpoints owner,
+      OpenCheckpoints openCheckpoints,
+      Path path,
+      byte[] description,
+      @Nullable RocksDatabase writableDatabase) {
+    this.owner = owner;
+    this.openCheckpoints = openCheckpoints;
+    this.path = path;
+    this.description = description;
+    this.database = new AtomicReference<>(writableDatabase);
+    this.isComplete = writableDatabase == null;
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  /** Opens the checkpoint, whose directory has {@code tableFileCount} tables, to find damage. */
+  void verifyFiles(long tableFileCount) {
+    hasUnlistedTables = tableFileCount > readDatabase(RocksDatabase::countLiveTables);
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return this.<byte @Nullable []>readDatabase(open -> open.get(key));
+  }
+
+  @Override
+  public Cursor scan(KeyRange range, boolean descending) {
+    return readDatabase(open -> open.scan(range, descending));
+  }
+
+  @Override
+  public long estimateBytes(KeyRange range) {
+    return readDatabase(open -> open.estimateBytes(range));
+  }
+
+  @Override
+  public KeyValueReader getMemoryTier() {
+    return memoryTier;
+  }
+
+  private <T extends @Nullable Object> T readDatabase(Function<RocksDatabase, T> read) {
+    RocksDatabase retained = openAndRetain();
+    try {
+      if (isComplete) {
+        openCheckpoints.recordRead(this);
+      }
+      return read.apply(retained);
+    } finally {
+      retained.release();
+    }
+  }
+
+  private synchronized RocksDatabase openAndRetain() {
+    RocksDatabase retained = retainIfOpen();
+    if (retained == null) {
+      retained = owner.openReadOnly(path);
+      retained.retain();
+      database.set(retained);
+    }
+    return retained;
+  }
+
+  private @Nullable RocksDatabase retainIfOpen() {
+    if (isClosed) {
+      throw new IllegalStateException("The checkpoint " + path + " is closed");
+    }
+    RocksDatabase open = database.get();
+    return open != null && open.tryRetain() ? open : null;
+  }
+
+  @Override
+  public void addWrites(List<Write> writes) {
+    requireNonNull(database.get()).writeBlocking(writes);
+  }
+
+  @Override
+  public void complete(byte[] newDescription) {
+    requireNonNull(database.get()).flush();
+    // Also waits for a compaction, whose deletions a read-only database must not meet.
+    closeDatabase();
+    owner.writeDescription(path, newDescription);
+    description = newDescription;
+    isComplete = true;
+  }
+
+  @Override
+  public byte[] getDescription() {
+    return description;
+  }
+
+  @Override
+  public boolean hasUnlistedTables() {
+    return hasUnlistedTables;
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return owner.measureRetainedBytes(path);
+  }
+
+  /** Closes the files until the next read. It blocks, unless a read still uses them. */
+  void closeDatabase() {
+    RocksDatabase open = database.getAndSet(null);
+    if (open != null) {
+      open.releaseBlocking();
+    }
+  }
+
+  /** Ends all reads, and closes the files in the background. */
+  void releaseDatabase() {
+    isClosed = true;
+    openCheckpoints.removeCheckpoint(this);
+    RocksDatabase open = database.getAndSet(null);
+    if (open != null) {
+      open.release();
+    }
+  }
+
+  @Override
+  public void close() {
+    owner.deleteCheckpoint(this);
+  }
+
+  /** Every read of a checkpoint whose files are closed is a miss. */
+  private final class MemoryTier implements KeyValueReader {
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      RocksDatabase retained = retainOrMiss(new CacheMissException.Get(key));
+      try {
+        return retained.getMemoryTier().get(key);
+      } finally {
+        retained.release();
+      }
+    }
+
+    @Override
+    public Cursor scan(KeyRange range, boolean descending) {
+      RocksDatabase retained = retainOrMiss(new CacheMissException.Scan(range, descending, 0));
+      try {
+        return retained.getMemoryTier().scan(range, descending);
+      } finally {
+        retained.release();
+      }
+    }
+
+    private RocksDatabase retainOrMiss(CacheMissException.Read read) {
+      RocksDatabase retained = retainIfOpen();
+      if (retained == null) {
+        throw new CacheMissException(read);
+      }
+      return retained;
+    }
+  }
+}
