@@ -142,8 +142,10 @@ record TablePlan(ExportProgram program, Map<Integer, List<KeySpan>> spansByShard
             program.columns().stream().mapToInt(Integer::intValue), findColumns(program.filter()))
         .forEach(index -> {
           ColumnDefinition column = table.columns().get(index);
-          if (older.findColumn(column.name()) != index
-              || !older.getColumnType(index).equals(column.type())) {
+          int olderIndex = older.findColumn(column.name());
+          if (olderIndex < 0
+              || older.columns().get(olderIndex).storageIndex() != column.storageIndex()
+              || !older.getColumnType(olderIndex).equals(column.type())) {
             throw createIncrementalError(
                 "its column '" + column.name() + "' was added or changed between the cuts");
           }

@@ -6,10 +6,10 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
-import io.cellgate.sql.catalog.BuildMonitor;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.catalog.SchemaJobMonitor;
 import io.cellgate.sql.catalog.UniqueIndexRebuilder;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -29,7 +29,7 @@ final class CatalogRefresher {
   private final CatalogCache catalogs;
   private final UniqueIndexRebuilder rebuilder;
   private final AtomicBoolean isReadingOnRequest = new AtomicBoolean();
-  private final BuildMonitor builds;
+  private final SchemaJobMonitor jobs;
   private boolean isRepairNeeded;
   private boolean isRepairing;
   private volatile boolean isStopped;
@@ -39,7 +39,7 @@ final class CatalogRefresher {
     this.cluster = cluster;
     this.catalogs = catalogs;
     this.rebuilder = new UniqueIndexRebuilder(cluster, loop, catalogs);
-    this.builds = new BuildMonitor(cluster, loop, catalogs);
+    this.jobs = new SchemaJobMonitor(cluster, loop, catalogs);
   }
 
   void start() {
@@ -75,7 +75,7 @@ final class CatalogRefresher {
     }
     repairCatalog();
     rebuilder.startOverdueRebuilds();
-    builds.checkBuilds();
+    jobs.checkJobs();
     catalogs.refreshFromReplicas(
         cluster,
         loop,

@@ -61,9 +61,27 @@ public sealed interface DdlStatement extends Statement {
   /** The renames apply in order, and atomically. */
   record RenameTables(List<Rename> renames) implements DdlStatement {}
 
-  /** {@code alterations} omits ALGORITHM and LOCK. */
-  record AlterTable(TableName table, boolean ifExists, List<Alteration> alterations)
-      implements DdlStatement {}
+  /**
+   * ALTER TABLE, CREATE INDEX or DROP INDEX.
+   *
+   * @param alterations omits ALGORITHM and LOCK
+   * @param requiresInstant for ALGORITHM = INSTANT, which refuses a change that reads every row
+   * @param text what another router parses to complete the statement's schema job
+   */
+  record AlterTable(
+      TableName table,
+      boolean ifExists,
+      List<Alteration> alterations,
+      boolean requiresInstant,
+      String text)
+      implements DdlStatement {
+    public <T extends Alteration> List<T> getClauses(Class<T> kind) {
+      return alterations.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+  }
+
+  /** ALTER TABLE ... CANCEL JOB, which ends a schema job of any router. */
+  record CancelJob(TableName table, int jobId) implements DdlStatement {}
 
   record CreateUser(String user, boolean ifNotExists, byte[] password) implements DdlStatement {}
 
@@ -138,12 +156,17 @@ public sealed interface DdlStatement extends Statement {
   /** One clause of ALTER TABLE. */
   sealed interface Alteration {}
 
-  /** {@code afterColumn} is the column named by AFTER. */
-  record AddColumn(ColumnSpec column, boolean ifNotExists, @Nullable String afterColumn)
+  /** AFTER {@code afterColumn}, or FIRST if that is null. */
+  record ColumnPosition(@Nullable String afterColumn) {}
+
+  record AddColumn(ColumnSpec column, boolean ifNotExists, @Nullable ColumnPosition position)
       implements Alteration {}
 
   /** MODIFY or CHANGE COLUMN. */
-  record ChangeColumn(String name, ColumnSpec column) implements Alteration {}
+  record ChangeColumn(String name, ColumnSpec column, @Nullable ColumnPosition position)
+      implements Alteration {}
+
+  record DropColumn(String name) implements Alteration {}
 
   record RenameColumn(String name, String newName) implements Alteration {}
 
@@ -155,6 +178,14 @@ public sealed interface DdlStatement extends Statement {
 
   /** {@code isConstraint} is for DROP CONSTRAINT, which names only a unique key. */
   record DropKey(String name, boolean ifExists, boolean isConstraint) implements Alteration {}
+
+  record RenameKey(String name, String newName) implements Alteration {}
+
+  /** CONVERT TO CHARACTER SET, whose arguments are in a {@link SetOptions} clause. */
+  record ConvertColumns() implements Alteration {}
+
+  /** FORCE, which writes every row in the table's present format. */
+  record RewriteRows() implements Alteration {}
 
   record RenameTo(TableName target) implements Alteration {}
 

@@ -11,6 +11,8 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.GlobalEntry;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
+import io.cellgate.sql.schema.PendingDefinition;
+import io.cellgate.sql.schema.RowFormat;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
@@ -26,17 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class BackfillPrograms {
   private BackfillPrograms() {}
 
-  /** {@code checkpoint} is a key below which all rows are indexed. */
   static ShardRequest createScanRequest(
-      int shard, IndexBuild build, byte[] startKey, byte[] checkpoint) {
+      int shard, SchemaJob job, byte[] startKey, JobCheckpoint checkpoint) {
     return CatalogPrograms.Kind.SCAN_KEYS.createRequest(
-        shard, startArguments(build).writeBytes(startKey).writeBytes(checkpoint).toByteArray());
-  }
-
-  /** Its output is the shard's checkpoint, or empty if it has none. */
-  static ShardRequest createCheckpointRequest(int shard, long tableId, int indexId) {
-    return CatalogPrograms.Kind.READ_CHECKPOINT.createRequest(
-        shard, CatalogKeys.getCheckpointKey(tableId, indexId));
+        shard, checkpoint.writeTo(startArguments(job).writeBytes(startKey)).toByteArray());
   }
 
   /** Returns the requests that write the global entries which {@link #writeEntries} has output. */
@@ -63,29 +58,38 @@ final class BackfillPrograms {
         .toList();
   }
 
-  static ShardRequest createWriteRequest(int shard, IndexBuild build, List<byte[]> primaryKeys) {
+  static ShardRequest createWriteRequest(int shard, SchemaJob job, List<byte[]> primaryKeys) {
     return CatalogPrograms.Kind.WRITE_INDEX_ENTRIES.createRequest(
-        shard, encodeKeys(startArguments(build), primaryKeys).toByteArray());
+        shard, encodeKeys(startArguments(job), primaryKeys).toByteArray());
   }
 
   static List<byte[]> decodeKeys(byte[] output) {
     return new ByteReader(output).readList(ByteReader::readBytes);
   }
 
-  /** Outputs one page of primary keys, which is empty at the end of the table. */
+  /**
+   * Outputs one page of primary keys, which is empty at the end of the table. It checks their rows
+   * without locks, because the writer of each later version checks that.
+   */
   static byte @Nullable [] scanKeys(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     ByteReader reader = new ByteReader(arguments);
-    IndexBuild build = IndexBuild.readFrom(reader);
-    CatalogTable guarded = readGuardedTable(view, build);
+    SchemaJob job = SchemaJob.readFrom(reader);
+    CatalogTable guarded = readGuardedTable(view, job);
     TableDefinition table = guarded.definition();
     KeyRange rows = KeyRange.ofPrefix(Keys.getIndexPrefix(table.id(), IndexDefinition.PRIMARY_ID));
     List<byte[]> keys = new ArrayList<>();
+    PendingDefinition pending = job.findPendingDefinition(table);
+    StoredRow row = new StoredRow(table);
     try (Cursor cursor = view.scan(new KeyRange(reader.readBytes(), rows.end()), false)) {
       // A tombstone is listed like a row that is deleted later, so the next page starts after it.
       cursor.stopAtTombstones();
       for (int cost = 0; cost < ShardProgram.MAX_KEYS_PER_PAGE && cursor.advance(); ) {
         keys.add(cursor.getKey());
+        if (pending != null && !cursor.isTombstone()) {
+          pending.checkRow(table, row.reset(cursor.getValue()));
+        }
+
         // The size of the listed rows also bounds the transactions that then read them.
         cost +=
             cursor.isTombstone()
@@ -93,23 +97,13 @@ final class BackfillPrograms {
                 : 1 + cursor.getValue().length / Cursor.VALUE_BYTES_PER_COST;
       }
     }
-    byte[] checkpoint = reader.readBytes();
-    if (build.isComplete(guarded)) {
-      keys.clear(); // Another router has resumed the build and finished it.
-    } else if (checkpoint.length > 0) {
-      byte[] value = CatalogKeys.startValue().writeBytes(checkpoint).toByteArray();
-      build.getCheckpointKeys().forEach(key -> view.put(key, value));
+    JobCheckpoint checkpoint = JobCheckpoint.readFrom(reader);
+    if (job.isComplete(guarded)) {
+      keys.clear(); // Another router has resumed the job and finished it.
+    } else if (checkpoint.rowCount() > 0) {
+      checkpoint.storeIn(view, job);
     }
     encodeKeys(output, keys);
-    return null;
-  }
-
-  static byte @Nullable [] readCheckpoint(
-      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
-    byte[] value = view.get(arguments);
-    if (value != null) {
-      output.writeRaw(CatalogKeys.openValue(value).readBytes());
-    }
     return null;
   }
 
@@ -134,16 +128,21 @@ final class BackfillPrograms {
   static byte @Nullable [] writeEntries(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     ByteReader reader = new ByteReader(arguments);
-    IndexBuild build = IndexBuild.readFrom(reader);
-    CatalogTable guarded = readGuardedTable(view, build);
+    SchemaJob job = SchemaJob.readFrom(reader);
+    CatalogTable guarded = readGuardedTable(view, job);
     guarded.getGuard().writeTo(output);
     TableDefinition table = guarded.definition();
     StoredRow row = new StoredRow(table);
+    List<IndexDefinition> indexes = table.indexes().stream().filter(job::includes).toList();
     for (byte[] primaryKey : reader.readList(ByteReader::readBytes)) {
       byte[] rowBytes = view.getForUpdate(primaryKey);
       if (rowBytes != null) {
         row.reset(rowBytes);
-        for (IndexDefinition index : build.indexes()) {
+        byte[] rewritten = job.rewritesRows() ? RowFormat.encode(table, row.getValues()) : rowBytes;
+        if (!Arrays.equals(rewritten, rowBytes)) {
+          view.put(primaryKey, rewritten);
+        }
+        for (IndexDefinition index : indexes) {
           writeEntry(view, table, index, row, primaryKey);
           outputGlobalEntry(table, index, row, output);
         }
@@ -168,7 +167,8 @@ final class BackfillPrograms {
     if (entry != null) {
       boolean canConflict =
           index.unique()
-              && index.columns().stream().allMatch(column -> index.readValue(row, column) != null);
+              && index.columns().stream()
+                  .allMatch(column -> index.readValue(table, row, column) != null);
       output.writeLong(entry.shardHash()).writeBytes(entry.key()).writeBytes(entry.value());
       output.writeString(
           canConflict ? DuplicateKeyError.create(table, index, row).getMessage() : "");
@@ -184,9 +184,9 @@ final class BackfillPrograms {
     return existing == null || Arrays.equals(existing, value);
   }
 
-  private static ByteWriter startArguments(IndexBuild build) {
+  private static ByteWriter startArguments(SchemaJob job) {
     ByteWriter writer = new ByteWriter();
-    build.writeTo(writer);
+    job.writeTo(writer);
     return writer;
   }
 
@@ -198,10 +198,10 @@ final class BackfillPrograms {
    * Returns the shard's own definition of the table, since ALTER TABLE can run beside a build and
    * change how values become keys, as a new ENUM member does.
    */
-  private static CatalogTable readGuardedTable(ShardView view, IndexBuild build) {
-    byte[] value = view.get(CatalogKeys.getTableKey(build.tableId()));
+  private static CatalogTable readGuardedTable(ShardView view, SchemaJob job) {
+    byte[] value = view.get(CatalogKeys.getTableKey(job.tableId()));
     CatalogTable table =
-        build.requireIndexes(
+        job.requireUnfailed(
             value == null ? null : CatalogTable.readFrom(CatalogKeys.openValue(value)));
     table.getGuard().require(view);
     return table;

@@ -163,7 +163,9 @@ public final class Catalog {
     starts.forEach((id, start) -> {
       CatalogTable table = requireNonNull(findTableById(id));
       copy.tables.put(
-          id, new CatalogTable(table.definition(), table.version(), table.nextIndexId(), start));
+          id,
+          new CatalogTable(
+              table.definition(), table.version(), table.nextIndexId(), start, table.jobs()));
     });
     return new Catalog(generation, position, copy);
   }
@@ -196,14 +198,10 @@ public final class Catalog {
     return objects.views.get(viewId);
   }
 
-  /** Returns each unfinished index as a build of its own, except for those that lost entries. */
-  List<IndexBuild> getUnfinishedBuilds() {
+  /** Omits the rebuilds of indexes that lost entries. */
+  List<SchemaJob> getRunningJobs() {
     return objects.tables.values().stream()
-        .map(CatalogTable::definition)
-        .flatMap(table ->
-            table.indexes().stream()
-                .filter(index -> !index.isEstablished())
-                .map(index -> new IndexBuild(table.id(), List.of(index))))
+        .flatMap(table -> table.getRunningJobs().stream())
         .toList();
   }
 

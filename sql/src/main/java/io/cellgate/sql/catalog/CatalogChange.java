@@ -8,6 +8,7 @@ import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.schema.GlobalEntry;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
+import io.cellgate.sql.schema.PendingDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +25,7 @@ final class CatalogChange {
 
   private final List<KeyRange> discardedRanges = new ArrayList<>();
 
-  /** The keys of {@link UniqueViolations} for the unique indexes that become readable. */
+  /** The keys of {@link JobViolations} for the jobs that complete. */
   private final List<byte[]> violationKeys = new ArrayList<>();
 
   private final List<byte[]> counterResets;
@@ -84,7 +85,7 @@ final class CatalogChange {
         != reader.readVarLong()) {
       throw CatalogRepair.createMismatchError();
     }
-    reader.readList(ByteReader::readBytes).forEach(key -> UniqueViolations.requireNone(view, key));
+    reader.readList(ByteReader::readBytes).forEach(key -> JobViolations.requireNone(view, key));
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       byte[] key = reader.readBytes();
       byte[] value = reader.readNullableBytes();
@@ -100,6 +101,16 @@ final class CatalogChange {
   }
 
   private void compareTable(TableDefinition table, @Nullable CatalogTable successor) {
+    PendingDefinition pending = table.pending();
+    StatementJob job =
+        pending == null || successor == null ? null : successor.findJob(pending.jobId());
+    if (pending != null && (job == null || !job.isRunning())) {
+      writes.put(CatalogKeys.getCheckpointKey(table.id(), pending.jobId()), null);
+      discardedRanges.add(KeyRange.ofPrefix(Keys.getIndexPrefix(table.id(), pending.jobId())));
+      if (job != null && job.state() == StatementJob.State.COMPLETED) {
+        violationKeys.add(JobViolations.getKey(table.id(), pending.jobId()));
+      }
+    }
     if (successor == null) {
       writes.put(CatalogKeys.getCounterKey(table.id()), null);
       writes.put(CatalogKeys.getCounterResetKey(table.id()), null);
@@ -120,7 +131,7 @@ final class CatalogChange {
           discardedRanges.add(KeyRange.ofPrefix(GlobalEntry.getPrefix(table, index)));
         }
       } else if (index.unique() && !index.readable() && kept.readable()) {
-        violationKeys.add(UniqueViolations.getKey(table, index));
+        violationKeys.add(JobViolations.getKey(table.id(), index.id()));
       }
     }
   }

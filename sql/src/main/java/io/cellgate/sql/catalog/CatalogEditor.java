@@ -1,14 +1,11 @@
 package io.cellgate.sql.catalog;
 
-import static java.util.Objects.requireNonNull;
-
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
-import io.cellgate.sql.schema.IndexDefinition;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +57,12 @@ final class CatalogEditor {
 
   void putTable(TableBuilder builder) {
     CatalogTable table = builder.build(getGeneration());
+    CatalogTable previous = objects.tables.get(table.definition().id());
+    if (previous != null) {
+      objects.statistics.computeIfPresent(
+          table.definition().id(),
+          (_, statistics) -> statistics.moveColumns(previous.definition(), table.definition()));
+    }
     objects.putTable(table);
     if (builder.resetsAutoIncrement()) {
       resetCounterIds.add(table.definition().id());
@@ -79,40 +82,26 @@ final class CatalogEditor {
     return resets;
   }
 
-  /** Returns the build of the indexes that this edit has added to {@code previous}, if any. */
-  Optional<IndexBuild> findBuild(CatalogTable previous) {
-    long tableId = previous.definition().id();
-    List<IndexDefinition> added =
-        requireNonNull(objects.tables.get(tableId)).findIndexesAddedTo(previous);
-    return added.isEmpty() ? Optional.empty() : Optional.of(new IndexBuild(tableId, added));
-  }
-
-  /** Makes the backfilled indexes readable, and returns {@code build}. */
-  IndexBuild completeBuild(IndexBuild build) {
-    TableBuilder builder =
-        new TableBuilder(build.requireIndexes(objects.tables.get(build.tableId())));
-
-    builder.markReadable(build::includes);
+  /** Completes a job that only builds indexes, and returns it. */
+  SchemaJob completeIndexes(SchemaJob job) {
+    TableBuilder builder = new TableBuilder(job.requireUnfailed(objects.tables.get(job.tableId())));
+    builder.markReadable(job::includes);
+    builder.endJob(job, null);
     putTable(builder);
-    return build;
+    return job;
   }
 
-  /**
-   * Drops the indexes of {@code build} that were never readable, or returns false if all are
-   * readable.
-   */
-  boolean abortBuild(IndexBuild build) {
-    CatalogTable table = objects.tables.get(build.tableId());
+  /** Undoes {@code job}, or returns false if it has completed. */
+  boolean failJob(SchemaJob job, DatabaseException cause) {
+    CatalogTable table = objects.tables.get(job.tableId());
     if (table == null) {
       return true;
     }
-    if (build.indexes().stream()
-        .map(index -> table.findIndex(index.id()))
-        .allMatch(index -> index != null && index.readable())) {
+    if (job.isComplete(table)) {
       return false;
     }
     TableBuilder builder = new TableBuilder(table);
-    builder.removeIndexes(index -> build.includes(index) && !index.isEstablished());
+    builder.endJob(job, cause);
     putTable(builder);
     return true;
   }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * 00 'a' table id             the highest reserved AUTO_INCREMENT value, on one shard
  * 00 'r' table id             the last reset of that counter
  * 00 'f' table id             this shard's fence for generated values; see {@link IdCounter}
- * 00 'b' table id, index id   how far this shard's backfill of an unfinished index has come
+ * 00 'b' table id, job id     this shard's {@link JobCheckpoint}
  * 00 'e'                      the last recovery epoch of this shard that {@link CatalogRepair} handled
  * 00 'l' name                 the holder of a lock of GET_LOCK, on one shard
  * </pre>
@@ -79,8 +79,8 @@ final class CatalogKeys {
     return startKey('f').writeLong(tableId).toByteArray();
   }
 
-  static byte[] getCheckpointKey(long tableId, int indexId) {
-    return startKey('b').writeLong(tableId).writeInt(indexId).toByteArray();
+  static byte[] getCheckpointKey(long tableId, int jobId) {
+    return startKey('b').writeLong(tableId).writeInt(jobId).toByteArray();
   }
 
   static byte[] getNamedLockKey(String name) {

@@ -17,7 +17,7 @@ public final class CatalogPrograms {
     SCAN_MAX_ID(MaxIdScan::scanPage),
     READ_ACCOUNT(AccountReader::readAccount),
     WRITE_GLOBAL_ENTRIES(BackfillPrograms::writeGlobalEntries),
-    READ_CHECKPOINT(BackfillPrograms::readCheckpoint),
+    READ_CHECKPOINT(JobCheckpoint::readCheckpoint),
     READ_DATA_LOSS(CatalogRepair::readDataLoss),
     ACKNOWLEDGE_DATA_LOSS(CatalogRepair::acknowledgeDataLoss),
     READ_NAMED_LOCK(NamedLockStore::readLock),

@@ -12,6 +12,7 @@ import io.cellgate.sql.schema.IndexDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -31,7 +32,7 @@ final class CatalogRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogRepair.class);
 
   /** {@code builds} are the indexes that lack entries on a shard, and are now write-only. */
-  record Result(Catalog catalog, List<IndexBuild> builds) {}
+  record Result(Catalog catalog, List<SchemaJob> jobs) {}
 
   private final Transaction transaction;
   private final int shardCount;
@@ -52,6 +53,11 @@ final class CatalogRepair {
   static DatabaseException createMismatchError() {
     return ClusterError.SCHEMA_CHANGED.toException(
         "A shard has lost a schema change in a forced recovery; retry the statement");
+  }
+
+  static DatabaseException createDataLossError() {
+    return ClusterError.INTERRUPTED.toException(
+        "A forced recovery may have discarded work of the schema job; repeat the statement");
   }
 
   void start() {
@@ -133,17 +139,20 @@ final class CatalogRepair {
     Catalog newest = catalogsByGeneration.lastEntry().getValue();
     CatalogEditor editor =
         new CatalogEditor(newest, Math.max(cached.getGeneration() + 1, transaction.getPosition()));
-    List<IndexBuild> builds = new ArrayList<>();
+    List<SchemaJob> jobs = new ArrayList<>();
     for (CatalogTable table : List.copyOf(editor.getObjects().tables.values())) {
       TableBuilder builder = new TableBuilder(table);
-      // A running build would not notice that its entries on a shard were lost.
-      builder.removeIndexes(index -> !index.readable() && !index.damaged());
+      // A running job would not notice that its work on a shard was lost.
+      table.getRunningJobs().forEach(job -> builder.endJob(job, createDataLossError()));
       builder.resetIndexes(index ->
           index.damaged()
               || lacksEntries(table, index)
               || (!shardsWithDataLoss.isEmpty() && index.isGlobal(table.definition())));
       editor.putTable(builder);
-      editor.findBuild(table).ifPresent(builds::add);
+      List<IndexDefinition> reset = builder.build(editor.getGeneration()).findIndexesAddedTo(table);
+      if (!reset.isEmpty()) {
+        jobs.add(SchemaJob.ofIndexes(table.definition().id(), reset));
+      }
     }
     List<ShardRequest> requests = new ArrayList<>();
     catalogsByGeneration.forEach((generation, catalog) ->
@@ -163,7 +172,7 @@ final class CatalogRepair {
               cached.getGeneration());
           Catalog repaired =
               new Catalog(editor.getGeneration(), transaction.getPosition(), editor.getObjects());
-          callback.onSuccess(new Result(repaired, builds));
+          callback.onSuccess(new Result(repaired, jobs));
         }));
   }
 
@@ -171,7 +180,9 @@ final class CatalogRepair {
   private boolean lacksEntries(CatalogTable table, IndexDefinition index) {
     return catalogsByGeneration.values().stream()
         .map(catalog -> catalog.findTableById(table.definition().id()))
-        .anyMatch(older -> older != null && !index.equals(older.findIndex(index.id())));
+        .filter(Objects::nonNull)
+        .map(older -> older.findIndex(index.id()))
+        .anyMatch(older -> older == null || !older.readable());
   }
 
   private <T> Callback<T> continueWith(Consumer<T> step) {

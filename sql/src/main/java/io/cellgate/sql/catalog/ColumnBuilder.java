@@ -9,6 +9,7 @@ import io.cellgate.sql.ast.DdlStatement.ColumnSpec;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.TypeName;
+import io.cellgate.sql.schema.ColumnConversion;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.sql.type.Collation;
@@ -18,14 +19,15 @@ import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.TypeNames;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoField;
-import java.util.Collections;
 import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A column definition while it is validated or changed. */
 final class ColumnBuilder {
   private static final int NANOSECOND_DIGITS = 9;
-  private final SqlType type;
+  private SqlType type;
   private final boolean nullable;
   private final boolean autoIncrement;
   private final boolean onUpdateCurrentTimestamp;
@@ -34,6 +36,8 @@ final class ColumnBuilder {
   private DefaultKind defaultKind = DefaultKind.NONE;
   private @Nullable Object defaultValue;
   private @Nullable Object absentValue;
+  private int storageIndex;
+  private List<ColumnConversion> conversions = List.of();
 
   ColumnBuilder(ColumnDefinition column) {
     name = column.name();
@@ -45,6 +49,8 @@ final class ColumnBuilder {
     defaultKind = column.defaultKind();
     defaultValue = column.defaultValue();
     absentValue = column.absentValue();
+    storageIndex = column.storageIndex();
+    conversions = column.conversions();
   }
 
   ColumnBuilder(ColumnSpec spec, Collation tableCollation, boolean inPrimaryKey) {
@@ -161,16 +167,50 @@ final class ColumnBuilder {
     return this;
   }
 
-  /** Takes over the rows of {@code previous}, which is possible if none must be read or written. */
-  ColumnBuilder replaceColumn(ColumnDefinition previous) {
-    if (!isWideningOf(previous.type())
-        || (previous.nullable() && !nullable)
-        || (autoIncrement && !previous.autoIncrement())) {
+  ColumnBuilder setStorageIndex(int newStorageIndex) {
+    storageIndex = newStorageIndex;
+    return this;
+  }
+
+  /**
+   * Applies CONVERT TO CHARACTER SET, which keeps the number of characters that a TEXT can hold.
+   */
+  ColumnBuilder convertTo(Collation collation, boolean keepsCapacity) {
+    if (type.getFamily() != TypeFamily.STRING || type.kind() == TypeKind.JSON) {
+      return this;
+    }
+    if (collation == Collation.BINARY) {
+      throw SqlError.unsupported("CONVERT TO CHARACTER SET binary; use MODIFY with a binary type");
+    }
+    long length = type.length();
+    long neededLength =
+        length / type.collation().getMaxCharacterBytes() * collation.getMaxCharacterBytes();
+    if (keepsCapacity && type.kind() == TypeKind.TEXT && neededLength > length) {
+      length = Math.min(Integer.MAX_VALUE, (length << Byte.SIZE) | 0xFF);
+    }
+    type = new SqlType(type.kind(), (int) length, 0, false, collation, type.enumValues());
+    if (defaultKind == DefaultKind.VALUE) {
+      setLiteralDefault(defaultValue);
+    }
+    return this;
+  }
+
+  /** Takes over the values of {@code previous}, under a new storage index if their form changes. */
+  ColumnBuilder replaceColumn(ColumnDefinition previous, IntSupplier allocateStorageIndex) {
+    if (!ColumnConversion.isSupported(previous.type(), type)) {
       throw SqlError.unsupported(
-          "this change of column '%s', which would check or rewrite every row"
-              .formatted(previous.name()));
+          "changing column '%s' from %s to %s; add a column and fill it with UPDATE"
+              .formatted(previous.name(), previous.type().toSql(), type.toSql()));
     }
     absentValue = previous.absentValue();
+    storageIndex = previous.storageIndex();
+    conversions = previous.conversions();
+    if (!ColumnConversion.keepsStoredForm(previous.type(), type)) {
+      ColumnConversion conversion = new ColumnConversion(storageIndex, previous.type(), type);
+      absentValue = conversion.convertIfValid(absentValue);
+      storageIndex = allocateStorageIndex.getAsInt();
+      conversions = Stream.concat(conversions.stream(), Stream.of(conversion)).toList();
+    }
     return this;
   }
 
@@ -187,26 +227,9 @@ final class ColumnBuilder {
         autoIncrement,
         onUpdateCurrentTimestamp,
         comment,
-        absentValue);
-  }
-
-  private boolean isWideningOf(SqlType previous) {
-    if (isInteger(type) && isInteger(previous)) {
-      return type.unsigned() == previous.unsigned()
-          ? type.getBitCount() >= previous.getBitCount()
-          : previous.unsigned() && type.getBitCount() > previous.getBitCount();
-    }
-    boolean sameEncoding =
-        type.kind() == previous.kind()
-            && type.scale() == previous.scale()
-            && type.unsigned() == previous.unsigned()
-            && type.collation().includes(previous.collation());
-    // BINARY values are padded to the column's length, and an ENUM key is the member's index.
-    return sameEncoding
-        && (type.kind() == TypeKind.BINARY
-            ? type.length() == previous.length()
-            : type.length() >= previous.length())
-        && Collections.indexOfSubList(type.enumValues(), previous.enumValues()) == 0;
+        absentValue,
+        storageIndex,
+        conversions);
   }
 
   /** Truncates to the column's precision, as NOW() does. */

@@ -7,24 +7,25 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.Transaction;
-import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.schema.IndexDefinition;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs DDL. Each change is one transaction over all shards, and a lock on shard 0 serializes them.
- * A new index takes two, around its backfill; between them it is maintained but not read.
+ * A change that reads every row takes two, around its {@link SchemaJob}.
  */
 public final class DdlExecutor {
   static final int LOCK_SHARD = 0;
@@ -32,7 +33,7 @@ public final class DdlExecutor {
   private static final Logger LOGGER = LoggerFactory.getLogger(DdlExecutor.class);
   private static final List<ClusterError> RETRYABLE_ERRORS = List.of(ClusterError.CONFLICT);
 
-  /** Completing or dropping a new index is idempotent, and is worth waiting for a failover. */
+  /** Completing a job is idempotent, and is worth waiting for a failover. */
   static final List<ClusterError> TRANSIENT_ERRORS =
       List.of(
           ClusterError.CONFLICT,
@@ -49,8 +50,8 @@ public final class DdlExecutor {
   /** What an edit returned, and the position of a cut that includes the edit. */
   private record Commit<T>(T result, long position) {}
 
-  /** {@code build} is null unless the statement has added indexes to a table. */
-  private record StatementEdit(@Nullable IndexBuild build, long affectedRows, Warnings warnings) {}
+  /** {@code job} is null unless the statement must read the rows of a table. */
+  private record StatementEdit(@Nullable SchemaJob job, long affectedRows, Warnings warnings) {}
 
   public DdlExecutor(Cluster cluster, EventLoop loop, CatalogCache cache) {
     this.cluster = cluster;
@@ -75,7 +76,7 @@ public final class DdlExecutor {
       boolean checksTableSizes,
       Callback<DdlResult> callback) {
     DdlOperation operation = new DdlOperation(cluster, loop);
-    LocalDateTime statementTime = LocalDateTime.now(ZoneOffset.UTC);
+    LocalDateTime statementTime = LocalDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MICROS);
     Function<CatalogEditor, StatementEditor> createEditor =
         editor ->
             new StatementEditor(
@@ -89,17 +90,21 @@ public final class DdlExecutor {
                       callback.onSuccess(
                           new DdlResult(position, edit.affectedRows(), edit.warnings())),
                   callback::onFailure);
-          IndexBuild build = edit.build();
-          if (build == null) {
+          SchemaJob job = edit.job();
+          if (job == null) {
             respond.onSuccess(commit.position());
             return;
           }
-          buildIndexes(
+          runJob(
               operation,
-              build,
+              job,
+              List.of(),
               commit.position(),
-              editor -> createEditor.apply(editor).completeStatement(statement, build),
-              respond);
+              editor ->
+                  createEditor
+                      .apply(editor)
+                      .completeStatement((DdlStatement.AlterTable) statement, job),
+              Callback.of(respond::onSuccess, error -> failJob(job, error, respond)));
         };
     Consumer<Consumer<DatabaseException>> applyStatement =
         onFailure ->
@@ -127,7 +132,7 @@ public final class DdlExecutor {
     Consumer<CatalogRepair.Result> onRepaired =
         result -> {
           Catalog catalog = cache.publishCatalog(result.catalog());
-          result.builds().forEach(build -> rebuildIndexes(build, catalog.getPosition(), () -> {}));
+          result.jobs().forEach(job -> rebuildIndexes(job, catalog.getPosition(), () -> {}));
           callback.onSuccess(catalog);
         };
     new DdlOperation(cluster, loop)
@@ -142,24 +147,29 @@ public final class DdlExecutor {
   }
 
   /** An index that fails stays unreadable, so that SHOW INDEX tells the operator about it. */
-  void rebuildIndexes(IndexBuild build, long position, Runnable onCompletion) {
-    List<String> names = build.indexes().stream().map(IndexDefinition::name).toList();
-    completeIndexes(
+  void rebuildIndexes(SchemaJob job, long position, Runnable onCompletion) {
+    List<String> names =
+        Stream.ofNullable(cache.getCatalog().findTableById(job.tableId()))
+            .flatMap(table -> table.definition().indexes().stream())
+            .filter(job::includes)
+            .map(IndexDefinition::name)
+            .toList();
+    runJob(
         new DdlOperation(cluster, loop),
-        build,
+        job,
         List.of(),
         position,
-        editor -> editor.completeBuild(build),
+        editor -> editor.completeIndexes(job),
         Callback.of(
             _ -> {
-              LOGGER.info("Rebuilt indexes {} of table id {}", names, build.tableId());
+              LOGGER.info("Rebuilt indexes {} of table id {}", names, job.tableId());
               onCompletion.run();
             },
             error -> {
               LOGGER.error(
                   "Cannot rebuild indexes {} of table id {}; delete any duplicates, and create them again: {}",
                   names,
-                  build.tableId(),
+                  job.tableId(),
                   error.getMessage());
               onCompletion.run();
             }));
@@ -167,40 +177,24 @@ public final class DdlExecutor {
 
   private static StatementEdit applyStatement(StatementEditor editor, DdlStatement statement) {
     Warnings warnings = new Warnings().setStrict(true);
-    Optional<IndexBuild> build = warnings.callCollecting(() -> editor.applyStatement(statement));
-    return new StatementEdit(build.orElse(null), editor.getAffectedRows(), warnings);
+    Optional<SchemaJob> job = warnings.callCollecting(() -> editor.applyStatement(statement));
+    return new StatementEdit(job.orElse(null), editor.getAffectedRows(), warnings);
   }
 
-  private void buildIndexes(
+  private void runJob(
       DdlOperation operation,
-      IndexBuild build,
+      SchemaJob job,
+      List<JobCheckpoint> checkpoints,
       long position,
-      Function<CatalogEditor, IndexBuild> completeBuild,
-      Callback<Long> callback) {
-    completeIndexes(
-        operation,
-        build,
-        List.of(),
-        position,
-        completeBuild,
-        Callback.of(callback::onSuccess, error -> abortBuild(build, error, callback)));
-  }
-
-  private void completeIndexes(
-      DdlOperation operation,
-      IndexBuild build,
-      List<byte[]> checkpoints,
-      long position,
-      Function<CatalogEditor, IndexBuild> completeBuild,
+      Function<CatalogEditor, SchemaJob> completeJob,
       Callback<Long> callback) {
     int dataLossCount = cache.getDataLossCount();
-    Function<CatalogEditor, IndexBuild> markReadable =
+    Function<CatalogEditor, SchemaJob> completeUnlessLost =
         editor -> {
           if (cache.getDataLossCount() != dataLossCount) {
-            throw ClusterError.INTERRUPTED.toException(
-                "A forced recovery may have discarded entries of the new index; repeat the statement");
+            throw CatalogRepair.createDataLossError();
           }
-          return completeBuild.apply(editor);
+          return completeJob.apply(editor);
         };
     Consumer<Long> complete =
         backfillPosition ->
@@ -208,50 +202,54 @@ public final class DdlExecutor {
                 operation,
                 TRANSIENT_ERRORS,
                 backfillPosition,
-                markReadable,
+                completeUnlessLost,
                 Callback.of(commit -> callback.onSuccess(commit.position()), callback::onFailure));
-    CatalogTable table = cache.getCatalog().findTableById(build.tableId());
+    CatalogTable table = cache.getCatalog().findTableById(job.tableId());
     boolean writesGlobalEntries =
-        table != null
-            && build.indexes().stream().anyMatch(index -> index.isGlobal(table.definition()));
+        table != null && table.definition().getGlobalIndexes().stream().anyMatch(job::includes);
     new IndexBackfill(
             operation,
-            build,
+            job,
             writesGlobalEntries,
             position,
             Callback.of(complete, callback::onFailure))
         .start(checkpoints);
   }
 
-  /** Continues a build that its router has left. Only a duplicate makes this drop the index. */
-  void resumeBuild(IndexBuild build, List<byte[]> checkpoints, Callback<Long> callback) {
-    completeIndexes(
+  /** Continues a job that its router has left. An outage leaves the job for another attempt. */
+  void resumeJob(StatementJob statement, List<JobCheckpoint> checkpoints, Callback<Long> callback) {
+    SchemaJob job = statement.job();
+    runJob(
         new DdlOperation(cluster, loop),
-        build,
+        job,
         checkpoints,
         cache.getCatalog().getPosition(),
-        editor -> editor.completeBuild(build),
+        editor ->
+            new StatementEditor(
+                    editor, statement.currentDatabase(), "", statement.startTime(), true)
+                .completeStatement(statement.parseStatement(), job),
         Callback.of(
             callback::onSuccess,
             error -> {
-              if (error.hasCode(SqlError.DUPLICATE_KEY)) {
-                abortBuild(build, error, callback);
-              } else {
+              if (error.hasCode(ClusterError.SCHEMA_CHANGED)
+                  || TRANSIENT_ERRORS.stream().anyMatch(error::hasCode)) {
                 callback.onFailure(error);
+              } else {
+                failJob(job, error, callback);
               }
             }));
   }
 
-  /** Drops the indexes and fails with {@code cause}, unless another router has completed them. */
-  void abortBuild(IndexBuild build, DatabaseException cause, Callback<Long> callback) {
+  /** Undoes {@code job} and fails with {@code cause}, unless another router has completed it. */
+  void failJob(SchemaJob job, DatabaseException cause, Callback<Long> callback) {
     DatabaseException unknownOutcome =
         ClusterError.OUTCOME_UNKNOWN.toException(
-            "The index build failed with error %d and could not be undone, so a router will resume it: %s"
+            "The schema job failed with error %d and could not be undone, so a router will resume it: %s"
                 .formatted(cause.getCode(), cause.getMessage()));
     changeCatalog(
         new DdlOperation(cluster, loop),
         RETRYABLE_ERRORS,
-        editor -> editor.abortBuild(build),
+        editor -> editor.failJob(job, cause),
         Callback.of(
             commit -> {
               if (commit.result()) {
@@ -260,7 +258,7 @@ public final class DdlExecutor {
                 callback.onSuccess(commit.position());
               }
             },
-            _ -> callback.onFailure(build.isResumable() ? unknownOutcome : cause)));
+            _ -> callback.onFailure(unknownOutcome)));
   }
 
   private <T> void changeCatalog(

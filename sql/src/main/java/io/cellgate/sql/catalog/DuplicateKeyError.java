@@ -20,10 +20,10 @@ public final class DuplicateKeyError {
             .map(column ->
                 TextFormat.formatString(
                     index.getColumn(table, column).type(),
-                    requireNonNull(index.readValue(row, column))))
+                    requireNonNull(index.readValue(table, row, column))))
             .collect(Collectors.joining("-"));
     return SqlError.DUPLICATE_KEY.toException(
         "Duplicate entry '%.192s' for key '%s.%s'"
-            .formatted(entry, table.name(), StagedIndexes.getFinalName(index)));
+            .formatted(entry, table.name(), StagedIndexes.getFinalName(table, index)));
   }
 }

@@ -74,8 +74,9 @@ record IdTransactions(Cluster cluster, EventLoop loop, CatalogCache catalogs, Ca
         new DdlStatement.AlterTable(
             new TableName(definition.database(), definition.name()),
             false,
-            List.of(
-                new DdlStatement.SetOptions(new DdlStatement.Options(null, null, start, null))));
+            List.of(new DdlStatement.SetOptions(new DdlStatement.Options(null, null, start, null))),
+            false,
+            "");
     DatabaseException retry =
         ClusterError.SCHEMA_CHANGED.toException(
             "The AUTO_INCREMENT counter of table '%s' was reset after a forced recovery; retry"

@@ -8,8 +8,6 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
-import io.cellgate.sql.schema.IndexDefinition;
-import io.cellgate.sql.schema.Keys;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -17,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds index entries for the rows that were written before the indexes existed, on all shards in
+ * Applies a {@link SchemaJob} to the rows that were written before it started, on all shards in
  * parallel. One transaction lists primary keys and others lock and index those rows. Were it one
  * transaction, every write to a listed row would be a conflict, and a hot row would starve it.
  */
@@ -53,11 +51,11 @@ final class IndexBackfill {
       TRANSIENT_ERRORS.stream().filter(error -> error != ClusterError.LOCK_WAIT_TIMEOUT).toList();
 
   private final DdlOperation operation;
-  private final IndexBuild build;
+  private final SchemaJob job;
   private final long startPosition;
   private final Callback<Long> callback;
   private final boolean writesGlobalEntries;
-  private List<byte[]> checkpoints = List.of();
+  private List<JobCheckpoint> checkpoints = List.of();
   private int nextShard;
   private int runningShardCount;
   private int openTransactionCount;
@@ -67,22 +65,19 @@ final class IndexBackfill {
   /** {@code callback} gets a position whose cut includes every entry. */
   IndexBackfill(
       DdlOperation operation,
-      IndexBuild build,
+      SchemaJob job,
       boolean writesGlobalEntries,
       long startPosition,
       Callback<Long> callback) {
     this.writesGlobalEntries = writesGlobalEntries;
     this.operation = operation;
-    this.build = build;
+    this.job = job;
     this.startPosition = startPosition;
     this.callback = callback;
   }
 
-  /**
-   * {@code shardCheckpoints} is empty for a new build, and so is the element of a shard without
-   * one.
-   */
-  void start(List<byte[]> shardCheckpoints) {
+  /** {@code shardCheckpoints} is empty for a new job. */
+  void start(List<JobCheckpoint> shardCheckpoints) {
     checkpoints = shardCheckpoints;
     int shardCount =
         Math.min(
@@ -101,13 +96,9 @@ final class IndexBackfill {
   }
 
   private void startShard(int shard) {
-    boolean isResumed = !checkpoints.isEmpty() && checkpoints.get(shard).length > 0;
-    new Round(shard)
-        .start(
-            List.of(),
-            isResumed
-                ? checkpoints.get(shard)
-                : Keys.getIndexPrefix(build.tableId(), IndexDefinition.PRIMARY_ID));
+    JobCheckpoint checkpoint =
+        checkpoints.isEmpty() ? JobCheckpoint.createInitial(job.tableId()) : checkpoints.get(shard);
+    new Round(shard, checkpoint.rowCount()).start(List.of(), checkpoint.key());
   }
 
   /** Commits {@code request}, which indexes rows, together with their global entries. */
@@ -141,19 +132,29 @@ final class IndexBackfill {
     private int pendingCount = 1;
     private List<byte[]> nextKeys = List.of();
 
-    Round(int shard) {
+    /** The rows of earlier rounds, and once this one has started, its own too. */
+    private long rowCount;
+
+    Round(int shard, long rowCount) {
+      this.rowCount = rowCount;
       this.shard = shard;
     }
 
     void start(List<byte[]> keys, byte[] scanStart) {
       ShardRequest scan =
           BackfillPrograms.createScanRequest(
-              shard, build, scanStart, keys.isEmpty() ? new byte[0] : keys.getFirst());
+              shard,
+              job,
+              scanStart,
+              new JobCheckpoint(keys.isEmpty() ? scanStart : keys.getFirst(), rowCount));
+      rowCount += keys.size();
       runProgram(
           (transaction, attempt) -> Sessions.executeAndCommit(transaction, scan, attempt),
           output -> nextKeys = BackfillPrograms.decodeKeys(output),
           null);
-      splitKeys(keys, ROWS_PER_TRANSACTION).forEach(batch -> indexParts(List.of(batch)));
+      if (job.locksRows()) {
+        splitKeys(keys, ROWS_PER_TRANSACTION).forEach(batch -> indexParts(List.of(batch)));
+      }
       finishStep();
     }
 
@@ -170,7 +171,7 @@ final class IndexBackfill {
       boolean isConcurrent = openTransactionCount < OPEN_TRANSACTION_THRESHOLD;
       List<List<byte[]>> deferredParts = isConcurrent ? List.of() : laterParts;
       int splitSize = Math.ceilDiv(keys.size(), SPLIT_FACTOR);
-      ShardRequest write = BackfillPrograms.createWriteRequest(shard, build, keys);
+      ShardRequest write = BackfillPrograms.createWriteRequest(shard, job, keys);
       runProgram(
           (transaction, attempt) -> commitEntries(transaction, write, attempt),
           _ -> indexParts(deferredParts),
@@ -227,7 +228,7 @@ final class IndexBackfill {
         return;
       }
       if (failure == null && !nextKeys.isEmpty()) {
-        new Round(shard).start(nextKeys, KeyRange.getSuccessor(nextKeys.getLast()));
+        new Round(shard, rowCount).start(nextKeys, KeyRange.getSuccessor(nextKeys.getLast()));
       } else if (failure == null && nextShard < operation.getShardCount()) {
         startShard(nextShard++);
       } else if (--runningShardCount == 0) {

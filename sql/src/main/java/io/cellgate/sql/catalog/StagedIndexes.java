@@ -2,8 +2,10 @@ package io.cellgate.sql.catalog;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.schema.ColumnConversion;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +16,7 @@ import java.util.stream.Stream;
 /**
  * Makes an ALTER TABLE with new indexes and other clauses atomic. Its first transaction only adds
  * the indexes, as write-only ones of the unchanged table. Its last one applies all clauses, and the
- * new indexes take over those entries. No supported clause changes the key of an existing value.
+ * new indexes take over those entries. A column whose keys change is staged like a new one.
  */
 final class StagedIndexes {
   /** Leaves room for a suffix in a name of 64 characters. */
@@ -66,30 +68,26 @@ final class StagedIndexes {
   }
 
   /** Returns the name of {@code index} without the suffix of {@link #chooseStagedName}. */
-  static String getFinalName(IndexDefinition index) {
-    return index.isEstablished() || index.resumable()
-        ? index.name()
-        : index.name().replaceFirst("_staged(_[0-9]+)?$", "");
-  }
-
-  /** Returns {@code table} as it would be without {@code build}. */
-  static CatalogTable removeIndexes(CatalogTable table, IndexBuild build) {
-    TableBuilder builder = new TableBuilder(table);
-    builder.removeIndexes(build::includes);
-    return builder.build(table.version());
+  static String getFinalName(TableDefinition table, IndexDefinition index) {
+    String name =
+        index.isEstablished() ? index.name() : index.name().replaceFirst("_staged(_[0-9]+)?$", "");
+    return table.indexes().stream().anyMatch(other -> other.name().equalsIgnoreCase(name))
+        ? name
+        : index.name();
   }
 
   /**
    * {@code builder} has applied the statement to {@code table}, which other DDL may have changed.
    */
-  static void adoptIndexes(TableBuilder builder, CatalogTable table, IndexBuild build) {
+  static void adoptIndexes(
+      TableBuilder builder, CatalogTable table, List<IndexDefinition> builtIndexes) {
     CatalogTable altered = builder.build(table.version());
     List<IndexDefinition> added = altered.findIndexesAddedTo(table);
-    if (added.size() != build.indexes().size()) {
+    if (added.size() != builtIndexes.size()) {
       throw createChangedError(table);
     }
     for (int number = 0; number < added.size(); number++) {
-      IndexDefinition built = build.indexes().get(number);
+      IndexDefinition built = builtIndexes.get(number);
       if (!hasSameKeys(stageIndex(added.get(number), built.name(), table, altered), built)) {
         throw createChangedError(table);
       }
@@ -99,7 +97,7 @@ final class StagedIndexes {
 
   static DatabaseException createChangedError(CatalogTable table) {
     return ClusterError.INTERRUPTED.toException(
-        "Another statement changed table '%s' while its new indexes were being built; repeat the statement"
+        "Another statement changed table '%s' during its schema job; repeat the statement"
             .formatted(table.definition().name()));
   }
 
@@ -108,23 +106,19 @@ final class StagedIndexes {
     List<Integer> keyColumns = new ArrayList<>();
     List<ColumnDefinition> stagedColumns = new ArrayList<>();
     for (int column : index.columns()) {
-      if (column < table.definition().columns().size()) {
-        keyColumns.add(column);
+      ColumnDefinition definition = altered.definition().columns().get(column);
+      int source = table.definition().findColumnById(definition.getId());
+      if (source >= 0
+          && ColumnConversion.keepsKeys(
+              table.definition().getColumnType(source), definition.type())) {
+        keyColumns.add(source);
       } else {
-        stagedColumns.add(altered.definition().columns().get(column));
+        stagedColumns.add(definition.withStorage(0, List.of()));
         keyColumns.add(-stagedColumns.size());
       }
     }
     return new IndexDefinition(
-        index.id(),
-        name,
-        keyColumns,
-        index.unique(),
-        false,
-        false,
-        false,
-        index.options(),
-        stagedColumns);
+        index.id(), name, keyColumns, index.unique(), false, false, index.options(), stagedColumns);
   }
 
   private static boolean hasSameKeys(IndexDefinition first, IndexDefinition second) {

@@ -1,5 +1,6 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.DdlStatement;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one DDL statement to a catalog. */
@@ -49,8 +49,8 @@ final class StatementEditor {
     return affectedRows;
   }
 
-  /** Returns the indexes that still need a backfill. */
-  Optional<IndexBuild> applyStatement(DdlStatement statement) {
+  /** Returns the job that must run before {@link #completeStatement}, if any. */
+  Optional<SchemaJob> applyStatement(DdlStatement statement) {
     switch (statement) {
       case DdlStatement.CreateDatabase create -> createDatabase(create);
       case DdlStatement.AlterDatabase alter -> {
@@ -91,6 +91,7 @@ final class StatementEditor {
       case DdlStatement.AlterTable alter -> {
         return alterTable(alter);
       }
+      case DdlStatement.CancelJob cancel -> cancelJob(cancel);
       case DdlStatement.CreateUser create -> accounts.createUser(create);
       case DdlStatement.SetUserDefault set -> accounts.setDefault(set);
       case DdlStatement.AlterUser alter -> accounts.alterUser(alter);
@@ -211,45 +212,65 @@ final class StatementEditor {
     editor.putTable(builder);
   }
 
-  private Optional<IndexBuild> alterTable(DdlStatement.AlterTable alter) {
+  private Optional<SchemaJob> alterTable(DdlStatement.AlterTable alter) {
     if (alter.ifExists() && findTable(alter.table()) == null) {
       return Optional.empty();
     }
-    CatalogTable table = getTable(alter.table());
+    CatalogTable table = JobPlanner.removeRepeatedJob(alter, getTable(alter.table()));
     TableBuilder builder = applyClauses(alter, table);
     if (alter.alterations().stream().anyMatch(StatementEditor::invalidatesStatements)) {
       builder.requireNewVersion();
     }
     CatalogTable altered = builder.build(editor.getGeneration());
     views.checkAlteration(table, altered);
-    boolean isStaged = hasOtherClauses(alter) && !altered.findIndexesAddedTo(table).isEmpty();
-    editor.putTable(
-        isStaged ? StagedIndexes.stageIndexes(table, altered, listDroppedKeys(alter)) : builder);
-    return editor.findBuild(table);
+    JobPlanner planner = new JobPlanner(alter, table, altered);
+    planner.requireNoConflict();
+    if (planner.needsJob()) {
+      return Optional.of(planner.startJob(editor, currentDatabase, statementTime));
+    }
+    editor.putTable(builder);
+    return Optional.empty();
   }
 
-  /**
-   * Ends the {@code build} that {@link #applyStatement} returned for {@code statement}, and returns
-   * it.
-   */
-  IndexBuild completeStatement(DdlStatement statement, IndexBuild build) {
-    if (!(statement instanceof DdlStatement.AlterTable alter && hasOtherClauses(alter))) {
-      return editor.completeBuild(build);
+  /** Applies {@code alter} now that its {@code job} has read all rows, and returns the job. */
+  SchemaJob completeStatement(DdlStatement.AlterTable alter, SchemaJob job) {
+    CatalogTable staged = job.requireUnfailed(objects.tables.get(job.tableId()));
+    if (job.isComplete(staged)) {
+      return job; // An earlier attempt or another router has committed.
     }
-    CatalogTable staged = build.requireIndexes(objects.tables.get(build.tableId()));
-    if (staged.definition().indexes().stream()
-        .anyMatch(index -> build.includes(index) && index.readable())) {
-      return build; // An earlier attempt has committed.
+    if (!hasOtherClauses(alter)) {
+      return editor.completeIndexes(job);
     }
     if (!staged.equals(findTable(alter.table()))) {
       throw StagedIndexes.createChangedError(staged);
     }
-    CatalogTable table = StagedIndexes.removeIndexes(staged, build);
+    TableBuilder unstaged = new TableBuilder(staged);
+    unstaged.endJob(job, null);
+    CatalogTable table = unstaged.build(staged.version());
     TableBuilder builder = applyClauses(alter, table);
-    StagedIndexes.adoptIndexes(builder, table, build);
+    builder.requireNewVersion();
+    new JobPlanner(alter, table, builder.build(table.version()))
+        .requireSameChecks(job.findPendingDefinition(staged.definition()));
+    StagedIndexes.adoptIndexes(
+        builder, table, staged.definition().indexes().stream().filter(job::includes).toList());
     views.checkAlteration(table, builder.build(editor.getGeneration()));
     editor.putTable(builder);
-    return build;
+    return job;
+  }
+
+  private void cancelJob(DdlStatement.CancelJob cancel) {
+    SchemaJob job =
+        getTable(cancel.table()).getRunningJobs().stream()
+            .filter(running -> running.id() == cancel.jobId())
+            .findFirst()
+            .orElseThrow(() ->
+                SqlError.DROP_UNKNOWN_KEY.toException(
+                    "Table '%s' has no running schema job %d; see information_schema.SCHEMA_JOBS"
+                        .formatted(cancel.table().name(), cancel.jobId())));
+    editor.failJob(
+        job,
+        ClusterError.INTERRUPTED.toException(
+            "ALTER TABLE ... CANCEL JOB has ended the schema job"));
   }
 
   /** Returns whether MySQL prepares statements again even if {@code clause} changes nothing. */
@@ -258,13 +279,6 @@ final class StatementEditor {
         || clause instanceof DdlStatement.RenameColumn
         || clause instanceof DdlStatement.SetColumnDefault
         || clause instanceof DdlStatement.SetOptions;
-  }
-
-  private static List<String> listDroppedKeys(DdlStatement.AlterTable alter) {
-    return alter.alterations().stream()
-        .flatMap(alteration ->
-            Stream.ofNullable(alteration instanceof DdlStatement.DropKey drop ? drop.name() : null))
-        .toList();
   }
 
   /** Returns whether {@code alter} does more than add keys. */
@@ -277,17 +291,9 @@ final class StatementEditor {
     // As in MySQL, the order of the clauses is irrelevant: options apply to every column that the
     // statement defines, and a key can name a column that a later clause adds.
     builder.setOptions(mergeOptions(alter.alterations()));
-    List<DdlStatement.AddKey> addedKeys = new ArrayList<>();
+
     for (DdlStatement.Alteration alteration : alter.alterations()) {
       switch (alteration) {
-        case DdlStatement.AddColumn add -> builder.addColumn(add, statementTime);
-        case DdlStatement.ChangeColumn change ->
-            builder.changeColumn(change.name(), change.column());
-        case DdlStatement.RenameColumn rename ->
-            builder.renameColumn(rename.name(), rename.newName());
-        case DdlStatement.SetColumnDefault set ->
-            builder.setColumnDefault(set.name(), set.defaultValue());
-        case DdlStatement.AddKey add -> addedKeys.add(add);
         case DdlStatement.DropKey drop -> builder.dropKey(drop);
         case DdlStatement.RenameTo(TableName target) -> {
           CatalogTable existing = findTable(target);
@@ -302,12 +308,15 @@ final class StatementEditor {
                 "Table storage engine for '"
                     + table.definition().name()
                     + "' doesn't have this option");
-        case DdlStatement.SetOptions _ -> {}
+        default -> {}
       }
     }
 
-    boolean isResumable = alter.alterations().size() == 1;
-    addedKeys.forEach(add -> builder.addKey(add.key(), add.ifNotExists(), isResumable));
+    builder.renameKeys(alter.getClauses(DdlStatement.RenameKey.class));
+    builder.alterColumns(alter.alterations(), statementTime);
+    alter
+        .getClauses(DdlStatement.AddKey.class)
+        .forEach(add -> builder.addKey(add.key(), add.ifNotExists()));
     builder.checkDuplicateIndexes();
     return builder;
   }

@@ -2,6 +2,8 @@ package io.cellgate.sql.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.DdlStatement;
@@ -10,29 +12,36 @@ import io.cellgate.sql.ast.DdlStatement.KeyKind;
 import io.cellgate.sql.ast.DdlStatement.KeySpec;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.PendingDefinition;
+import io.cellgate.sql.schema.TableConstraints;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A table definition while it is created or altered. */
 final class TableBuilder {
+  /** A router that another has replaced in a job reads the outcome from these. */
+  private static final int MAX_ENDED_JOBS = 4;
+
   private final long id;
   private final @Nullable CatalogTable original;
   private final TableDefinition template;
   private final List<ColumnDefinition> columns = new ArrayList<>();
   private final List<IndexDefinition> indexes = new ArrayList<>();
 
-  /** The columns of the original table that a clause of this alteration has changed. */
-  private final Set<Integer> changedColumns = new HashSet<>();
+  private final List<StatementJob> jobs = new ArrayList<>();
 
+  private TableConstraints constraints;
+  private @Nullable PendingDefinition pending;
+  private int storageIndexCount;
   private String database;
   private String name;
   private Collation collation;
@@ -42,7 +51,7 @@ final class TableBuilder {
   private long autoIncrementStart = 1;
   private boolean resetsAutoIncrement;
   private boolean needsNewVersion;
-  private boolean hasDroppedKey;
+  private boolean checksAutoIncrementKey;
   private boolean checksSizes = true;
 
   /** Starts an alteration of {@code table}. */
@@ -50,6 +59,7 @@ final class TableBuilder {
     this(table.definition().id(), table, table.definition());
     nextIndexId = table.nextIndexId();
     autoIncrementStart = table.autoIncrementStart();
+    jobs.addAll(table.jobs());
   }
 
   private TableBuilder(long id, @Nullable CatalogTable original, TableDefinition template) {
@@ -63,12 +73,19 @@ final class TableBuilder {
     shardKeyColumn = template.shardKeyColumn();
     columns.addAll(template.columns());
     indexes.addAll(template.indexes());
+    storageIndexCount = template.storageIndexCount();
+    constraints = template.constraints();
+    pending = template.pending();
   }
 
-  /** Returns a table like {@code source}, without its rows and its unfinished indexes. */
+  /** Returns a table like {@code source}, without its rows, jobs and unused storage indexes. */
   static TableBuilder createEmptyCopy(CatalogTable source, long id) {
     TableBuilder builder = new TableBuilder(id, null, source.definition());
     builder.nextIndexId = source.nextIndexId();
+    builder.pending = null;
+    builder.storageIndexCount = 0;
+    builder.columns.replaceAll(
+        column -> column.withStorage(builder.allocateStorageIndex(), List.of()));
     builder.removeIndexes(index -> !index.isEstablished());
     builder.markReadable(IndexDefinition::damaged);
     builder.sortIndexes();
@@ -100,11 +117,10 @@ final class TableBuilder {
           primaryKey.columns().stream().anyMatch(column.name()::equalsIgnoreCase);
       builder.appendColumn(new ColumnBuilder(column, builder.collation, inPrimaryKey));
     }
-    builder.indexes.add(
-        builder.createIndex(IndexDefinition.PRIMARY_ID, "PRIMARY", primaryKey, false));
+    builder.indexes.add(builder.createIndex(IndexDefinition.PRIMARY_ID, "PRIMARY", primaryKey));
     List<KeySpec> secondaryKeys = new ArrayList<>(create.keys());
     secondaryKeys.remove(primaryKey);
-    secondaryKeys.forEach(key -> builder.addKey(key, false, false));
+    secondaryKeys.forEach(key -> builder.addKey(key, false));
     builder.markReadable(_ -> true);
     builder.sortIndexes();
     TableRules.checkAutoIncrement(builder.createDefinition());
@@ -137,46 +153,115 @@ final class TableBuilder {
     return resetsAutoIncrement;
   }
 
-  void addColumn(DdlStatement.AddColumn add, LocalDateTime statementTime) {
-    if (add.ifNotExists() && findColumn(add.column().name()) >= 0) {
-      return;
+  /**
+   * Applies the clauses that concern columns. An index whose keys change gets a new id, and so
+   * needs a build.
+   */
+  void alterColumns(List<DdlStatement.Alteration> clauses, LocalDateTime statementTime) {
+    columns.clear();
+    columns.addAll(
+        new ColumnEditor(template, collation, clauses, this::allocateStorageIndex)
+            .computeColumns(statementTime));
+    TableDefinition altered = createDefinition();
+    IndexMapping mapping = new IndexMapping(template, altered);
+    indexes.clear();
+    for (IndexDefinition index : altered.indexes()) {
+      mapping.mapIndex(index, () -> nextIndexId++).ifPresent(indexes::add);
     }
-    String afterColumn = add.afterColumn();
-    if (afterColumn != null
-        && getColumnIndex(createDefinition(), afterColumn) != columns.size() - 1) {
-      throw SqlError.unsupported("adding a column before existing columns");
+    shardKeyColumn = mapping.mapShardKey();
+    int oldIdColumn = template.findAutoIncrementColumn();
+    if (columns.stream()
+        .anyMatch(column ->
+            column.autoIncrement()
+                && (oldIdColumn < 0
+                    || column.getId() != template.columns().get(oldIdColumn).getId()))) {
+      resetsAutoIncrement = true;
+      checksAutoIncrementKey = true;
     }
-    appendColumn(new ColumnBuilder(add.column(), collation, false).fillExistingRows(statementTime));
   }
 
-  void changeColumn(String columnName, ColumnSpec spec) {
-    int column = claimOriginalColumn(columnName);
-    boolean inPrimaryKey = indexes.getFirst().columns().contains(column);
-    columns.set(
-        column,
-        new ColumnBuilder(spec, collation, inPrimaryKey)
-            .replaceColumn(columns.get(column))
-            .build());
+  /** Returns the name that a column of the original table has now, or null if it was dropped. */
+  @Nullable String findNewName(String originalName) {
+    int column =
+        createDefinition()
+            .findColumnById(template.columns().get(template.findColumn(originalName)).getId());
+    return column < 0 ? null : columns.get(column).name();
   }
 
-  void renameColumn(String columnName, String newName) {
-    int column = claimOriginalColumn(columnName);
-    columns.set(column, new ColumnBuilder(columns.get(column)).setName(newName).build());
+  /** As in MySQL, each clause names an index as it was before the statement. */
+  void renameKeys(List<DdlStatement.RenameKey> renames) {
+    Map<Integer, String> namesById = new HashMap<>();
+    for (DdlStatement.RenameKey rename : renames) {
+      for (String indexName : List.of(rename.name(), rename.newName())) {
+        if (indexName.equalsIgnoreCase("PRIMARY")) {
+          throw SqlError.INVALID_INDEX_NAME.toException("Incorrect index name '" + indexName + "'");
+        }
+      }
+      IndexDefinition index = findIndex(rename.name());
+      if (index == null || !index.isEstablished() || namesById.containsKey(index.id())) {
+        throw SqlError.UNKNOWN_INDEX.toException(
+            "Key '%s' doesn't exist in table '%s'".formatted(rename.name(), template.name()));
+      }
+      namesById.put(
+          index.id(), Names.checkName(rename.newName(), SqlError.INVALID_INDEX_NAME, "index"));
+    }
+    indexes.replaceAll(index -> index.withName(namesById.getOrDefault(index.id(), index.name())));
   }
 
-  void setColumnDefault(String columnName, DdlStatement.@Nullable ColumnDefault defaultValue) {
-    int column = claimOriginalColumn(columnName);
-    ColumnBuilder builder = new ColumnBuilder(columns.get(column));
-    columns.set(
-        column,
-        (defaultValue == null ? builder.dropDefault() : builder.setDefault(defaultValue)).build());
+  /** {@code newPending} is null for a job that only builds indexes. */
+  void startJob(StatementJob job, @Nullable PendingDefinition newPending) {
+    jobs.add(job);
+    nextIndexId = Math.max(nextIndexId, job.job().id() + 1);
+    pending = newPending;
+  }
+
+  /**
+   * Records the outcome of {@code job}, and removes its pending definition and unfinished indexes.
+   */
+  void endJob(SchemaJob job, @Nullable DatabaseException error) {
+    removeIndexes(index -> job.includes(index) && !index.isEstablished());
+    if (pending != null && pending.jobId() == job.id()) {
+      pending = null;
+    }
+    for (StatementJob recorded : List.copyOf(jobs)) {
+      if (recorded.isRunning() && recorded.job().equals(job)) {
+        jobs.remove(recorded);
+        jobs.add(recorded.withOutcome(error));
+      }
+    }
+    jobs.removeAll(
+        jobs.reversed().stream()
+            .filter(recorded -> !recorded.isRunning())
+            .skip(MAX_ENDED_JOBS)
+            .toList());
+  }
+
+  private void failJobsOfRemovedIndexes() {
+    for (IndexDefinition index : template.indexes()) {
+      for (StatementJob recorded : List.copyOf(jobs)) {
+        if (recorded.isRunning()
+            && recorded.job().includes(index)
+            && indexes.stream().noneMatch(kept -> kept.id() == index.id())) {
+          endJob(
+              recorded.job(),
+              ClusterError.INTERRUPTED.toException(
+                  "Another statement dropped or replaced index '%s' while it was being built"
+                      .formatted(index.name())));
+        }
+      }
+    }
+  }
+
+  private int allocateStorageIndex() {
+    TableRules.checkStorageIndexCount(storageIndexCount + 1);
+    return storageIndexCount++;
   }
 
   /**
    * Adds a write-only index. It replaces one of the same name that is unfinished, or damaged and
    * equal.
    */
-  void addKey(KeySpec key, boolean ifNotExists, boolean isResumable) {
+  void addKey(KeySpec key, boolean ifNotExists) {
     if (key.kind() == KeyKind.PRIMARY) {
       throw RowIdColumn.getFirstVisibleColumn(createDefinition()) > 0
           ? SqlError.unsupported("adding a primary key to a table")
@@ -197,7 +282,7 @@ final class TableBuilder {
       }
       throw SqlError.DUPLICATE_INDEX.toException("Duplicate key name '" + indexName + "'");
     }
-    IndexDefinition index = createIndex(nextIndexId++, indexName, key, isResumable);
+    IndexDefinition index = createIndex(nextIndexId++, indexName, key);
     indexes.add(isRebuild ? index.withState(index.id(), false, true) : index);
     TableRules.checkIndexCount(indexes.size());
   }
@@ -209,7 +294,7 @@ final class TableBuilder {
     }
     if (index != null && (index.unique() || !drop.isConstraint())) {
       indexes.remove(index);
-      hasDroppedKey |= index.isEstablished();
+      checksAutoIncrementKey |= index.isEstablished();
     } else if (!drop.ifExists()) {
       throw drop.isConstraint()
           ? SqlError.UNKNOWN_CONSTRAINT.toException(
@@ -260,12 +345,13 @@ final class TableBuilder {
 
   /** Validates the table. It gets {@code version} unless it is unchanged. */
   CatalogTable build(long version) {
+    failJobsOfRemovedIndexes();
     TableDefinition definition = createDefinition();
     TableRules.checkTable(definition);
     if (checksSizes) {
       TableSizeLimits.checkSizes(definition, template);
     }
-    if (hasDroppedKey) {
+    if (checksAutoIncrementKey) {
       // Another statement's build can still fail, so its index is no substitute.
       TableRules.checkAutoIncrement(
           createDefinition(indexes.stream().filter(index -> !isUnfinished(index)).toList()));
@@ -273,11 +359,12 @@ final class TableBuilder {
     boolean unchanged =
         original != null
             && original.definition().equals(definition)
+            && original.jobs().equals(jobs)
             && !resetsAutoIncrement
             && !needsNewVersion;
     return unchanged
         ? requireNonNull(original)
-        : new CatalogTable(definition, version, nextIndexId, autoIncrementStart);
+        : new CatalogTable(definition, version, nextIndexId, autoIncrementStart, List.copyOf(jobs));
   }
 
   /** Rows are then spread by the row id, which takes the table's AUTO_INCREMENT counter. */
@@ -287,7 +374,7 @@ final class TableBuilder {
       throw SqlError.PRIMARY_KEY_REQUIRED.toException(
           "Table '" + name + "' needs a PRIMARY KEY, because it has a shard key or AUTO_INCREMENT");
     }
-    columns.add(RowIdColumn.DEFINITION);
+    columns.add(RowIdColumn.DEFINITION.withStorage(allocateStorageIndex(), List.of()));
     return KeySpec.ofColumn(KeyKind.PRIMARY, RowIdColumn.DEFINITION.name());
   }
 
@@ -297,7 +384,17 @@ final class TableBuilder {
 
   private TableDefinition createDefinition(List<IndexDefinition> selectedIndexes) {
     return new TableDefinition(
-        id, database, name, columns, selectedIndexes, shardKeyColumn, collation, comment);
+        id,
+        database,
+        name,
+        columns,
+        selectedIndexes,
+        shardKeyColumn,
+        collation,
+        comment,
+        storageIndexCount,
+        constraints,
+        pending);
   }
 
   private void sortIndexes() {
@@ -305,8 +402,7 @@ final class TableBuilder {
     indexes.sort(Comparator.comparingInt(index -> index.getRank(unsorted)));
   }
 
-  private IndexDefinition createIndex(
-      int indexId, String indexName, KeySpec key, boolean isResumable) {
+  private IndexDefinition createIndex(int indexId, String indexName, KeySpec key) {
     if (key.requestsHash()) {
       Warnings.raiseNote(
           SqlError.UNSUPPORTED_INDEX_ALGORITHM,
@@ -319,13 +415,12 @@ final class TableBuilder {
         key.kind() != KeyKind.NON_UNIQUE,
         false,
         false,
-        isResumable,
         key.options(),
         List.of());
   }
 
   private void appendColumn(ColumnBuilder column) {
-    columns.add(column.build());
+    columns.add(column.setStorageIndex(allocateStorageIndex()).build());
     TableRules.checkColumnCount(columns.size());
   }
 
@@ -381,28 +476,5 @@ final class TableBuilder {
 
   private int findColumn(String columnName) {
     return createDefinition().findColumn(columnName);
-  }
-
-  /**
-   * As in MySQL, a clause names a column as it was before the statement, so names can be swapped.
-   */
-  private int claimOriginalColumn(String columnName) {
-    int column = getColumnIndex(requireNonNull(original).definition(), columnName);
-    if (!changedColumns.add(column)) {
-      throw SqlError.UNKNOWN_COLUMN.toException(
-          "Unknown column '%s' in '%s'; an earlier clause has changed it"
-              .formatted(columnName, name));
-    }
-    return column;
-  }
-
-  private int getColumnIndex(TableDefinition table, String columnName) {
-    int column = table.findColumn(columnName);
-    if (column < RowIdColumn.getFirstVisibleColumn(table)) {
-
-      throw SqlError.UNKNOWN_COLUMN.toException(
-          "Unknown column '" + columnName + "' in '" + name + "'");
-    }
-    return column;
   }
 }

@@ -16,6 +16,10 @@ import java.util.stream.IntStream;
 final class TableRules {
   private static final int MAX_COLUMNS = 1017;
   private static final int MAX_INDEXES = 64;
+
+  /** Each unused one costs a byte in every row that is written. */
+  private static final int MAX_STORAGE_INDEXES = 4096;
+
   private static final int MAX_KEY_COLUMNS = 16;
   private static final int MAX_KEY_STRING_BYTES = 3072;
   private static final int MAX_INDEX_COMMENT_LENGTH = 1024;
@@ -33,10 +37,16 @@ final class TableRules {
         throw createDuplicateColumnError(column.name());
       }
     }
-    table.indexes().forEach(index -> checkIndex(table, index));
+    Set<String> indexNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (IndexDefinition index : table.indexes()) {
+      if (!indexNames.add(index.name())) {
+        throw SqlError.DUPLICATE_INDEX.toException("Duplicate key name '" + index.name() + "'");
+      }
+      checkIndex(table, index);
+    }
     ByteWriter encoded = new ByteWriter();
     table.writeTo(encoded);
-    if (encoded.getSize() > MAX_DEFINITION_BYTES) {
+    if (table.pending() == null && encoded.getSize() > MAX_DEFINITION_BYTES) {
       throw SqlError.unsupported(
           "a table definition larger than " + MAX_DEFINITION_BYTES + " bytes");
     }
@@ -46,6 +56,14 @@ final class TableRules {
     if (columnCount > MAX_COLUMNS) {
       throw SqlError.TOO_MANY_COLUMNS.toException(
           "Too many columns; the maximum is " + MAX_COLUMNS);
+    }
+  }
+
+  static void checkStorageIndexCount(int storageIndexCount) {
+    if (storageIndexCount > MAX_STORAGE_INDEXES) {
+      throw SqlError.unsupported(
+          "more than %d present, dropped and converted columns in a table; copy its rows to a new one"
+              .formatted(MAX_STORAGE_INDEXES));
     }
   }
 

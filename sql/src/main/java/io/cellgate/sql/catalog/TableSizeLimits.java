@@ -24,20 +24,29 @@ final class TableSizeLimits {
   static void checkSizes(TableDefinition table, TableDefinition previous) {
     checkRowSize(table, previous);
     for (IndexDefinition index : table.indexes()) {
-      boolean isNew =
-          previous.indexes().stream().noneMatch(other -> other.columns().equals(index.columns()));
-      int keyBytes = countKeyBytes(table, index);
-      if (keyBytes > MAX_KEY_BYTES && (isNew || countKeyBytes(previous, index) <= MAX_KEY_BYTES)) {
+      IndexDefinition existing =
+          previous.indexes().stream()
+              .filter(other -> getColumnIds(previous, other).equals(getColumnIds(table, index)))
+              .findFirst()
+              .orElse(null);
+      if (countKeyBytes(table, index) > MAX_KEY_BYTES
+          && (existing == null || countKeyBytes(previous, existing) <= MAX_KEY_BYTES)) {
         throw SqlError.KEY_TOO_LONG.toException(
             "Specified key was too long; max key length is " + MAX_KEY_BYTES + " bytes");
       }
-      if (isNew
+      if (existing == null
           && index.columns().stream()
               .anyMatch(column -> countBytes(index.getColumn(table, column).type()) == 0)) {
         throw SqlError.INVALID_KEY_COLUMN.toException(
             "Key '%s' cannot have a column of length 0".formatted(index.name()));
       }
     }
+  }
+
+  private static List<Integer> getColumnIds(TableDefinition table, IndexDefinition index) {
+    return index.columns().stream()
+        .map(column -> column < 0 ? column : table.columns().get(column).getId())
+        .toList();
   }
 
   private static void checkRowSize(TableDefinition table, TableDefinition previous) {

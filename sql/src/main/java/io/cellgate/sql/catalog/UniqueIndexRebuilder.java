@@ -32,7 +32,7 @@ public final class UniqueIndexRebuilder {
   private final Cluster cluster;
   private final EventLoop loop;
   private final CatalogCache catalogs;
-  private Map<IndexBuild, Schedule> schedules = Map.of();
+  private Map<SchemaJob, Schedule> schedules = Map.of();
   private long generation = -1;
   private boolean isRunning;
 
@@ -49,22 +49,22 @@ public final class UniqueIndexRebuilder {
       generation = catalog.getGeneration();
       schedules = scheduleDamagedIndexes(catalog);
     }
-    schedules.forEach((build, schedule) -> {
+    schedules.forEach((job, schedule) -> {
       if (!isRunning && loop.nanoTime() - schedule.startNanoTime >= schedule.delayNanos) {
         isRunning = true;
         new DdlExecutor(cluster, loop, catalogs)
-            .rebuildIndexes(build, catalog.getPosition(), () -> finishAttempt(schedule));
+            .rebuildIndexes(job, catalog.getPosition(), () -> finishAttempt(schedule));
       }
     });
   }
 
-  private Map<IndexBuild, Schedule> scheduleDamagedIndexes(Catalog catalog) {
-    Map<IndexBuild, Schedule> current = new LinkedHashMap<>();
+  private Map<SchemaJob, Schedule> scheduleDamagedIndexes(Catalog catalog) {
+    Map<SchemaJob, Schedule> current = new LinkedHashMap<>();
     for (CatalogTable table : catalog.copyObjects().tables.values()) {
       for (IndexDefinition index : table.definition().indexes()) {
         if (index.damaged() && index.unique()) {
-          IndexBuild build = new IndexBuild(table.definition().id(), List.of(index));
-          current.put(build, schedules.getOrDefault(build, new Schedule(loop.nanoTime())));
+          SchemaJob job = SchemaJob.ofIndexes(table.definition().id(), List.of(index));
+          current.put(job, schedules.getOrDefault(job, new Schedule(loop.nanoTime())));
         }
       }
     }

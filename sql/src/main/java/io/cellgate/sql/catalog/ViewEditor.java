@@ -112,15 +112,16 @@ final class ViewEditor {
   }
 
   /**
-   * Refuses a new column name that changes the meaning of a view. MySQL resolves the names in a
-   * view once, but here each statement resolves the stored text, as does the restore of a dump.
+   * Refuses a change of column names or their order that changes the meaning of a view. MySQL
+   * resolves the names in a view once, but here each statement resolves the stored text, as does
+   * the restore of a dump.
    */
   void checkAlteration(CatalogTable table, CatalogTable altered) {
     List<View> candidates =
         objects.views.values().stream()
             .filter(view -> view.queryText().contains(table.definition().name().replace("`", "``")))
             .toList();
-    if (candidates.isEmpty() || getColumnNames(table).containsAll(getColumnNames(altered))) {
+    if (candidates.isEmpty() || getColumnNames(table).equals(getColumnNames(altered))) {
       return;
     }
     CatalogObjects alteredObjects = objects.copy();

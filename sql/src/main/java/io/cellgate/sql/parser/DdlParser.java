@@ -134,7 +134,7 @@ final class DdlParser {
       tokens.expect("ON");
       TableName table = tokens.readTableName();
       skipExecutionOptions();
-      return new DdlStatement.AlterTable(table, false, List.of(dropKey));
+      return createAlterTable(table, false, List.of(dropKey));
     }
     boolean isView = tokens.expectAny("TABLE", "TABLES", "VIEW").equals("VIEW");
     boolean ifExists = acceptIfExists();
@@ -162,6 +162,9 @@ final class DdlParser {
     tokens.expect("TABLE");
     boolean ifExists = acceptIfExists();
     TableName table = tokens.readTableName();
+    if (tokens.accept("CANCEL", "JOB")) {
+      return new DdlStatement.CancelJob(table, (int) tokens.readInteger(Integer.MAX_VALUE));
+    }
     List<Alteration> alterations = new ArrayList<>();
     do {
       parseAlteration(alterations);
@@ -169,14 +172,10 @@ final class DdlParser {
     return createAlterTable(table, ifExists, List.copyOf(alterations));
   }
 
-  /** ALGORITHM = INSTANT asks for an error instead of a change that reads every row. */
   private DdlStatement createAlterTable(
       TableName table, boolean ifExists, List<Alteration> alterations) {
-    if (requiresInstant && alterations.stream().anyMatch(DdlStatement.AddKey.class::isInstance)) {
-      throw SqlError.ALGORITHM_NOT_SUPPORTED.toException(
-          "ALGORITHM=INSTANT is not supported for this operation. Try ALGORITHM=COPY/INPLACE.");
-    }
-    return new DdlStatement.AlterTable(table, ifExists, alterations);
+    return new DdlStatement.AlterTable(
+        table, ifExists, alterations, requiresInstant, tokens.getTextSince(0));
   }
 
   private void parseAlteration(List<Alteration> alterations) {
@@ -189,27 +188,30 @@ final class DdlParser {
         alterations.addAll(parseAddColumns(columnKeys::add));
       }
     } else if (tokens.accept("DROP")) {
-      tokens.refuse("FOREIGN", "foreign keys");
-      boolean isConstraint = tokens.accept("CONSTRAINT");
-      if (!isConstraint && !tokens.acceptAny("INDEX", "KEY")) {
-        throw SqlError.unsupported("ALTER TABLE ... DROP of anything but a secondary index");
-      }
-      alterations.add(parseDropKey(isConstraint));
+      alterations.add(parseDropAlteration());
     } else if (tokens.isAt("MODIFY") || tokens.isAt("CHANGE")) {
       boolean renamed = tokens.advance().equals("CHANGE");
       tokens.accept("COLUMN");
       String oldName = renamed ? tokens.readIdentifier() : null;
       ColumnSpec column = elements.parseColumn(columnKeys::add);
-      tokens.refuse("FIRST", "reordering columns");
-      tokens.refuse("AFTER", "reordering columns");
+
       alterations.add(
-          new DdlStatement.ChangeColumn(oldName == null ? column.name() : oldName, column));
+          new DdlStatement.ChangeColumn(
+              oldName == null ? column.name() : oldName, column, parsePosition()));
     } else if (tokens.accept("ALTER")) {
       alterations.add(parseSetDefault());
     } else if (tokens.accept("RENAME")) {
       alterations.add(parseRenameAlteration());
     } else if (tokens.isAt("ALGORITHM") || tokens.isAt("LOCK")) {
       skipExecutionOptions();
+    } else if (tokens.accept("CONVERT", "TO")) {
+      if (!tokens.isAt("CHARACTER", "SET") && !tokens.isAt("CHARSET")) {
+        throw tokens.createError("CHARACTER SET");
+      }
+      alterations.add(new DdlStatement.SetOptions(elements.parseOptions()));
+      alterations.add(new DdlStatement.ConvertColumns());
+    } else if (tokens.accept("FORCE")) {
+      alterations.add(new DdlStatement.RewriteRows());
     } else if (tokens.acceptAny("DISABLE", "ENABLE")) {
       tokens.expect("KEYS");
       alterations.add(new DdlStatement.ToggleKeys());
@@ -231,10 +233,29 @@ final class DdlParser {
           () -> new DdlStatement.AddColumn(elements.parseColumn(addKey), ifNotExists, null));
     }
     ColumnSpec column = elements.parseColumn(addKey);
-    tokens.refuse("FIRST", "adding a column before existing columns");
-    return List.of(
-        new DdlStatement.AddColumn(
-            column, ifNotExists, tokens.accept("AFTER") ? tokens.readIdentifier() : null));
+    return List.of(new DdlStatement.AddColumn(column, ifNotExists, parsePosition()));
+  }
+
+  private DdlStatement.@Nullable ColumnPosition parsePosition() {
+    if (tokens.accept("FIRST")) {
+      return new DdlStatement.ColumnPosition(null);
+    }
+    return tokens.accept("AFTER") ? new DdlStatement.ColumnPosition(tokens.readIdentifier()) : null;
+  }
+
+  private Alteration parseDropAlteration() {
+    tokens.refuse("FOREIGN", "foreign keys");
+    tokens.refuse("CHECK", "CHECK constraints");
+    tokens.refuse("PRIMARY", "dropping the primary key");
+    tokens.refuse("PARTITION", "DROP PARTITION");
+    boolean isConstraint = tokens.accept("CONSTRAINT");
+    if (isConstraint || tokens.acceptAny("INDEX", "KEY")) {
+      return parseDropKey(isConstraint);
+    }
+    tokens.accept("COLUMN");
+    String column = tokens.readIdentifier();
+    tokens.acceptAny("RESTRICT", "CASCADE");
+    return new DdlStatement.DropColumn(column);
   }
 
   private Alteration parseSetDefault() {
@@ -247,8 +268,11 @@ final class DdlParser {
   }
 
   private Alteration parseRenameAlteration() {
-    tokens.refuse("INDEX", "RENAME INDEX");
-    tokens.refuse("KEY", "RENAME INDEX");
+    if (tokens.acceptAny("INDEX", "KEY")) {
+      String name = tokens.readIdentifier();
+      tokens.expect("TO");
+      return new DdlStatement.RenameKey(name, tokens.readIdentifier());
+    }
     if (tokens.accept("COLUMN")) {
       String name = tokens.readIdentifier();
       tokens.expect("TO");

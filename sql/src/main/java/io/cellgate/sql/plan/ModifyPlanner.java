@@ -112,7 +112,7 @@ final class ModifyPlanner {
     return update.canChangeAny(List.of(definition.shardKeyColumn()))
         || globalIndexes.stream()
             .anyMatch(index ->
-                update.canChangeAny(index.columns())
+                update.canChangeAny(index.getSourceColumns(definition))
                     || update.canChangeAny(definition.getPrimaryKey().columns()));
   }
 

@@ -215,7 +215,7 @@ final class RowEstimates {
       return rowCount;
     }
     TableStatistics statistics = binder.findStatistics(table);
-    if (statistics != null && column.column() < statistics.distinctCounts().size()) {
+    if (statistics != null && statistics.hasDistinctCount(column.column())) {
       return Math.max(1, statistics.distinctCounts().get(column.column()));
     }
     return column.findLeadingIndex() == null

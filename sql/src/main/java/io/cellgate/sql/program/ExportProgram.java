@@ -127,10 +127,14 @@ public record ExportProgram(
         reader.readEnum(Source.values()));
   }
 
-  private static ColumnRange[] mergeAdjacentColumns(List<Integer> columns) {
+  private ColumnRange[] mergeAdjacentColumns(List<Integer> selected) {
     List<ColumnRange> ranges = new ArrayList<>();
-    for (int column : columns) {
-      boolean isAdjacent = !ranges.isEmpty() && ranges.getLast().last() == column - 1;
+    for (int column : selected) {
+      boolean isAdjacent =
+          !ranges.isEmpty()
+              && ranges.getLast().last() == column - 1
+              && table.columns().get(column - 1).storageIndex() + 1
+                  == table.columns().get(column).storageIndex();
       ranges.add(new ColumnRange(isAdjacent ? ranges.removeLast().first() : column, column));
     }
     return ranges.toArray(ColumnRange[]::new);

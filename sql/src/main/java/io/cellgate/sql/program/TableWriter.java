@@ -3,10 +3,12 @@ package io.cellgate.sql.program;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.catalog.DuplicateKeyError;
-import io.cellgate.sql.catalog.UniqueViolations;
+import io.cellgate.sql.catalog.JobViolations;
+import io.cellgate.sql.schema.ColumnConversion;
 import io.cellgate.sql.schema.GlobalEntry;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
+import io.cellgate.sql.schema.PendingDefinition;
 import io.cellgate.sql.schema.RowFormat;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
@@ -57,6 +59,7 @@ final class TableWriter {
     EntryStore store = getStore(row);
     byte[] primaryKey = encodePrimaryKey(row);
     store.put(primaryKey, rowBytes);
+    checkPendingDefinition(store, row);
     for (IndexDefinition index : getSecondaryIndexes()) {
       putEntries(store, index, Keys.encodeKey(table, index, row), primaryKey, row);
     }
@@ -137,6 +140,7 @@ final class TableWriter {
       requireUnusedKey(table.getPrimaryKey(), newRow);
     }
     newStore.put(newPrimaryKey, newRowBytes);
+    checkPendingDefinition(newStore, newRow);
     for (IndexDefinition index : getSecondaryIndexes()) {
       byte[] oldKey = Keys.encodeKey(table, index, oldRow);
       byte[] newKey = Keys.encodeKey(table, index, newRow);
@@ -171,6 +175,23 @@ final class TableWriter {
     return shards.getStore(location.shardHash()).lockIndexedRow(location.primaryKey(), isExclusive);
   }
 
+  /** A row that does not fit the table's pending definition fails the job, and not the write. */
+  private void checkPendingDefinition(EntryStore store, Row row) {
+    PendingDefinition pending = table.pending();
+    if (pending == null) {
+      return;
+    }
+    try {
+      pending.checkRow(table, row);
+    } catch (DatabaseException error) {
+      if (!ColumnConversion.isValueError(error)) {
+        throw error;
+      }
+      store.put(
+          JobViolations.getKey(table.id(), pending.jobId()), JobViolations.encodeError(error));
+    }
+  }
+
   private void requireUnusedKey(IndexDefinition index, Row row) {
     if (index.unique() && index.readable() && lockUniqueKey(index, row, true) != null) {
       throw createDuplicateError(index, row);
@@ -195,8 +216,8 @@ final class TableWriter {
       EntryStore store, IndexDefinition index, byte[] key, byte[] value, Row row) {
     if (!index.readable() && index.unique() && store.lockKey(key, true) != null) {
       store.put(
-          UniqueViolations.getKey(table, index),
-          UniqueViolations.encodeViolation(table, index, row));
+          JobViolations.getKey(table.id(), index.id()),
+          JobViolations.encodeError(createDuplicateError(index, row)));
     } else {
       store.put(key, value);
     }

@@ -8,6 +8,7 @@ import io.cellgate.sql.type.Assignment;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.Values;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param defaultValue the default if {@code defaultKind} is VALUE, already of {@code type}; its
  *     text if that is EXPRESSION
  * @param absentValue what rows that were written before ADD COLUMN read as
+ * @param storageIndex the position of its value in a {@link RowFormat} row
+ * @param conversions the changes of type that gave it a new storage index, oldest first
  */
 public record ColumnDefinition(
     String name,
@@ -26,7 +29,38 @@ public record ColumnDefinition(
     boolean autoIncrement,
     boolean onUpdateCurrentTimestamp,
     String comment,
-    @Nullable Object absentValue) {
+    @Nullable Object absentValue,
+    int storageIndex,
+    List<ColumnConversion> conversions) {
+  public ColumnDefinition {
+    conversions = List.copyOf(conversions);
+  }
+
+  /** Creates a column whose table has yet to assign its storage index. */
+  public ColumnDefinition(
+      String name,
+      SqlType type,
+      boolean nullable,
+      DefaultKind defaultKind,
+      @Nullable Object defaultValue,
+      boolean autoIncrement,
+      boolean onUpdateCurrentTimestamp,
+      String comment,
+      @Nullable Object absentValue) {
+    this(
+        name,
+        type,
+        nullable,
+        defaultKind,
+        defaultValue,
+        autoIncrement,
+        onUpdateCurrentTimestamp,
+        comment,
+        absentValue,
+        0,
+        List.of());
+  }
+
   /** Returns a column with no default and no other attributes. */
   public static ColumnDefinition of(String name, SqlType type, boolean nullable) {
     return new ColumnDefinition(
@@ -57,6 +91,34 @@ public record ColumnDefinition(
     return nullable ? null : Assignment.getImplicitDefault(type, name);
   }
 
+  /** Returns its first storage index, which identifies it across all alterations of its table. */
+  public int getId() {
+    return conversions.isEmpty() ? storageIndex : conversions.getFirst().sourceIndex();
+  }
+
+  /** Returns whether this column can replace {@code source} without a check of any row. */
+  public boolean acceptsAllValuesOf(ColumnDefinition source) {
+    return (nullable || !source.nullable)
+        && (source.autoIncrement || !autoIncrement)
+        && ColumnConversion.acceptsAllValues(source.type, type);
+  }
+
+  public ColumnDefinition withStorage(int newStorageIndex, List<ColumnConversion> newConversions) {
+    return new ColumnDefinition(
+        name,
+        type,
+        nullable,
+        defaultKind,
+        defaultValue,
+        autoIncrement,
+        onUpdateCurrentTimestamp,
+        comment,
+        absentValue,
+        newStorageIndex,
+        newConversions);
+  }
+
+  /** Omits the storage index and the conversions, which {@link TableDefinition} writes. */
   public void writeTo(ByteWriter writer) {
     writer.writeString(name);
     type.writeTo(writer);

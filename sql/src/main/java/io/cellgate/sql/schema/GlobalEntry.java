@@ -36,7 +36,7 @@ public record GlobalEntry(long shardHash, byte[] key, byte[] value) {
   public static @Nullable GlobalEntry create(
       TableDefinition table, IndexDefinition index, Row row) {
     int column = index.columns().getFirst();
-    Object firstValue = index.readValue(row, column);
+    Object firstValue = index.readValue(table, row, column);
     if (firstValue == null) {
       return null;
     }

@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.type.Row;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param columns indexes into {@link TableDefinition#columns}, or -1 - i for staged column i
  * @param readable false while the index is maintained by writes but not yet backfilled
  * @param damaged whether it was readable until a forced recovery lost entries of it
- * @param resumable whether its first build is unfinished and is all that its statement does, so
- *     that any router can complete it. Releases up to b02c3719 did not record that
- * @param stagedColumns the key columns that an ALTER TABLE will add when its build of this index
- *     ends. Until then, every row has their absent values
+ * @param stagedColumns the key columns that an ALTER TABLE will add, or whose keys it will change,
+ *     when its build of this index ends
  */
 public record IndexDefinition(
     int id,
@@ -25,7 +24,6 @@ public record IndexDefinition(
     boolean unique,
     boolean readable,
     boolean damaged,
-    boolean resumable,
     IndexOptions options,
     List<ColumnDefinition> stagedColumns) {
   public static final int PRIMARY_ID = 0;
@@ -34,7 +32,6 @@ public record IndexDefinition(
   private static final int DAMAGED_FLAG = 1 << 1;
   private static final int STAGED_COLUMNS_FLAG = 1 << 2;
   private static final int OPTIONS_FLAG = 1 << 3;
-  private static final int RESUMABLE_FLAG = 1 << 4;
 
   public IndexDefinition {
     columns = List.copyOf(columns);
@@ -43,7 +40,7 @@ public record IndexDefinition(
 
   public IndexDefinition(
       int id, String name, List<Integer> columns, boolean unique, boolean readable) {
-    this(id, name, columns, unique, readable, false, false, IndexOptions.NONE, List.of());
+    this(id, name, columns, unique, readable, false, IndexOptions.NONE, List.of());
   }
 
   public static IndexDefinition ofPrimaryKey(List<Integer> columns) {
@@ -66,9 +63,26 @@ public record IndexDefinition(
     return column >= 0 ? table.columns().get(column) : stagedColumns.get(-1 - column);
   }
 
-  /** {@code column} is one of {@link #columns}. */
-  public @Nullable Object readValue(Row row, int column) {
-    return column >= 0 ? row.getValue(column) : stagedColumns.get(-1 - column).absentValue();
+  /** {@code column} is one of {@link #columns}, and {@code row} is a row of {@code table}. */
+  public @Nullable Object readValue(TableDefinition table, Row row, int column) {
+    return column >= 0
+        ? row.getValue(column)
+        : readStagedValue(table, row, getColumn(table, column));
+  }
+
+  /** Returns the columns of {@code table} on which the index's values can depend. */
+  public List<Integer> getSourceColumns(TableDefinition table) {
+    return stagedColumns.isEmpty() || table.pending() == null
+        ? columns
+        : IntStream.range(0, table.columns().size()).boxed().toList();
+  }
+
+  private @Nullable Object readStagedValue(
+      TableDefinition table, Row row, ColumnDefinition staged) {
+    PendingDefinition pending = table.pending();
+    return pending != null && pending.indexIds().contains(id)
+        ? pending.convertRow(table, row).getValue(pending.target().findColumn(staged.name()))
+        : staged.absentValue();
   }
 
   /** Returns whether the index has a {@link GlobalEntry} beside each entry on a row's shard. */
@@ -87,7 +101,17 @@ public record IndexDefinition(
 
   public IndexDefinition withState(int newId, boolean isReadable, boolean isDamaged) {
     return new IndexDefinition(
-        newId, name, columns, unique, isReadable, isDamaged, false, options, List.of());
+        newId, name, columns, unique, isReadable, isDamaged, options, List.of());
+  }
+
+  public IndexDefinition withName(String newName) {
+    return new IndexDefinition(
+        id, newName, columns, unique, readable, damaged, options, stagedColumns);
+  }
+
+  public IndexDefinition withColumns(List<Integer> newColumns, IndexOptions newOptions) {
+    return new IndexDefinition(
+        id, name, newColumns, unique, readable, damaged, newOptions, stagedColumns);
   }
 
   public void writeTo(ByteWriter writer) {
@@ -100,8 +124,7 @@ public record IndexDefinition(
             (readable ? READABLE_FLAG : 0)
                 | (damaged ? DAMAGED_FLAG : 0)
                 | (stagedColumns.isEmpty() ? 0 : STAGED_COLUMNS_FLAG)
-                | (hasOptions ? OPTIONS_FLAG : 0)
-                | (resumable ? RESUMABLE_FLAG : 0));
+                | (hasOptions ? OPTIONS_FLAG : 0));
     if (hasOptions) {
       options.writeTo(writer);
     }
@@ -123,7 +146,6 @@ public record IndexDefinition(
         unique,
         (flags & READABLE_FLAG) != 0,
         (flags & DAMAGED_FLAG) != 0,
-        (flags & RESUMABLE_FLAG) != 0,
         (flags & OPTIONS_FLAG) == 0 ? IndexOptions.NONE : IndexOptions.readFrom(reader),
         (flags & STAGED_COLUMNS_FLAG) == 0
             ? List.of()

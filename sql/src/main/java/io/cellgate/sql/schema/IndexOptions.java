@@ -19,6 +19,16 @@ public record IndexOptions(
     return (descendingMask & (1 << keyPart)) != 0;
   }
 
+  /** Returns the options of the index that remains without {@code keyPart}. */
+  public IndexOptions withoutKeyPart(int keyPart) {
+    int lowerParts = (1 << keyPart) - 1;
+    return new IndexOptions(
+        global,
+        (descendingMask & lowerParts) | ((descendingMask >> 1) & ~lowerParts),
+        namesAlgorithm,
+        comment);
+  }
+
   void writeTo(ByteWriter writer) {
     writer
         .writeBoolean(global)

@@ -152,7 +152,7 @@ public final class Keys {
       ByteWriter writer, TableDefinition table, IndexDefinition index, Row row) {
     boolean hasNull = false;
     for (int column : index.columns()) {
-      Object value = index.readValue(row, column);
+      Object value = index.readValue(table, row, column);
       hasNull |= value == null;
       appendValue(writer, index.getColumn(table, column).type(), value);
     }

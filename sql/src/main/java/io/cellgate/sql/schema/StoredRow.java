@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.ValueBudget;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ public final class StoredRow implements Row {
 
   private final List<ColumnDefinition> columns;
 
-  /** Column i occupies offsets[i] to offsets[i + 1], for i < locatedCount. */
+  /** Storage index i occupies offsets[i] to offsets[i + 1], for i < locatedCount. */
   private final int[] offsets;
 
   private int locatedCount;
@@ -23,7 +24,7 @@ public final class StoredRow implements Row {
 
   public StoredRow(TableDefinition table) {
     columns = table.columns();
-    offsets = new int[columns.size() + 1];
+    offsets = new int[table.storageIndexCount() + 1];
     offsets[0] = 1;
   }
 
@@ -46,9 +47,9 @@ public final class StoredRow implements Row {
   @Override
   public @Nullable Object getValue(int column) {
     ColumnDefinition definition = columns.get(column);
-    return locateColumn(column)
-        ? TextRows.readValue(createReader(column), definition.type())
-        : definition.absentValue();
+    return locateValue(definition.storageIndex())
+        ? readValue(definition.storageIndex(), definition.type())
+        : computeMissingValue(definition);
   }
 
   public @Nullable Object[] getValues() {
@@ -61,34 +62,64 @@ public final class StoredRow implements Row {
 
   /** Appends a column to a {@link TextRows} row without decoding it. */
   public void copyValue(int column, ByteWriter writer) {
-    copyValues(column, column, writer);
+    ColumnDefinition definition = columns.get(column);
+    int storageIndex = definition.storageIndex();
+    if (locateValue(storageIndex)) {
+      copyStoredValues(storageIndex, storageIndex, writer);
+    } else {
+      TextRows.writeValue(writer, definition.type(), computeMissingValue(definition));
+    }
   }
 
-  /** Appends the columns from {@code first} to {@code last}, inclusive, in one copy. */
+  /**
+   * Appends the columns from {@code first} to {@code last}, whose storage indexes are consecutive.
+   */
   public void copyValues(int first, int last, ByteWriter writer) {
-    int absentColumn = locateColumn(last) ? last + 1 : Math.max(first, locatedCount);
-    if (first < absentColumn) {
-      int length = offsets[absentColumn] - offsets[first];
-      ValueBudget.chargeBytes(length);
-      writer.writeRaw(bytes, offsets[first], length);
+    int lastIndex = columns.get(last).storageIndex();
+    if (locateValue(lastIndex)) {
+      copyStoredValues(lastIndex - (last - first), lastIndex, writer);
+      return;
     }
-    for (int column = absentColumn; column <= last; column++) {
-      TextRows.writeValue(writer, columns.get(column).type(), columns.get(column).absentValue());
+    for (int column = first; column <= last; column++) {
+      copyValue(column, writer);
     }
   }
 
-  /** Returns false if the row ends before {@code column}. */
-  private boolean locateColumn(int column) {
+  private void copyStoredValues(int firstIndex, int lastIndex, ByteWriter writer) {
+    int length = offsets[lastIndex + 1] - offsets[firstIndex];
+    ValueBudget.chargeBytes(length);
+    writer.writeRaw(bytes, offsets[firstIndex], length);
+  }
+
+  /** Returns the value of a column that was added or converted after the row was written. */
+  private @Nullable Object computeMissingValue(ColumnDefinition column) {
+    List<ColumnConversion> conversions = column.conversions();
+    for (int first = conversions.size() - 1; first >= 0; first--) {
+      ColumnConversion conversion = conversions.get(first);
+      if (locateValue(conversion.sourceIndex())) {
+        Object value = readValue(conversion.sourceIndex(), conversion.sourceType());
+        for (int next = first; next < conversions.size(); next++) {
+          value = conversions.get(next).convertIfValid(value);
+        }
+        return value;
+      }
+    }
+    return column.absentValue();
+  }
+
+  /** Returns false if the row ends before {@code storageIndex}. */
+  private boolean locateValue(int storageIndex) {
     int count = locatedCount;
-    for (int offset = offsets[count]; count <= column && offset < rowLength; ) {
+    for (int offset = offsets[count]; count <= storageIndex && offset < rowLength; ) {
       offset = TextRows.findValueEnd(bytes, offset);
       offsets[++count] = offset;
     }
     locatedCount = count;
-    return column < count;
+    return storageIndex < count;
   }
 
-  private ByteReader createReader(int column) {
-    return new ByteReader(bytes, offsets[column], rowLength - offsets[column]);
+  private @Nullable Object readValue(int storageIndex, SqlType type) {
+    int offset = offsets[storageIndex];
+    return TextRows.readValue(new ByteReader(bytes, offset, rowLength - offset), type);
   }
 }

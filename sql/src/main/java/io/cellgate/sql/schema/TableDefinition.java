@@ -5,15 +5,19 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a table's schema.
  *
  * @param id part of every key of the table, and never reused
- * @param columns in storage order; ADD COLUMN appends
+ * @param columns in the order of {@code SELECT *}
  * @param indexes the primary key, then the secondary indexes
  * @param collation the default for new columns
+ * @param storageIndexCount above the storage index of every column that the table ever had
  */
 public record TableDefinition(
     long id,
@@ -23,16 +27,50 @@ public record TableDefinition(
     List<IndexDefinition> indexes,
     int shardKeyColumn,
     Collation collation,
-    String comment) {
+    String comment,
+    int storageIndexCount,
+    TableConstraints constraints,
+    @Nullable PendingDefinition pending) {
   /** Format 1 has no shard hash version, and implies hash version 1. */
   private static final int FORMAT_VERSION = 2;
 
   /** Written only while an index has staged columns. */
   private static final int STAGED_FORMAT_VERSION = 3;
 
+  /**
+   * Appends storage indexes, constraints and the pending definition, for a table that needs them.
+   */
+  private static final int EXTENDED_FORMAT_VERSION = 4;
+
   public TableDefinition {
     columns = List.copyOf(columns);
     indexes = List.copyOf(indexes);
+  }
+
+  /** Creates a table without constraints, which stores {@code columns} in their order. */
+  public TableDefinition(
+      long id,
+      String database,
+      String name,
+      List<ColumnDefinition> columns,
+      List<IndexDefinition> indexes,
+      int shardKeyColumn,
+      Collation collation,
+      String comment) {
+    this(
+        id,
+        database,
+        name,
+        IntStream.range(0, columns.size())
+            .mapToObj(column -> columns.get(column).withStorage(column, List.of()))
+            .toList(),
+        indexes,
+        shardKeyColumn,
+        collation,
+        comment,
+        columns.size(),
+        TableConstraints.NONE,
+        null);
   }
 
   public IndexDefinition getPrimaryKey() {
@@ -58,6 +96,16 @@ public record TableDefinition(
     return -1;
   }
 
+  /** Returns the index of the column with this {@link ColumnDefinition#getId id}, or -1. */
+  public int findColumnById(int columnId) {
+    for (int column = 0; column < columns.size(); column++) {
+      if (columns.get(column).getId() == columnId) {
+        return column;
+      }
+    }
+    return -1;
+  }
+
   /** Returns the index of the AUTO_INCREMENT column, or -1. */
   public int findAutoIncrementColumn() {
     for (int column = 0; column < columns.size(); column++) {
@@ -70,32 +118,74 @@ public record TableDefinition(
 
   public void writeTo(ByteWriter writer) {
     boolean isStaged = indexes.stream().anyMatch(index -> !index.stagedColumns().isEmpty());
+    boolean isExtended =
+        storageIndexCount != columns.size()
+            || pending != null
+            || !constraints.equals(TableConstraints.NONE)
+            || IntStream.range(0, columns.size())
+                .anyMatch(column -> columns.get(column).storageIndex() != column);
     writer
-        .writeByte(isStaged ? STAGED_FORMAT_VERSION : FORMAT_VERSION)
+        .writeByte(
+            isExtended
+                ? EXTENDED_FORMAT_VERSION
+                : isStaged ? STAGED_FORMAT_VERSION : FORMAT_VERSION)
         .writeByte(ShardHash.VERSION);
     writer.writeVarLong(id).writeString(database).writeString(name);
     writer.writeList(columns, ColumnDefinition::writeTo);
     writer.writeList(indexes, IndexDefinition::writeTo);
     writer.writeVarInt(shardKeyColumn).writeEnum(collation).writeString(comment);
+    if (isExtended) {
+      columns.forEach(column ->
+          writer
+              .writeVarInt(column.storageIndex())
+              .writeList(column.conversions(), ColumnConversion::writeTo));
+      constraints.writeTo(writer.writeVarInt(storageIndexCount));
+      writer.writeBoolean(pending != null);
+      if (pending != null) {
+        pending.writeTo(writer);
+      }
+    }
   }
 
   public static TableDefinition readFrom(ByteReader reader) {
     int version = reader.readByte();
-    if (version < 1 || version > STAGED_FORMAT_VERSION) {
+    if (version < 1 || version > EXTENDED_FORMAT_VERSION) {
       throw ClusterError.INTERNAL.toException("Unknown table definition format " + version);
     }
     int hashVersion = version == 1 ? 1 : reader.readByte();
     if (hashVersion != ShardHash.VERSION) {
       throw ClusterError.INTERNAL.toException("Unknown shard hash version " + hashVersion);
     }
+    TableDefinition table =
+        new TableDefinition(
+            reader.readVarLong(),
+            reader.readString(),
+            reader.readString(),
+            reader.readList(ColumnDefinition::readFrom),
+            reader.readList(IndexDefinition::readFrom),
+            reader.readVarInt(),
+            reader.readEnum(Collation.values()),
+            reader.readString());
+    return version == EXTENDED_FORMAT_VERSION ? table.readExtension(reader) : table;
+  }
+
+  private TableDefinition readExtension(ByteReader reader) {
+    List<ColumnDefinition> storedColumns = new ArrayList<>();
+    for (ColumnDefinition column : columns) {
+      storedColumns.add(
+          column.withStorage(reader.readVarInt(), reader.readList(ColumnConversion::readFrom)));
+    }
     return new TableDefinition(
-        reader.readVarLong(),
-        reader.readString(),
-        reader.readString(),
-        reader.readList(ColumnDefinition::readFrom),
-        reader.readList(IndexDefinition::readFrom),
+        id,
+        database,
+        name,
+        storedColumns,
+        indexes,
+        shardKeyColumn,
+        collation,
+        comment,
         reader.readVarInt(),
-        reader.readEnum(Collation.values()),
-        reader.readString());
+        TableConstraints.readFrom(reader),
+        reader.readBoolean() ? PendingDefinition.readFrom(reader) : null);
   }
 }

@@ -15,8 +15,8 @@ import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.catalog.BackfillRequests;
-import io.cellgate.sql.catalog.BuildMonitor;
 import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.catalog.SchemaJobMonitor;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.testing.TestLoop;
@@ -563,14 +563,16 @@ class IndexBuildTest {
         "ADD extra INT, ADD INDEX i (code)",
         "ADD INDEX i (code), ADD INDEX j (id)"
       })
-  void dropsIndexOfAbandonedStatementWithOtherClauses(String clauses) {
+  void completesAbandonedStatementWithOtherClauses(String clauses) {
+    database.run("CREATE TABLE expected LIKE t");
+    database.run("ALTER TABLE expected " + clauses);
     startDdl("ALTER TABLE t " + clauses);
     database.loop.runUntil(() -> !getIndexStates().isEmpty());
     database.loop.discardTasks();
-
-    runMonitorUntil(() -> getIndexStates().isEmpty());
-
-    assertThat(database.run("SHOW COLUMNS FROM t")).hasSize(3);
+    runMonitorUntil(() -> getIndexStates().contains("i readable"));
+    assertThat(database.run("SHOW CREATE TABLE t").getFirst())
+        .isEqualTo(database.run("SHOW CREATE TABLE expected").getFirst().replace("expected", "t"));
+    database.assertStorageIsConsistent();
   }
 
   private long countRowLocks() {
@@ -578,10 +580,11 @@ class IndexBuildTest {
   }
 
   private void runMonitorUntil(BooleanSupplier condition) {
-    BuildMonitor monitor = new BuildMonitor(database.cluster, database.loop, database.catalogCache);
+    SchemaJobMonitor monitor =
+        new SchemaJobMonitor(database.cluster, database.loop, database.catalogCache);
     for (int second = 0; !condition.getAsBoolean(); second++) {
       assertThat(second).isLessThan(300);
-      monitor.checkBuilds();
+      monitor.checkJobs();
       while (database.loop.runNextTask()) {}
       database.loop.advanceTime(SECONDS.toNanos(1));
     }

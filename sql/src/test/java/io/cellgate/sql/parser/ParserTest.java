@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.Select;
@@ -125,7 +126,7 @@ class ParserTest {
         "CREATE TABLE t (a INT) PARTITION BY RANGE (a)",
         "CREATE TABLE t (a INT) PARTITION BY HASH (a + 1)",
         "CREATE TABLE t AS SELECT 1",
-        "ALTER TABLE t DROP COLUMN a",
+        "ALTER TABLE t DROP PRIMARY KEY",
         "ALTER TABLE t ADD CONSTRAINT f FOREIGN KEY (a) REFERENCES u (a)",
         "GRANT SELECT ON app.* TO u",
         "GRANT INSERT ON *.* TO u",
@@ -238,6 +239,9 @@ class ParserTest {
 
   private static Object parseWithoutNames(String text) {
     Statement statement = Parser.parse(text).statement();
+    if (statement instanceof DdlStatement.AlterTable alter) {
+      return List.of(alter.table(), alter.ifExists(), alter.alterations());
+    }
     return statement instanceof Select select
         ? Arrays.asList(
             select.items().stream().map(item -> ((Select.Output) item).expression()).toList(),

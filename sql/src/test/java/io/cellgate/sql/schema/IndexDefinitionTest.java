@@ -25,20 +25,19 @@ class IndexDefinitionTest {
             .writeList(STAGED_COLUMNS, ColumnDefinition::writeTo);
 
     assertThat(IndexDefinition.readFrom(new ByteReader(stored.toByteArray())))
-        .isEqualTo(createIndex(false, IndexOptions.NONE));
+        .isEqualTo(createIndex(IndexOptions.NONE));
   }
 
   @Test
   void storesOptionsBesideStagedColumns() {
-    IndexDefinition index = createIndex(true, new IndexOptions(true, 1, false, "comment"));
+    IndexDefinition index = createIndex(new IndexOptions(true, 1, false, "comment"));
     ByteWriter stored = new ByteWriter();
     index.writeTo(stored);
 
     assertThat(IndexDefinition.readFrom(new ByteReader(stored.toByteArray()))).isEqualTo(index);
   }
 
-  private static IndexDefinition createIndex(boolean isResumable, IndexOptions options) {
-    return new IndexDefinition(
-        3, "i", List.of(-1), false, false, false, isResumable, options, STAGED_COLUMNS);
+  private static IndexDefinition createIndex(IndexOptions options) {
+    return new IndexDefinition(3, "i", List.of(-1), false, false, false, options, STAGED_COLUMNS);
   }
 }

@@ -1,0 +1,90 @@
+package io.cellgate.sql.catalog;
+
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.schema.ColumnConversion;
+import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.IndexOptions;
+import io.cellgate.sql.schema.TableDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntSupplier;
+
+/** Carries the keys of a table over to its columns after an ALTER TABLE. */
+final class IndexMapping {
+  private final TableDefinition original;
+  private final TableDefinition altered;
+
+  /** Only the columns of {@code altered} are read. */
+  IndexMapping(TableDefinition original, TableDefinition altered) {
+    this.original = original;
+    this.altered = altered;
+  }
+
+  /**
+   * Returns {@code index} without its dropped columns. If its keys change, it becomes a new
+   * write-only index, or is dropped if it is unfinished or has no column left.
+   */
+  Optional<IndexDefinition> mapIndex(IndexDefinition index, IntSupplier allocateIndexId) {
+    List<Integer> columns = new ArrayList<>();
+    IndexOptions options = index.options();
+    boolean keepsEntries = true;
+    for (int column : index.columns()) {
+      if (column < 0) {
+        columns.add(column);
+        continue;
+      }
+      if (index.isPrimary()) {
+        requireSameKeys(column, "primary key");
+      }
+      keepsEntries &= keepsKeys(column);
+      int successor = findSuccessor(column);
+      if (successor < 0) {
+        options = options.withoutKeyPart(columns.size());
+      } else {
+        columns.add(successor);
+      }
+    }
+    IndexDefinition mapped = index.withColumns(columns, options);
+    if (keepsEntries) {
+      return Optional.of(mapped);
+    }
+    return columns.isEmpty() || !index.isEstablished()
+        ? Optional.empty()
+        : Optional.of(mapped.withState(allocateIndexId.getAsInt(), false, false));
+  }
+
+  int mapShardKey() {
+    requireSameKeys(original.shardKeyColumn(), "shard key");
+    return findSuccessor(original.shardKeyColumn());
+  }
+
+  /** As in MySQL, a new column inherits the indexes of a dropped one of its name. */
+  private int findSuccessor(int column) {
+    ColumnDefinition definition = original.columns().get(column);
+    int successor = altered.findColumnById(definition.getId());
+    if (successor >= 0) {
+      return successor;
+    }
+    int namesake = altered.findColumn(definition.name());
+    return namesake >= 0 && original.findColumnById(altered.columns().get(namesake).getId()) < 0
+        ? namesake
+        : -1;
+  }
+
+  private boolean keepsKeys(int column) {
+    int successor = altered.findColumnById(original.columns().get(column).getId());
+    return successor >= 0
+        && ColumnConversion.keepsKeys(
+            original.getColumnType(column), altered.getColumnType(successor));
+  }
+
+  private void requireSameKeys(int column, String keyKind) {
+    if (!keepsKeys(column)) {
+      throw SqlError.unsupported(
+          "dropping column '%s' of the %s, or changing its order or stored form; copy the rows to a new table"
+              .formatted(original.columns().get(column).name(), keyKind));
+    }
+  }
+}

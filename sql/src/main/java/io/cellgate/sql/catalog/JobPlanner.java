@@ -1,0 +1,159 @@
+package io.cellgate.sql.catalog;
+
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.schema.ColumnConversion;
+import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.PendingDefinition;
+import io.cellgate.sql.schema.TableDefinition;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which rows an ALTER TABLE must read, and adds that work to its table as a job. */
+final class JobPlanner {
+  private final DdlStatement.AlterTable statement;
+  private final CatalogTable table;
+  private final CatalogTable altered;
+  private final List<IndexDefinition> newIndexes;
+  private final boolean rewritesRows;
+
+  /** {@code altered} is the result of applying {@code statement} to {@code table}. */
+  JobPlanner(DdlStatement.AlterTable statement, CatalogTable table, CatalogTable altered) {
+    this.statement = statement;
+    this.table = table;
+    this.altered = altered;
+    newIndexes = altered.findIndexesAddedTo(table);
+    rewritesRows = statement.alterations().contains(new DdlStatement.RewriteRows());
+  }
+
+  /** Returns {@code table} without a pending definition that an equal statement has left. */
+  static CatalogTable removeRepeatedJob(DdlStatement.AlterTable statement, CatalogTable table) {
+    PendingDefinition pending = table.definition().pending();
+    StatementJob running = pending == null ? null : table.findJob(pending.jobId());
+    if (running == null || !running.text().equals(statement.text())) {
+      return table;
+    }
+    TableBuilder builder = new TableBuilder(table);
+    builder.endJob(
+        running.job(),
+        ClusterError.INTERRUPTED.toException(
+            "A repetition of the statement has replaced its schema job"));
+    return builder.build(table.version());
+  }
+
+  /** Returns whether the statement can take effect only after a job. */
+  boolean needsJob() {
+    return !newIndexes.isEmpty() || needsPendingDefinition();
+  }
+
+  /**
+   * A job with a pending definition excludes other jobs, and changes of what it checks. MySQL would
+   * wait for the table's metadata lock, so the error is that of a timeout.
+   */
+  void requireNoConflict() {
+    boolean isLocked = table.definition().pending() != null;
+    List<SchemaJob> otherJobs =
+        (isLocked ? table : altered)
+            .jobs().stream().filter(StatementJob::isRunning).map(StatementJob::job).toList();
+    boolean conflicts =
+        isLocked
+            ? needsJob()
+                || !altered.definition().columns().equals(table.definition().columns())
+                || !altered.definition().constraints().equals(table.definition().constraints())
+            : !otherJobs.isEmpty() && needsPendingDefinition();
+    if (conflicts) {
+      int jobId = otherJobs.getFirst().id();
+      throw ClusterError.LOCK_WAIT_TIMEOUT.toException(
+          "Table '%s' is locked by schema job %d; wait for it, or use ALTER TABLE ... CANCEL JOB %d"
+              .formatted(table.definition().name(), jobId, jobId));
+    }
+  }
+
+  /**
+   * Throws error 1317 if other DDL has changed the table so that the statement now needs checks
+   * that its job did not make. While the job had a pending definition, {@code checked}, no DDL
+   * could.
+   */
+  void requireSameChecks(@Nullable PendingDefinition checked) {
+    if (checked == null && needsPendingDefinition()) {
+      throw StagedIndexes.createChangedError(table);
+    }
+  }
+
+  /** Gives the unchanged table the job, its write-only indexes and its pending definition. */
+  SchemaJob startJob(
+      CatalogEditor editor, @Nullable String currentDatabase, LocalDateTime statementTime) {
+    refuseInstant();
+    long tableId = table.definition().id();
+    List<Integer> indexIds = newIndexes.stream().map(IndexDefinition::id).toList();
+    PendingDefinition pending =
+        needsPendingDefinition()
+            ? new PendingDefinition(altered.nextIndexId(), indexIds, altered.definition())
+            : null;
+    SchemaJob job =
+        pending == null
+            ? SchemaJob.ofIndexes(tableId, newIndexes)
+            : new SchemaJob(tableId, pending.jobId(), indexIds, rewritesRows);
+    List<String> droppedKeys =
+        statement.getClauses(DdlStatement.DropKey.class).stream()
+            .map(DdlStatement.DropKey::name)
+            .toList();
+    TableBuilder staged = StagedIndexes.stageIndexes(table, altered, droppedKeys);
+    staged.startJob(
+        new StatementJob(
+            job,
+            statement.text(),
+            currentDatabase,
+            statementTime,
+            StatementJob.State.RUNNING,
+            null),
+        pending);
+    editor.putTable(staged);
+    return job;
+  }
+
+  private boolean needsPendingDefinition() {
+    TableDefinition target = altered.definition();
+    return rewritesRows
+        || needsRowCheck()
+        || newIndexes.stream()
+            .flatMap(index -> index.columns().stream().map(target.columns()::get))
+            .anyMatch(column ->
+                findSource(column)
+                    .filter(source -> !ColumnConversion.keepsKeys(source.type(), column.type()))
+                    .isPresent());
+  }
+
+  /** Returns whether a row of the table can fail {@link PendingDefinition#checkRow}. */
+  private boolean needsRowCheck() {
+    return altered.definition().columns().stream()
+        .anyMatch(column ->
+            findSource(column).filter(source -> !column.acceptsAllValuesOf(source)).isPresent());
+  }
+
+  private Optional<ColumnDefinition> findSource(ColumnDefinition alteredColumn) {
+    int source = table.definition().findColumnById(alteredColumn.getId());
+    return source < 0 ? Optional.empty() : Optional.of(table.definition().columns().get(source));
+  }
+
+  private void refuseInstant() {
+    if (!statement.requiresInstant()) {
+      return;
+    }
+    boolean changesType =
+        altered.definition().columns().stream()
+            .anyMatch(column ->
+                findSource(column)
+                    .filter(source -> !source.type().equals(column.type()))
+                    .isPresent());
+    throw changesType
+        ? SqlError.ALGORITHM_NOT_SUPPORTED_WITH_REASON.toException(
+            "ALGORITHM=INSTANT is not supported. Reason: Need to rebuild the table to change column type. Try ALGORITHM=COPY/INPLACE.")
+        : SqlError.ALGORITHM_NOT_SUPPORTED.toException(
+            "ALGORITHM=INSTANT is not supported for this operation. Try ALGORITHM=COPY/INPLACE.");
+  }
+}

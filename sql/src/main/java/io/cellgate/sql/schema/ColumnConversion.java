@@ -1,0 +1,159 @@
+package io.cellgate.sql.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
+import io.cellgate.sql.type.Assignment;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TextFormat;
+import io.cellgate.sql.type.TypeFamily;
+import io.cellgate.sql.type.TypeKind;
+import java.util.Arrays;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change of a column's type that altered the stored form of its values. No row is rewritten for
+ * it: the column gets a new storage index, and a row that ends before that index is converted when
+ * it is read. The results are therefore part of the storage format, and must never change.
+ *
+ * @param sourceIndex the storage index of the column before the change
+ */
+public record ColumnConversion(int sourceIndex, SqlType sourceType, SqlType targetType) {
+  /** Returns whether a value that fits both types has the same stored form in both. */
+  public static boolean keepsStoredForm(SqlType source, SqlType target) {
+    return switch (target.kind()) {
+      case TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT ->
+          source.getFamily() == TypeFamily.INTEGER && source.kind() != TypeKind.BIT;
+      case VARCHAR, TEXT -> isCharacterString(source);
+      case VARBINARY, BLOB -> source.getFamily() == TypeFamily.BYTES;
+      case BINARY -> source.equals(target);
+      case ENUM ->
+          source.kind() == TypeKind.ENUM
+              && Collections.indexOfSubList(target.enumValues(), source.enumValues()) == 0;
+      case DATETIME, TIMESTAMP ->
+          source.getFamily() == TypeFamily.DATETIME
+              && source.kind() != TypeKind.DATE
+              && source.scale() == target.scale();
+      case NULL, BIT, DECIMAL, FLOAT, DOUBLE, CHAR, JSON, DATE, TIME ->
+          source.kind() == target.kind() && source.scale() == target.scale();
+    };
+  }
+
+  /** Returns whether a value that fits both types has the same key and shard hash in both. */
+  public static boolean keepsKeys(SqlType source, SqlType target) {
+    return keepsStoredForm(source, target)
+        && (target.collation().includes(source.collation())
+            || source.collation().includes(target.collation()));
+  }
+
+  /** Returns whether {@link #convertValue} succeeds for every value of {@code source}. */
+  public static boolean acceptsAllValues(SqlType source, SqlType target) {
+    if (source.kind() == TypeKind.DECIMAL && target.kind() == TypeKind.DECIMAL) {
+      return target.scale() >= source.scale()
+          && target.length() - target.scale() >= source.length() - source.scale()
+          && (source.unsigned() || !target.unsigned());
+    }
+    if (source.getFamily().isTemporal()) {
+      return source.kind() == target.kind() && target.scale() >= source.scale();
+    }
+    if (!keepsStoredForm(source, target)) {
+      return false;
+    }
+    if (source.getFamily() == TypeFamily.INTEGER) {
+      return target.unsigned() == source.unsigned()
+          ? target.getBitCount() >= source.getBitCount()
+          : source.unsigned() && target.getBitCount() > source.getBitCount();
+    }
+    int characterBytes = source.collation().getMaxCharacterBytes();
+    // The length of TEXT is in bytes, and that of CHAR and VARCHAR in characters.
+    long lengthFactor =
+        target.kind() == TypeKind.TEXT && source.kind() != TypeKind.TEXT ? characterBytes : 1;
+    return target.length() >= lengthFactor * source.length()
+        && target.collation().getMaxCharacterBytes() >= characterBytes;
+  }
+
+  /**
+   * Returns false where MySQL's result depends on the current date or on its own binary formats.
+   */
+  public static boolean isSupported(SqlType source, SqlType target) {
+    if (source.kind() == TypeKind.BIT || target.kind() == TypeKind.BIT) {
+      return source.getFamily() == target.getFamily();
+    }
+    if (source.kind() == TypeKind.JSON || target.kind() == TypeKind.JSON) {
+      return source.kind() == target.kind()
+          || isCharacterString(source)
+          || isCharacterString(target);
+    }
+    if (source.getFamily().isTemporal() && target.getFamily().isTemporal()) {
+      return source.kind() != TypeKind.TIME || target.kind() == TypeKind.TIME;
+    }
+    return source.getFamily().isTemporal() == target.getFamily().isTemporal()
+        || isCharacterString(source)
+        || isCharacterString(target);
+  }
+
+  /** Returns what MySQL's ALTER TABLE makes of {@code value}, or throws its error. */
+  static Object convertValue(SqlType source, SqlType target, Object value, String columnName) {
+    Object operand;
+    if (source.kind() == TypeKind.ENUM && !target.getFamily().isStringOrBytes()) {
+      operand = source.enumValues().indexOf(value) + 1L;
+    } else if (source.getFamily().isTemporal() && target.getFamily().isStringOrBytes()) {
+      operand = TextFormat.formatString(source, value);
+    } else if (value instanceof Float single && !target.getFamily().isStringOrBytes()) {
+      operand = single.doubleValue();
+    } else {
+      operand = value;
+    }
+    // The notes of a conversion do not belong to the statement that reads or writes the row.
+    return new Warnings()
+        .setStrict(true)
+        .callCollecting(() -> {
+          Warnings.setRowNumber(Warnings.UNKNOWN_ROW_NUMBER);
+          return requireNonNull(Assignment.convert(target, operand, columnName));
+        });
+  }
+
+  /**
+   * Like {@link #convertValue}, but returns null for an invalid value. A row with one fails the
+   * schema job, so no statement reads that result.
+   */
+  public @Nullable Object convertIfValid(@Nullable Object value) {
+    try {
+      return value == null ? null : convertValue(sourceType, targetType, value, "");
+    } catch (DatabaseException error) {
+      if (!isValueError(error)) {
+        throw error;
+      }
+      return null;
+    }
+  }
+
+  /** Returns whether {@code error} depends only on a row, and not on a budget or the cluster. */
+  public static boolean isValueError(DatabaseException error) {
+    return !error.hasCode(SqlError.QUERY_MEMORY_EXCEEDED)
+        && (error.hasCode(ClusterError.UNSUPPORTED)
+            || Arrays.stream(ClusterError.values()).noneMatch(error::hasCode));
+  }
+
+  private static boolean isCharacterString(SqlType type) {
+    return type.kind() == TypeKind.CHAR
+        || type.kind() == TypeKind.VARCHAR
+        || type.kind() == TypeKind.TEXT;
+  }
+
+  void writeTo(ByteWriter writer) {
+    sourceType.writeTo(writer.writeVarInt(sourceIndex));
+    targetType.writeTo(writer);
+  }
+
+  static ColumnConversion readFrom(ByteReader reader) {
+    return new ColumnConversion(
+        reader.readVarInt(), SqlType.readFrom(reader), SqlType.readFrom(reader));
+  }
+}

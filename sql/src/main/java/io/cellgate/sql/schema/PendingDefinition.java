@@ -1,0 +1,80 @@
+package io.cellgate.sql.schema;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.Row;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definition that a table will have when its schema job ends. Meanwhile statements use the
+ * present one. The job checks the existing rows against {@code target}, and each write its own.
+ *
+ * @param jobId taken from the table's index ids, so that the job has a key range of its own
+ * @param indexIds the indexes of the job, whose staged columns are columns of {@code target}
+ */
+public record PendingDefinition(int jobId, List<Integer> indexIds, TableDefinition target) {
+  public PendingDefinition {
+    indexIds = List.copyOf(indexIds);
+  }
+
+  /** Throws the error of the ALTER TABLE unless {@code row} of {@code table} fits the target. */
+  public void checkRow(TableDefinition table, Row row) {
+    for (ColumnDefinition column : target.columns()) {
+      int source = table.findColumnById(column.getId());
+      if (source >= 0 && !column.acceptsAllValuesOf(table.columns().get(source))) {
+        checkValue(table.columns().get(source), column, row.getValue(source));
+      }
+    }
+  }
+
+  /** Returns a view of {@code row} of {@code table} with the columns of the target. */
+  public Row convertRow(TableDefinition table, Row row) {
+    return targetColumn -> {
+      ColumnDefinition column = target.columns().get(targetColumn);
+      int source = table.findColumnById(column.getId());
+      if (source < 0) {
+        return column.absentValue();
+      }
+      return table.columns().get(source).storageIndex() == column.storageIndex()
+          ? row.getValue(source)
+          : column.conversions().getLast().convertIfValid(row.getValue(source));
+    };
+  }
+
+  private static void checkValue(
+      ColumnDefinition source, ColumnDefinition column, @Nullable Object value) {
+    Object converted =
+        value == null
+            ? null
+            : ColumnConversion.convertValue(source.type(), column.type(), value, column.name());
+    if (column.autoIncrement()
+        && !source.autoIncrement()
+        && (converted == null || converted.equals(0L))) {
+      throw SqlError.unsupported(
+          "AUTO_INCREMENT for column '%s' while it contains NULL or 0; update those rows first"
+              .formatted(column.name()));
+    }
+    if (value == null && !column.nullable()) {
+      throw SqlError.INVALID_NULL.toException("Invalid use of NULL value");
+    }
+    if (source.storageIndex() == column.storageIndex() && !Objects.deepEquals(value, converted)) {
+      throw SqlError.DATA_TRUNCATED.toException(
+          "Data truncated for column '" + column.name() + "'");
+    }
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarInt(jobId).writeList(indexIds, (id, output) -> output.writeVarInt(id));
+    target.writeTo(writer);
+  }
+
+  static PendingDefinition readFrom(ByteReader reader) {
+    return new PendingDefinition(
+        reader.readVarInt(),
+        reader.readList(ByteReader::readVarInt),
+        TableDefinition.readFrom(reader));
+  }
+}
