@@ -4,14 +4,26 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.JobStatus;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.schema.TableDefinition;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of SHOW and ALTER TABLE that need AUTO_INCREMENT counters, which the catalog lacks. */
 record AutoIncrementStatements(SessionState state, Responder responder) {
-  /** Returns {@code catalog} with the next value of each table that {@code query} shows. */
-  void readNextIds(StatementTemplate query, Catalog catalog, Callback<Catalog> callback) {
+  /** Returns {@code catalog} with the next values and the job progress that {@code query} shows. */
+  void readCounters(StatementTemplate query, Catalog catalog, Callback<Catalog> callback) {
+    readNextIds(
+        query,
+        catalog,
+        MetadataQueries.showsJobs(query.getStatement(), query.getDatabase())
+            ? Callback.of(
+                withIds -> JobStatus.readProgress(state.loop.cluster, withIds, callback),
+                callback::onFailure)
+            : callback);
+  }
+
+  private void readNextIds(StatementTemplate query, Catalog catalog, Callback<Catalog> callback) {
     state
         .getAllocator()
         .readNextIds(
@@ -55,6 +67,8 @@ record AutoIncrementStatements(SessionState state, Responder responder) {
       isReset |=
           alteration instanceof DdlStatement.SetOptions(DdlStatement.Options options)
               && options.autoIncrement() != null;
+      isReset |=
+          alteration instanceof DdlStatement.ChangeColumn change && change.column().autoIncrement();
     }
     return isReset
         ? state

@@ -115,7 +115,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   }
 
   /** Runs a metadata query as a SELECT from constant rows that have each table's next id. */
-  void runWithNextIds(StatementTemplate statement, @Nullable Object[] values) {
+  void runWithCounters(StatementTemplate statement, @Nullable Object[] values) {
     beginStatement(statement, values);
     Consumer<Catalog> runRewritten =
         catalog -> {
@@ -129,7 +129,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     AutoIncrementStatements counters = new AutoIncrementStatements(state, responder);
     catalogChecks.readNewestCatalog(
         continueWithCatalog(catalog ->
-            counters.readNextIds(statement, catalog, continueWithCatalog(runRewritten))));
+            counters.readCounters(statement, catalog, continueWithCatalog(runRewritten))));
   }
 
   private void beginStatement(StatementTemplate statement, @Nullable Object[] values) {

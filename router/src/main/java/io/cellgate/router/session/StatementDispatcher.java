@@ -201,8 +201,8 @@ final class StatementDispatcher {
         commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
       }
       case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
-      case Statement query when MetadataQueries.showsNextIds(query, template.getDatabase()) ->
-          queries.runWithNextIds(template, parameters);
+      case Statement query when MetadataQueries.showsCounters(query, template.getDatabase()) ->
+          queries.runWithCounters(template, parameters);
       case ShowStatement show when show.subject() == ShowStatement.Subject.DATABASES ->
           runInDumpSnapshot(() ->
               queries.run(

@@ -30,6 +30,7 @@ public final class Catalog {
   private final long generation;
   private final long position;
   private final CatalogObjects objects;
+  private final Map<SchemaJob, Long> doneRowCounts = new HashMap<>();
   private final Map<String, NavigableMap<String, TableDefinition>> tablesByDatabase =
       new HashMap<>();
 
@@ -168,6 +169,17 @@ public final class Catalog {
               table.definition(), table.version(), table.nextIndexId(), start, table.jobs()));
     });
     return new Catalog(generation, position, copy);
+  }
+
+  /** Returns a copy, only for display, with the progress of running jobs. */
+  Catalog withDoneRowCounts(Map<SchemaJob, Long> rowCounts) {
+    Catalog copy = new Catalog(generation, position, copyObjects());
+    copy.doneRowCounts.putAll(rowCounts);
+    return copy;
+  }
+
+  @Nullable Long findDoneRowCount(SchemaJob job) {
+    return doneRowCounts.get(job);
   }
 
   public @Nullable TableStatistics findStatistics(long tableId) {

@@ -1,11 +1,15 @@
 package io.cellgate.sql.metadata;
 
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.Database;
+import io.cellgate.sql.catalog.JobStatus;
+import io.cellgate.sql.catalog.TableStatistics;
 import io.cellgate.sql.parser.Keywords;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
+import io.cellgate.sql.type.TextFormat;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +33,13 @@ final class InformationSchema {
           "GRANTEE TABLE_CATALOG TABLE_SCHEMA TABLE_NAME COLUMN_NAME PRIVILEGE_TYPE IS_GRANTABLE",
           "TABLE_PRIVILEGES",
           "GRANTEE TABLE_CATALOG TABLE_SCHEMA TABLE_NAME PRIVILEGE_TYPE IS_GRANTABLE",
+          "EVENTS",
+          """
+          EVENT_CATALOG EVENT_SCHEMA EVENT_NAME DEFINER TIME_ZONE EVENT_BODY EVENT_DEFINITION
+          EVENT_TYPE EXECUTE_AT INTERVAL_VALUE INTERVAL_FIELD SQL_MODE STARTS ENDS STATUS
+          ON_COMPLETION CREATED LAST_ALTERED LAST_EXECUTED EVENT_COMMENT #ORIGINATOR
+          CHARACTER_SET_CLIENT COLLATION_CONNECTION DATABASE_COLLATION
+          """,
           "FILES",
           """
           #FILE_ID FILE_NAME FILE_TYPE TABLESPACE_NAME TABLE_CATALOG TABLE_SCHEMA TABLE_NAME
@@ -77,6 +88,7 @@ final class InformationSchema {
         "KEY_COLUMN_USAGE",
         catalog -> SchemaTables.describeConstraintColumns(getAllTables(catalog)));
     TABLES.put("PARTITIONS", catalog -> SchemaTables.describePartitions(getAllTables(catalog)));
+    TABLES.put("SCHEMA_JOBS", InformationSchema::describeJobs);
     TABLES.put("CHARACTER_SETS", _ -> describeCharacterSets());
     TABLES.put("COLLATIONS", _ -> describeCollations());
     TABLES.put(
@@ -158,6 +170,30 @@ final class InformationSchema {
             "YES",
             "NO",
             "YES");
+  }
+
+  private static MetadataTable describeJobs(Catalog catalog) {
+    MetadataTable result =
+        new MetadataTable(
+            "TABLE_SCHEMA TABLE_NAME #JOB_ID STATE START_TIME #ROWS_DONE #ROWS_ESTIMATED STATEMENT #ERROR_NUMBER ERROR_MESSAGE");
+    for (TableDefinition table : getAllTables(catalog)) {
+      TableStatistics statistics = catalog.findStatistics(table.id());
+      for (JobStatus job : JobStatus.listJobs(catalog, table)) {
+        DatabaseException error = job.error();
+        result.addRow(
+            table.database(),
+            table.name(),
+            job.jobId(),
+            job.state(),
+            TextFormat.toText(job.startTime().withNano(0)),
+            job.doneRowCount(),
+            statistics == null ? null : statistics.rowCount(),
+            job.statement(),
+            error == null ? null : error.getCode(),
+            error == null ? null : error.getMessage());
+      }
+    }
+    return result;
   }
 
   private static MetadataTable describeKeywords() {

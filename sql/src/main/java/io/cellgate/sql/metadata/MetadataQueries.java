@@ -24,15 +24,24 @@ public final class MetadataQueries {
                     .anyMatch(name -> isInInformationSchema(name, currentDatabase))));
   }
 
-  /** Returns whether the result has the next AUTO_INCREMENT values of {@link #findShownTables}. */
-  public static boolean showsNextIds(Statement statement, @Nullable String currentDatabase) {
+  /**
+   * Returns whether the result has AUTO_INCREMENT values or job progress, which only shards know.
+   */
+  public static boolean showsCounters(Statement statement, @Nullable String currentDatabase) {
     return switch (statement) {
       case ShowStatement show ->
           show.subject() == ShowStatement.Subject.CREATE_TABLE
               || show.subject() == ShowStatement.Subject.TABLE_STATUS;
-      case Select select -> readsTableList(select.from(), currentDatabase);
+      case Select select ->
+          readsTable("TABLES", select.from(), currentDatabase)
+              || showsJobs(select, currentDatabase);
       default -> false;
     };
+  }
+
+  public static boolean showsJobs(Statement statement, @Nullable String currentDatabase) {
+    return statement instanceof Select select
+        && readsTable("SCHEMA_JOBS", select.from(), currentDatabase);
   }
 
   public static List<TableDefinition> findShownTables(
@@ -103,15 +112,15 @@ public final class MetadataQueries {
     };
   }
 
-  private static boolean readsTableList(
-      @Nullable TableSource source, @Nullable String currentDatabase) {
+  private static boolean readsTable(
+      String name, @Nullable TableSource source, @Nullable String currentDatabase) {
     return switch (source) {
       case TableSource.Table table ->
-          table.name().name().equalsIgnoreCase("TABLES")
+          table.name().name().equalsIgnoreCase(name)
               && readsInformationSchema(table, currentDatabase);
       case TableSource.Join join ->
-          readsTableList(join.left(), currentDatabase)
-              || readsTableList(join.right(), currentDatabase);
+          readsTable(name, join.left(), currentDatabase)
+              || readsTable(name, join.right(), currentDatabase);
       case null, default -> false;
     };
   }
