@@ -42,7 +42,7 @@ public final class NodeReplication {
       Disk rollbackRecordDisk,
       Counters counters) {}
 
-  private static final long CLOCK_PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
+  private static final long CHECK_INTERVAL_NANOS = SECONDS.toNanos(2);
 
   final ReplicationOptions options;
   final SharedLog log;
@@ -50,6 +50,7 @@ public final class NodeReplication {
   final ClockMonitor clockMonitor;
   final NodeRoutes routes = new NodeRoutes();
   final HealthMonitor health;
+  final RetentionMonitor retention;
   private final Environment environment;
   private final ClosedPositionExchange closedPositions;
   private final Map<Integer, RaftLog> raftLogsByShard = new LinkedHashMap<>();
@@ -95,7 +96,7 @@ public final class NodeReplication {
     try {
       NodeReplication replication =
           new NodeReplication(environment, options, createCluster, shards, acceptsOtherShards);
-      replication.probeClocksPeriodically();
+      replication.runPeriodicChecks();
       replication.health.start();
       return replication;
     } catch (IOException error) {
@@ -133,12 +134,21 @@ public final class NodeReplication {
     clockMonitor =
         new ClockMonitor(
             loop, environment.clock(), rollbackRecord.verifyLog(loop.nanoTime()), this::onAlarm);
-    health = new HealthMonitor(loop, routes, log::getWriteNanos, environment.counters());
+    health =
+        new HealthMonitor(
+            loop, routes, log::getWriteNanos, log::listCommitIndexes, environment.counters());
+    retention =
+        new RetentionMonitor(loop, options.retention(), log, health, raftLogsByShard.values());
   }
 
-  private void probeClocksPeriodically() {
+  public RetentionStatus getRetentionStatus() {
+    return retention.getStatus();
+  }
+
+  private void runPeriodicChecks() {
     routes.sendToAll(clockMonitor::createRequest);
-    environment.loop().schedule(CLOCK_PROBE_INTERVAL_NANOS, this::probeClocksPeriodically);
+    retention.takeSample();
+    environment.loop().schedule(CHECK_INTERVAL_NANOS, this::runPeriodicChecks);
   }
 
   /**

@@ -59,6 +59,7 @@ public final class RaftLog implements ReplicatedLog {
   private final RollbackRecord rollbackRecord;
   private final ClockMonitor clockMonitor;
   private final HealthMonitor health;
+  private final RetentionMonitor retention;
   private final SharedLog sharedLog;
   private final PeerTable peers = new PeerTable();
   private final List<PeerNode> peerNodes = new ArrayList<>();
@@ -88,6 +89,7 @@ public final class RaftLog implements ReplicatedLog {
     this.clockMonitor = node.clockMonitor;
     this.onConflict = conflict -> node.reportConflict(environment.spec(), this, conflict);
     this.health = node.health;
+    this.retention = node.retention;
     this.sharedLog = node.log;
     this.shard = environment.spec().shard();
     store = node.log.getStore(shard);
@@ -193,6 +195,22 @@ public final class RaftLog implements ReplicatedLog {
 
   private String getNodeId(int peer) {
     return peers.getSpec(peer).nodeId();
+  }
+
+  /** Returns the nodes of the shard's other voters and learners. */
+  List<String> listMemberNodeIds() {
+    return replica.getMembership().getMembers().stream()
+        .map(this::getNodeId)
+        .filter(nodeId -> !nodeId.equals(environment.spec().nodeId()))
+        .toList();
+  }
+
+  int getShard() {
+    return shard;
+  }
+
+  EntryLog getEntryLog() {
+    return log;
   }
 
   private void schedulePoll(long deadline) {
@@ -413,7 +431,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public long getNeededIndex() {
-      return consensus.getNeededIndex();
+      return retention.getNeededIndex(shard, listMemberNodeIds());
     }
   }
 

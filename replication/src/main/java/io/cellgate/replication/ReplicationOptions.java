@@ -7,8 +7,8 @@ package io.cellgate.replication;
  * @param failbackDelayNanos how long a more preferred replica stays caught up before it becomes
  *     primary again
  * @param segmentBytes the size at which a log segment ends
- * @param retainedBytes log that the node keeps although its engines have flushed it, so that a
- *     short outage needs no snapshot
+ * @param retainedBytes log that stays in the segments although the engines have flushed it, so that
+ *     a short outage needs no archive
  * @param cachedBytes the node's newest entries that stay in memory; up to 8 times this until they
  *     are read
  * @param messageBytes the entries of one message end once they reach this size
@@ -21,9 +21,30 @@ public record ReplicationOptions(
     long retainedBytes,
     long cachedBytes,
     int messageBytes,
-    long catchUpBytesPerSecond) {
+    long catchUpBytesPerSecond,
+    LogRetention retention) {
   /** The defaults for one replica per node. */
   public static final ReplicationOptions DEFAULT = createDefault(1);
+
+  /** Creates options that keep no log for a node that is down. */
+  public ReplicationOptions(
+      long idleIntervalNanos,
+      long failbackDelayNanos,
+      int segmentBytes,
+      long retainedBytes,
+      long cachedBytes,
+      int messageBytes,
+      long catchUpBytesPerSecond) {
+    this(
+        idleIntervalNanos,
+        failbackDelayNanos,
+        segmentBytes,
+        retainedBytes,
+        cachedBytes,
+        messageBytes,
+        catchUpBytesPerSecond,
+        LogRetention.RUNNING_NODES);
+  }
 
   /** Returns the defaults for a node that hosts {@code replicaCount} replicas. */
   public static ReplicationOptions createDefault(int replicaCount) {
@@ -35,6 +56,19 @@ public record ReplicationOptions(
         Math.min(512 << 20, (128 << 20) + extraCount * (4 << 20)),
         Math.min(16 << 20, (4 << 20) + extraCount * (256 << 10)),
         256 << 10,
-        16 << 20);
+        16 << 20,
+        LogRetention.create(LogRetention.DEFAULT_DISK_PERCENT));
+  }
+
+  public ReplicationOptions withRetention(LogRetention newRetention) {
+    return new ReplicationOptions(
+        idleIntervalNanos,
+        failbackDelayNanos,
+        segmentBytes,
+        retainedBytes,
+        cachedBytes,
+        messageBytes,
+        catchUpBytesPerSecond,
+        newRetention);
   }
 }

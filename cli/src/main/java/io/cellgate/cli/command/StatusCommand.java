@@ -65,6 +65,7 @@ final class StatusCommand extends ClusterSubcommand {
     output.printf(
         "%n%d of %d shards have a primary that can serve. %d of %d nodes are down.%n",
         status.countServingShards(), status.countShards(), downCount, status.nodes().size());
+    printRemainingDowntimes(status, output);
     int moveCount = status.replicas().size() - status.countShards() * Placement.REPLICA_COUNT;
     if (moveCount > 0) {
       output.println(moveCount + " replicas are moving; 'cluster moves' shows the progress.");
@@ -88,6 +89,23 @@ final class StatusCommand extends ClusterSubcommand {
                     + " lags by "
                     + Durations.format(Duration.ofNanos(nanos))
                     + "."));
+  }
+
+  private static void printRemainingDowntimes(ClusterStatus status, PrintWriter output) {
+    for (ClusterStatus.Node node : status.nodes()) {
+      Long seconds = node.remainingDowntimeSeconds();
+      if (seconds == null || node.role() != ClusterStatus.Role.DOWN) {
+        continue;
+      }
+      if (seconds == 0) {
+        output.println(
+            node.id() + " lacks entries that have left the log, so it will need a copy.");
+      } else {
+        output.printf(
+            "%s can stay down for another %d h %02d min, and still catch up from the log.%n",
+            node.id(), seconds / 3600, seconds / 60 % 60);
+      }
+    }
   }
 
   private static void printRouters(ClusterStatus status, PrintWriter output) {

@@ -195,6 +195,7 @@ class StatusPageIT {
               "",
               statesByNode.getOrDefault(process.id(), Map.of()),
               Map.of(),
+              null,
               process.isRouter() ? createRouterStatus() : null);
       Map<String, Long> counters = Map.of("sql_errors_total{code=\"9003\"}", 7L);
       replies.put(

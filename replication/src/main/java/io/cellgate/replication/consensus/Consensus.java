@@ -318,11 +318,6 @@ public final class Consensus {
         : primary.changeConfiguration(next, replica.readClock());
   }
 
-  /** Returns the lowest index after which a running follower still needs this replica's log. */
-  public long getNeededIndex() {
-    return primary == null ? Long.MAX_VALUE : primary.getNeededIndex(host.nanoTime());
-  }
-
   /** Returns whether the log's newest entries should not be written until a later poll. */
   public boolean isHoldingBatch() {
     return primary != null && primary.isHoldingBatch();

@@ -1,5 +1,6 @@
 package io.cellgate.replication.consensus;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -39,12 +40,6 @@ final class FollowerProgress {
 
   private static final long RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
-  /**
-   * Keeps the log for a silent follower while it reconnects, which can take longer than its outage.
-   */
-  private static final long RECONNECT_RETENTION_NANOS = SECONDS.toNanos(1);
-
-  private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long BULK_LAG_NANOS = SECONDS.toNanos(1);
   private static final int MAX_UNSENT_PROOFS = 1024;
   private static final long SNAPSHOT_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
@@ -60,15 +55,14 @@ final class FollowerProgress {
   private @Nullable Acknowledgement acknowledgement;
   private long responsiveUntil = Long.MIN_VALUE;
 
-  /** A follower with a full disk answers, but must pin no log after this time. */
-  private long progressDeadline = Long.MIN_VALUE;
-
   private long nextIndex;
 
   /** Saves each append a disk read for the position of its previous entry. */
   private EntryId lastSent;
 
-  private final long termFirstIndex;
+  /** Appends carry the term starts until this entry is acknowledged. A snapshot erases them. */
+  private long termStartsIndex;
+
   private int epoch;
   private long nextHeartbeatTime = Long.MIN_VALUE;
   private Timing timing = Timing.PROMPT;
@@ -103,7 +97,7 @@ final class FollowerProgress {
     this.reader = log.createReader();
     this.index = index;
     this.nextIndex = log.getLast().index() + 1;
-    this.termFirstIndex = nextIndex;
+    this.termStartsIndex = nextIndex;
     this.lastSent = log.getLast();
     this.catchUpLimiter = new RateLimiter(options.catchUpBytesPerSecond(), now);
     this.bulkMessageBytes = Math.min(options.messageBytes(), BulkPacer.MAX_MESSAGE_BYTES);
@@ -112,9 +106,6 @@ final class FollowerProgress {
 
   /** Replaces the last acknowledgement: after a restart on an old disk, progress goes backward. */
   void onAcknowledgement(Acknowledgement received, long now) {
-    if (acknowledgement == null || acknowledgement.matchIndex() != received.matchIndex()) {
-      progressDeadline = now + PROGRESS_TIMEOUT_NANOS;
-    }
     acknowledgement = received;
     responsiveUntil = now + RESPONSE_TIMEOUT_NANOS;
     long proofTime = replica.toProofTime(now);
@@ -155,7 +146,7 @@ final class FollowerProgress {
     if (rejection.epoch() != epoch) {
       return;
     }
-    resetNextIndex(log.findLastIndex(rejection.hintTerm(), rejection.hintIndex()) + 1);
+    resetNextIndex(log.findLastRetainedIndex(rejection.hintTerm(), rejection.hintIndex()) + 1);
     if (needsSnapshot() && snapshot == null && now >= nextSnapshotTime) {
       snapshot = replica.host.sendSnapshot(index, log.getTerm());
     }
@@ -164,11 +155,12 @@ final class FollowerProgress {
   private void resetNextIndex(long newNextIndex) {
     epoch++;
     nextIndex = newNextIndex;
+    termStartsIndex = Math.max(termStartsIndex, nextIndex);
     inFlight.removeAbove(0);
   }
 
   private boolean needsSnapshot() {
-    return nextIndex <= log.getBase().index();
+    return nextIndex <= log.getBase().index() && nextIndex <= log.getRetainedIndex();
   }
 
   /**
@@ -201,7 +193,6 @@ final class FollowerProgress {
     if (snapshot != null && snapshot.isFinished()) {
       if (snapshot.isInstalled()) {
         resetNextIndex(snapshot.getLastIndex() + 1);
-        progressDeadline = now + PROGRESS_TIMEOUT_NANOS;
       }
       snapshot = null;
       nextSnapshotTime = now + SNAPSHOT_RETRY_DELAY_NANOS;
@@ -227,6 +218,7 @@ final class FollowerProgress {
         }
         break;
       }
+      lastSent = requireNonNullElse(reader.findPreviousId(nextIndex), lastSent);
       List<LogEntry> entries =
           reader.takeEntries(nextIndex, paced ? bulkMessageBytes : log.getMessageBytes());
       long bytes = entries.stream().mapToLong(LogEntry::getMemoryBytes).sum();
@@ -299,10 +291,14 @@ final class FollowerProgress {
 
   private void sendAppend(List<LogEntry> entries, long conditionalCommitIndex, long now) {
     promoteProof();
-    long previousIndex = Math.max(nextIndex - 1, log.getBase().index());
-    EntryId previous = lastSent.index() == previousIndex ? lastSent : log.getId(previousIndex);
+    // Until an archived block is read, a heartbeat names the base, and is rejected with no effect.
+    EntryId previous =
+        lastSent.index() == nextIndex - 1 && !needsSnapshot()
+            ? lastSent
+            : log.getId(Math.max(nextIndex - 1, log.getBase().index()));
     lastSent = entries.isEmpty() ? previous : entries.getLast().getId();
-    boolean hasThisTerm = acknowledgement != null && acknowledgement.matchIndex() >= termFirstIndex;
+    boolean hasTermStarts =
+        acknowledgement != null && acknowledgement.matchIndex() >= termStartsIndex;
     replica.host.send(
         index,
         new Append(
@@ -310,7 +306,7 @@ final class FollowerProgress {
             epoch,
             replica.toProofTime(now),
             previous,
-            hasThisTerm ? TermStarts.NONE : log.getTermStarts(),
+            hasTermStarts ? TermStarts.NONE : log.getTermStarts(),
             replica.getCommitted().index(),
             conditionalCommitIndex,
             closed,
@@ -386,21 +382,6 @@ final class FollowerProgress {
 
   boolean isEligible() {
     return acknowledgement != null && acknowledgement.eligible();
-  }
-
-  /** Returns the index after which the follower is about to read the log, if it makes progress. */
-  long getNeededIndex(long now) {
-    if (snapshot != null) {
-      return snapshot.getLastIndex();
-    }
-    if (acknowledgement == null
-        || now >= responsiveUntil + RECONNECT_RETENTION_NANOS
-        || now >= progressDeadline) {
-      return Long.MAX_VALUE;
-    }
-    // A follower that has stopped answering may lack the entries that it has not acknowledged.
-    boolean isSilent = now >= responsiveUntil || !replica.host.isConnected(index);
-    return isSilent ? Math.min(acknowledgement.matchIndex(), nextIndex - 1) : nextIndex - 1;
   }
 
   /** Returns the index through which the follower needs no cached entry. */

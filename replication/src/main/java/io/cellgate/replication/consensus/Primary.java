@@ -350,14 +350,6 @@ final class Primary {
         && matchIndexes.getValueAssuming(replica.index, Quorum.NONE) > log.getDurable().index();
   }
 
-  /** Returns the lowest index after which a running follower still needs the log. */
-  long getNeededIndex(long now) {
-    return followers.stream()
-        .mapToLong(follower -> follower.getNeededIndex(now))
-        .min()
-        .orElse(Long.MAX_VALUE);
-  }
-
   /** Returns the index through which no follower needs a cached entry. */
   long getReadIndex(long now) {
     return followers.stream()

@@ -17,11 +17,24 @@ public interface Disk {
   /** Opens the file {@code name}, creating it empty if it does not exist. */
   DiskFile openFile(String name) throws IOException;
 
+  /** Opens the file {@code name} for reading, and fails if it does not exist. */
+  default DiskFile openExistingFile(String name) throws IOException {
+    if (!listFiles().contains(name)) {
+      throw new IOException(name + " does not exist");
+    }
+    return openFile(name);
+  }
+
   /** Deletes the file {@code name} if it exists. */
   void deleteFile(String name) throws IOException;
 
   /** Returns the space that is left for this directory, or the maximum if that is unknown. */
   default long getFreeBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns the size of this directory's file system, or the maximum if that is unknown. */
+  default long getTotalBytes() {
     return Long.MAX_VALUE;
   }
 

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** A {@link Disk} on a directory of the file system. */
 public final class FileSystemDisk implements Disk {
-  /** The JDK replicas heap arrays through a per-thread direct buffer as large as the transfer. */
+  /** The JDK copies heap arrays through a per-thread direct buffer as large as the transfer. */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
   private final Path directory;
@@ -27,6 +27,11 @@ public final class FileSystemDisk implements Disk {
   @Override
   public long getFreeBytes() {
     return directory.toFile().getUsableSpace();
+  }
+
+  @Override
+  public long getTotalBytes() {
+    return directory.toFile().getTotalSpace();
   }
 
   @Override
@@ -44,6 +49,11 @@ public final class FileSystemDisk implements Disk {
             StandardOpenOption.CREATE,
             StandardOpenOption.READ,
             StandardOpenOption.WRITE));
+  }
+
+  @Override
+  public DiskFile openExistingFile(String name) throws IOException {
+    return new ChannelFile(FileChannel.open(directory.resolve(name), StandardOpenOption.READ));
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,7 @@ public final class HealthMonitor {
   private final EventLoop loop;
   private final NodeRoutes routes;
   private final LongSupplier syncNanos;
+  private final Supplier<Map<Integer, Long>> storedIndexes;
   private final long incarnation;
   private final LongAdder slowCount;
   private final Map<String, PeerNode> peersById = new LinkedHashMap<>();
@@ -38,10 +40,15 @@ public final class HealthMonitor {
 
   /** {@code syncNanos} returns the duration of the log's last or present write. */
   public HealthMonitor(
-      EventLoop loop, NodeRoutes routes, LongSupplier syncNanos, Counters counters) {
+      EventLoop loop,
+      NodeRoutes routes,
+      LongSupplier syncNanos,
+      Supplier<Map<Integer, Long>> storedIndexes,
+      Counters counters) {
     this.loop = loop;
     this.routes = routes;
     this.syncNanos = syncNanos;
+    this.storedIndexes = storedIndexes;
     this.incarnation = loop.getRandom().nextLong();
     this.slowCount = counters.getCounter("replication_slow_host_detections_total");
     this.detector = new SlowHostDetector(loop.nanoTime());
@@ -110,7 +117,8 @@ public final class HealthMonitor {
     } else if (wasSlow && !isSlow()) {
       LOGGER.info("This node is no longer slow");
     }
-    routes.sendToAll(nodeId -> createReport(getPeer(nodeId), delayNanos, now));
+    Map<Integer, Long> indexes = storedIndexes.get();
+    routes.sendToAll(nodeId -> createReport(getPeer(nodeId), delayNanos, indexes, now));
     start();
   }
 
@@ -126,7 +134,8 @@ public final class HealthMonitor {
     return excessNanos.get((excessNanos.size() - 1) / 2);
   }
 
-  private HealthReport createReport(PeerNode peer, long delayNanos, long now) {
+  private HealthReport createReport(
+      PeerNode peer, long delayNanos, Map<Integer, Long> indexes, long now) {
     return new HealthReport(
         incarnation,
         now,
@@ -134,6 +143,7 @@ public final class HealthMonitor {
         delayNanos,
         loopDelay.getNanos(),
         peer.getBaseRoundTripNanos(),
-        isSlow());
+        isSlow(),
+        indexes);
   }
 }

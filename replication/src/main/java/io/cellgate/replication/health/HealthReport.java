@@ -3,6 +3,8 @@ package io.cellgate.replication.health;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.transport.Message;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param delayNanos what the sender's disk, event loop and network add to a commit
  * @param loopDelayNanos how late the sender's event loop runs
  * @param baseRoundTripNanos the least round trip that the sender has seen between the two nodes
+ * @param storedIndexes by shard, the last committed entry on the sender's disk
  */
 public record HealthReport(
     long incarnation,
@@ -21,7 +24,8 @@ public record HealthReport(
     long delayNanos,
     long loopDelayNanos,
     long baseRoundTripNanos,
-    boolean slow)
+    boolean slow,
+    Map<Integer, Long> storedIndexes)
     implements Message {
   /** Names the recipient's last report, which arrived {@code holdNanos} before this one left. */
   record Echo(long incarnation, long sendTime, long holdNanos) {}
@@ -34,6 +38,8 @@ public record HealthReport(
     }
     writer.writeVarLong(delayNanos).writeVarLong(loopDelayNanos).writeVarLong(baseRoundTripNanos);
     writer.writeBoolean(slow);
+    writer.writeVarInt(storedIndexes.size());
+    storedIndexes.forEach((shard, index) -> writer.writeVarInt(shard).writeVarLong(index));
   }
 
   public static HealthReport readFrom(ByteReader reader) {
@@ -46,6 +52,15 @@ public record HealthReport(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        readStoredIndexes(reader));
+  }
+
+  private static Map<Integer, Long> readStoredIndexes(ByteReader reader) {
+    Map<Integer, Long> indexes = new HashMap<>();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      indexes.put(reader.readVarInt(), reader.readVarLong());
+    }
+    return indexes;
   }
 }

@@ -43,6 +43,7 @@ public final class PeerNode {
   PeerNode(long now) {
     pacer = new BulkPacer(now);
     echoedSendTime = now;
+    reportTime = now;
     flapWindowEnd = now;
   }
 
@@ -61,6 +62,20 @@ public final class PeerNode {
 
   public boolean isSlow() {
     return report != null && report.slow();
+  }
+
+  public boolean hasReported() {
+    return report != null;
+  }
+
+  /** Returns the time since the last report, or else since this process learned of the peer. */
+  public long getReportAgeNanos(long now) {
+    return now - reportTime;
+  }
+
+  /** Returns the last committed entry of {@code shard} that the peer is known to store, or 0. */
+  public long getStoredIndex(int shard) {
+    return report == null ? 0 : report.storedIndexes().getOrDefault(shard, 0L);
   }
 
   /** Returns the peer's last report, or null unless it answers. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
 /**
@@ -16,11 +17,9 @@ import java.util.function.Consumer;
 final class BackgroundReads {
   private static final int MAX_THREADS = 4;
 
-  private record Read(List<Extent> extents, Consumer<List<LogEntry>> callback) {}
-
   private final EventLoop loop;
   private final SegmentFiles files;
-  private final Deque<Read> waiting = new ArrayDeque<>();
+  private final Deque<Runnable> waiting = new ArrayDeque<>();
   private int threadCount;
 
   BackgroundReads(EventLoop loop, SegmentFiles files) {
@@ -30,21 +29,25 @@ final class BackgroundReads {
 
   /** {@code callback} gets no entries if a segment of {@code extents} is deleted meanwhile. */
   void read(List<Extent> extents, Consumer<List<LogEntry>> callback) {
-    waiting.addLast(new Read(extents, callback));
+    submit(() -> readEntries(extents), callback);
+  }
+
+  <T> void submit(Callable<T> read, Consumer<T> callback) {
+    waiting.addLast(() ->
+        loop.executeBlocking(
+            read,
+            result -> {
+              threadCount--;
+              startNextRead();
+              callback.accept(result);
+            }));
     startNextRead();
   }
 
   private void startNextRead() {
     if (threadCount < MAX_THREADS && !waiting.isEmpty()) {
-      Read read = waiting.removeFirst();
       threadCount++;
-      loop.executeBlocking(
-          () -> readEntries(read.extents()),
-          entries -> {
-            threadCount--;
-            startNextRead();
-            read.callback().accept(entries);
-          });
+      waiting.removeFirst().run();
     }
   }
 

@@ -121,9 +121,15 @@ public final class EntryLog {
     state = new HardState(state.term(), true);
   }
 
-  /** Returns the entry before the first that the log holds. */
+  /** Returns the entry before the first that the segments hold. */
   public EntryId getBase() {
     return base;
+  }
+
+  /** Returns the index above which an {@link EntryReader} finds every entry, archived or not. */
+  public long getRetainedIndex() {
+    ArchivedRange archived = store.findArchivedRange();
+    return archived == null ? base.index() : Math.min(base.index(), archived.baseIndex());
   }
 
   public EntryId getDurable() {
@@ -195,11 +201,25 @@ public final class EntryLog {
    * result below the base means that there is none.
    */
   public long findLastIndex(long maxTerm, long maxIndex) {
-    long index = Math.min(maxIndex, last.index());
-    while (index >= base.index() && getTermAt(index) > maxTerm) {
+    return findLastIndex(terms, base.index(), maxTerm, Math.min(maxIndex, last.index()));
+  }
+
+  private static long findLastIndex(
+      NavigableMap<Long, Long> terms, long minIndex, long maxTerm, long maxIndex) {
+    long index = maxIndex;
+    while (index >= minIndex && requireNonNull(terms.floorEntry(index)).getValue() > maxTerm) {
       index = requireNonNull(terms.floorKey(index)) - 1;
     }
     return index;
+  }
+
+  /** Like {@link #findLastIndex(long, long)}, but searches down to {@link #getRetainedIndex}. */
+  public long findLastRetainedIndex(long maxTerm, long maxIndex) {
+    long index = findLastIndex(maxTerm, maxIndex);
+    ArchivedRange archived = store.findArchivedRange();
+    return archived == null || index >= base.index()
+        ? index
+        : findLastIndex(archived.terms(), archived.baseIndex(), maxTerm, index);
   }
 
   /** Returns the last configuration at or below {@code index}, or null if there has been none. */
@@ -360,6 +380,7 @@ public final class EntryLog {
     tailIndex = stored.index() + 1;
     terms.clear();
     terms.put(stored.index(), stored.term());
+    store.removeArchivedRange();
   }
 
   /** Reports that the state machine durably holds everything through {@code entry}. */

@@ -1,7 +1,10 @@
 package io.cellgate.replication.log;
 
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One sequential reader's block of entries that have left the cache. It is read off the event loop,
@@ -11,7 +14,10 @@ public final class EntryReader {
   private final EntryLog log;
   private final LogStore store;
   private final int blockBytes;
-  private List<LogEntry> block = List.of();
+  private EntryBlock block = EntryBlock.EMPTY;
+
+  /** The archive file that is likely to have the next block. */
+  private long archiveSequence;
 
   /** The log's count when the read began. A later truncation may have replaced the entries. */
   private long truncationCount;
@@ -28,16 +34,22 @@ public final class EntryReader {
     return reading;
   }
 
-  /** Returns whether the entry {@code index} is in the log's cache or in this reader's block. */
+  /**
+   * Returns whether the entry {@code index} is in the log's cache or in this reader's block, and if
+   * it is archived, whether {@link #findPreviousId} has its predecessor.
+   */
   public boolean hasEntry(long index) {
-    return log.isInMemory(index) || isInBlock(index);
+    return log.isInMemory(index)
+        || (index > log.getBase().index() ? isInBlock(index) : findPreviousId(index) != null);
+  }
+
+  /** Returns the id of the entry before {@code index}, or null unless the block has both. */
+  public @Nullable EntryId findPreviousId(long index) {
+    return isInBlock(index) ? block.findPreviousId(index) : null;
   }
 
   private boolean isInBlock(long index) {
-    return !block.isEmpty()
-        && truncationCount == log.getTruncationCount()
-        && index >= block.getFirst().index()
-        && index <= block.getLast().index();
+    return block.hasEntry(index) && truncationCount == log.getTruncationCount();
   }
 
   /**
@@ -48,32 +60,44 @@ public final class EntryReader {
       return;
     }
     reading = true;
-    block = List.of();
+    block = EntryBlock.EMPTY;
     long startTruncationCount = log.getTruncationCount();
-    store.readInBackground(
-        index,
-        log.getFirstCachedIndex() - 1,
-        blockBytes,
-        entries -> {
+    Consumer<EntryBlock> callback =
+        newBlock -> {
           reading = false;
-          block = entries;
+          block = newBlock;
           truncationCount = startTruncationCount;
-        });
+        };
+    if (index > log.getBase().index()) {
+      store.readInBackground(
+          index,
+          log.getFirstCachedIndex() - 1,
+          blockBytes,
+          entries -> callback.accept(new EntryBlock(null, entries)));
+    } else {
+      store.readArchive(
+          index,
+          archiveSequence,
+          found -> {
+            archiveSequence = found.nextSequence();
+            callback.accept(found.block());
+          });
+    }
   }
 
   /** Returns the entry {@code index}, and waits for the disk unless {@link #hasEntry}. */
   LogEntry getEntry(long index) {
     if (!isInBlock(index)) {
-      block = store.read(index, log.getFirstCachedIndex() - 1);
+      block = new EntryBlock(null, store.read(index, log.getFirstCachedIndex() - 1));
       truncationCount = log.getTruncationCount();
     }
-    return block.get((int) (index - block.getFirst().index()));
+    return block.entries().get(block.getOffset(index));
   }
 
   /** Frees the block once its reader has reached {@code index}, beyond it. */
   void releaseBlockBefore(long index) {
-    if (!block.isEmpty() && index == block.getLast().index() + 1) {
-      block = List.of();
+    if (block.hasEntry(index - 1) && !block.hasEntry(index)) {
+      block = EntryBlock.EMPTY;
     }
   }
 
@@ -82,8 +106,7 @@ public final class EntryReader {
     List<LogEntry> entries =
         log.isInMemory(firstIndex)
             ? log.getEntries(firstIndex, maxBytes)
-            : EntryLog.selectMessage(
-                block, (int) (firstIndex - block.getFirst().index()), maxBytes);
+            : EntryLog.selectMessage(block.entries(), block.getOffset(firstIndex), maxBytes);
     releaseBlockBefore(entries.getLast().index() + 1);
     return entries;
   }

@@ -3,13 +3,14 @@ package io.cellgate.replication.log;
 import io.cellgate.core.error.DiskErrors;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
-import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.LogEntry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
@@ -18,13 +19,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Empties and deletes the oldest segment while the log exceeds its budget. Each replica releases
  * the entries there that its state machine holds, and copies the others to the end of the log, so
- * that a lagging shard pins nothing. All reads and deletions run off the event loop.
+ * that a lagging shard pins nothing. Released entries that another replica lacks move to the {@link
+ * LogArchive} first. All reads and deletions run off the event loop.
  */
 final class LogPurger {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogPurger.class);
-
-  /** How much more log than usual is kept for a replica that is catching up. */
-  private static final int CATCH_UP_RETENTION_FACTOR = 16;
 
   private static final int MAX_COPY_BYTES = 64 << 10;
   private static final int MAX_STEP_BYTES = 256 << 10;
@@ -35,6 +34,7 @@ final class LogPurger {
   private final EventLoop loop;
   private final SegmentFiles files;
   private final LogWriter writer;
+  private final LogArchive archive;
   private final Collection<LogStore> stores;
   private final long retainedBytes;
   private final LongAdder copiedEntryCount;
@@ -56,12 +56,14 @@ final class LogPurger {
       EventLoop loop,
       SegmentFiles files,
       LogWriter writer,
+      LogArchive archive,
       Collection<LogStore> stores,
       long retainedBytes,
       Counters counters) {
     this.loop = loop;
     this.files = files;
     this.writer = writer;
+    this.archive = archive;
     this.stores = stores;
     this.retainedBytes = retainedBytes;
     this.copiedEntryCount = counters.getCounter("replication_log_copied_entries_total");
@@ -104,7 +106,28 @@ final class LogPurger {
     if (tasks.isEmpty()) {
       finishStep();
     } else {
-      loop.executeBlocking(() -> readTasks(tasks), results -> finishTasks(tasks, results));
+      archiveEntries(
+          tasks,
+          () ->
+              loop.executeBlocking(() -> readTasks(tasks), results -> finishTasks(tasks, results)));
+    }
+  }
+
+  /** Runs {@code callback} once the archive has the needed entries that {@code tasks} release. */
+  private void archiveEntries(List<Task> tasks, Runnable callback) {
+    Map<LogStore, List<Extent>> extentsByStore = new LinkedHashMap<>();
+    for (Task task : tasks) {
+      LogStore store = task.store();
+      long lastIndex = task.extents().getLast().lastIndex();
+      long archivedIndex = archive.getLast(store).index();
+      if (!task.copies() && lastIndex > Math.max(archivedIndex, store.getNeededIndex())) {
+        extentsByStore.put(store, store.findExtents(archivedIndex + 1, lastIndex));
+      }
+    }
+    if (extentsByStore.isEmpty() || archive.getLimitBytes() < targetAddress - emptiedAddress) {
+      callback.run();
+    } else {
+      archive.addFile(extentsByStore, files.new BulkReader(emptiedAddress)::readEntries, callback);
     }
   }
 
@@ -128,11 +151,7 @@ final class LogPurger {
     long garbageBytes = totalBytes - liveBytes;
     // Entries are copied only once garbage outweighs them, which limits write amplification to 2.
     return garbageBytes > retainedBytes
-        && (garbageBytes > liveBytes || isOldestSegmentReleasable())
-        && (garbageBytes > CATCH_UP_RETENTION_FACTOR * retainedBytes
-            || stores.stream().noneMatch(this::isOldestSegmentNeeded)
-            // A purge must write, so it cannot free a disk that is already full.
-            || garbageBytes - retainedBytes > files.getFreeBytes());
+        && (garbageBytes > liveBytes || isOldestSegmentReleasable());
   }
 
   /** Returns whether the oldest segment has entries, and none of them would have to be copied. */
@@ -151,12 +170,6 @@ final class LogPurger {
   private long findLastIndexInOldestSegment(LogStore store) {
     List<Extent> extents = store.durable.listExtentsBelow(files.findNextSegment(emptiedAddress));
     return extents.isEmpty() ? 0 : extents.getLast().lastIndex();
-  }
-
-  private boolean isOldestSegmentNeeded(LogStore store) {
-    long neededIndex = store.getNeededIndex();
-    return neededIndex < store.getReleasable().index()
-        && neededIndex < findLastIndexInOldestSegment(store);
   }
 
   /** Starts the next part of emptying the segment, and returns what must be read for it. */
@@ -188,15 +201,14 @@ final class LogPurger {
   /** Plans to release or to copy some of {@code extents}, and returns the bytes to copy. */
   private static long planEntries(LogStore store, List<Extent> extents, List<Task> tasks) {
     long truncationCount = store.durable.getTruncationCount();
-    EntryId releasable = store.getReleasable();
-    long lastIndex = extents.getLast().lastIndex();
-    if (releasable.index() > lastIndex) {
-      Extent boundary = extents.getLast().clipTo(lastIndex, lastIndex);
-      tasks.add(new Task(store, List.of(boundary), /* copies= */ false, truncationCount));
-      return 0;
-    }
-    if (releasable.index() >= extents.getFirst().firstIndex()) {
-      store.releaseThrough(releasable, truncationCount);
+    long lastIndex = Math.min(store.getReleasable().index(), extents.getLast().lastIndex());
+    if (lastIndex >= extents.getFirst().firstIndex()) {
+      tasks.add(
+          new Task(
+              store,
+              store.findExtents(lastIndex, lastIndex),
+              /* copies= */ false,
+              truncationCount));
       return 0;
     }
     int count = 1;

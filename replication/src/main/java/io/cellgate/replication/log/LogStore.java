@@ -32,7 +32,7 @@ public final class LogStore {
     /** An {@link EntryReader} has finished a read. */
     default void onRead() {}
 
-    /** Returns the lowest index after which another replica is about to read the log. */
+    /** Returns the lowest index after which another replica, or any other reader, lacks entries. */
     long getNeededIndex();
   }
 
@@ -68,6 +68,7 @@ public final class LogStore {
   private final BackgroundReads backgroundReads;
   private final LogWriter writer;
   private final LogPurger purger;
+  private final LogArchive archive;
   private @Nullable Attachment attachment;
   private @Nullable Copy pendingCopy;
   private boolean stateCopyPending;
@@ -84,6 +85,7 @@ public final class LogStore {
       SegmentFiles files,
       LogWriter writer,
       LogPurger purger,
+      LogArchive archive,
       EntryCache cache,
       ReadScheduler readScheduler,
       BackgroundReads backgroundReads) {
@@ -92,6 +94,7 @@ public final class LogStore {
     this.files = files;
     this.writer = writer;
     this.purger = purger;
+    this.archive = archive;
     this.cache = cache;
     this.readScheduler = readScheduler;
   }
@@ -150,6 +153,7 @@ public final class LogStore {
 
   /** Detaches the replica, and empties its log. Its next start finds an empty disk. */
   public void discard() {
+    removeArchivedRange();
     detach();
     pendingCopy = null;
     discardPending = true;
@@ -167,6 +171,10 @@ public final class LogStore {
   /** Returns why the log is not becoming durable, or an empty string. */
   public String describeStall() {
     return writer.describeStall();
+  }
+
+  long getDurableCommitIndex() {
+    return discarding ? 0 : Math.max(durable.getCommitIndex(), durable.getBase().index());
   }
 
   boolean hasTerm() {
@@ -260,7 +268,7 @@ public final class LogStore {
   /** Returns the entry {@code firstIndex} and some that follow it, through {@code maxIndex}. */
   List<LogEntry> read(long firstIndex, long maxIndex) {
     try {
-      return files.read(findExtents(firstIndex, maxIndex, MAX_READ_BYTES));
+      return files.read(findExtents(firstIndex, maxIndex, MAX_READ_BYTES, MAX_READ_RECORDS));
     } catch (IOException error) {
       throw LogCorruptedException.translate("cannot read log entry " + firstIndex, error);
     }
@@ -272,24 +280,52 @@ public final class LogStore {
    */
   void readInBackground(
       long firstIndex, long maxIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
-    Attachment reader = requireNonNull(attachment);
-    List<Extent> extents = findExtents(firstIndex, maxIndex, maxBytes);
     backgroundReads.read(
-        extents,
-        entries -> {
-          if (reader.equals(attachment)) {
-            callback.accept(entries);
-            reader.owner.onRead();
-          }
-        });
+        findExtents(firstIndex, maxIndex, maxBytes, MAX_READ_RECORDS),
+        createReadCallback(callback));
   }
 
-  private List<Extent> findExtents(long firstIndex, long maxIndex, int maxBytes) {
+  /** See {@link LogArchive#readBlock}. */
+  void readArchive(long index, long likelySequence, Consumer<ArchiveFiles.FoundBlock> callback) {
+    archive.readBlock(shard, index, likelySequence, createReadCallback(callback));
+  }
+
+  /** The result notifies the owner too, and does nothing once the replica has stopped. */
+  private <T> Consumer<T> createReadCallback(Consumer<T> callback) {
+    Attachment reader = requireNonNull(attachment);
+    return result -> {
+      if (reader.equals(attachment)) {
+        callback.accept(result);
+        reader.owner.onRead();
+      }
+    };
+  }
+
+  @Nullable ArchivedRange findArchivedRange() {
+    return archive.findRange(shard);
+  }
+
+  void removeArchivedRange() {
+    archive.removeRange(shard);
+  }
+
+  /** Returns whether {@code entry} is the base of the disk's log, or in it. It reads the disk. */
+  boolean hasDurableEntry(EntryId entry) {
+    long index = entry.index();
+    return index > durable.getBase().index() && index <= durable.getLast().index()
+        ? read(index, index).getFirst().getId().equals(entry)
+        : durable.getBase().equals(entry);
+  }
+
+  List<Extent> findExtents(long firstIndex, long maxIndex) {
+    return findExtents(firstIndex, maxIndex, Long.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
+  private List<Extent> findExtents(long firstIndex, long maxIndex, long maxBytes, int maxCount) {
     List<Extent> extents = new ArrayList<>();
     int slot = durable.extents.findSlot(firstIndex);
     long nextIndex = firstIndex;
-    for (int bytes = 0;
-        nextIndex <= maxIndex && bytes < maxBytes && extents.size() < MAX_READ_RECORDS; ) {
+    for (long bytes = 0; nextIndex <= maxIndex && bytes < maxBytes && extents.size() < maxCount; ) {
       Extent extent = durable.extents.get(slot++).clipTo(firstIndex, maxIndex);
       extents.add(extent);
       bytes += extent.length();
@@ -309,8 +345,9 @@ public final class LogStore {
     return attachment == null || discarding ? durable.getBase() : attachment.log.getReleasable();
   }
 
+  /** A replica that has not started yet keeps its archived entries. */
   long getNeededIndex() {
-    return attachment == null ? Long.MAX_VALUE : attachment.owner.getNeededIndex();
+    return attachment == null ? 0 : attachment.owner.getNeededIndex();
   }
 
   /** Returns whether a frame must finish before {@link #durable} shows what is left to purge. */
@@ -324,6 +361,9 @@ public final class LogStore {
   /** Drops the entries through {@code entry}, which the disk held at {@code truncationCount}. */
   void releaseThrough(EntryId entry, long truncationCount) {
     if (attachment != null && !discarding && truncationCount == durable.getTruncationCount()) {
+      if (archive.getLast(this).index() < entry.index()) {
+        removeArchivedRange();
+      }
       attachment.log.advanceBase(entry);
       flush();
     }

@@ -8,6 +8,7 @@ import io.cellgate.replication.disk.Disk;
 import io.cellgate.replication.disk.DiskFile;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -165,6 +166,46 @@ final class SegmentFiles {
 
   /** Returns the entries of {@code extents}, in order. Nearby records share one read. */
   List<LogEntry> read(List<Extent> extents) throws IOException {
+    return read(extents, Segment::read);
+  }
+
+  private interface ByteSource {
+    byte[] readBytes(Segment segment, long address, int length) throws IOException;
+  }
+
+  /** Reads entries of many replicas, with one system call for all those in one segment. */
+  final class BulkReader {
+    private final long segmentAddress;
+    private byte[] segmentContent = new byte[0];
+
+    /** {@code segmentAddress} is the start of a segment that is no longer appended to. */
+    BulkReader(long segmentAddress) {
+      this.segmentAddress = segmentAddress;
+    }
+
+    List<LogEntry> readEntries(List<Extent> extents) {
+      try {
+        return read(extents, this::readBytes);
+      } catch (IOException error) {
+        throw LogCorruptedException.translate(
+            "cannot read the log at " + extents.getFirst(), error);
+      }
+    }
+
+    private byte[] readBytes(Segment segment, long address, int length) throws IOException {
+      if (segment.header.startAddress() != segmentAddress) {
+        return segment.read(address, length);
+      }
+      if (segmentContent.length == 0) {
+        segmentContent = segment.read(segmentAddress, segment.getSize());
+      }
+      // The zeros that stand in for the end of a shortened file fail the record's checksum.
+      int offset = (int) Math.min(address - segmentAddress, segmentContent.length);
+      return Arrays.copyOfRange(segmentContent, offset, offset + length);
+    }
+  }
+
+  private List<LogEntry> read(List<Extent> extents, ByteSource source) throws IOException {
     List<LogEntry> entries = new ArrayList<>();
     for (int first = 0, end; first < extents.size(); first = end) {
       long address = extents.get(first).address();
@@ -177,7 +218,9 @@ final class SegmentFiles {
       while (end < extents.size() && isAdjacent(extents.get(end - 1), extents.get(end), segment)) {
         end++;
       }
-      byte[] bytes = segment.read(address, (int) (extents.get(end - 1).getEndAddress() - address));
+      byte[] bytes =
+          source.readBytes(
+              segment, address, (int) (extents.get(end - 1).getEndAddress() - address));
       for (Extent extent : extents.subList(first, end)) {
         int offset = (int) (extent.address() - address);
         if (!(LogRecord.decode(bytes, offset, extent.length()) instanceof LogRecord.Entries record)
@@ -216,10 +259,6 @@ final class SegmentFiles {
     deleteDurably(
         disk, segmentsByAddress.reversed().values().stream().map(file -> file.name).toList());
     segmentsByAddress.clear();
-  }
-
-  long getFreeBytes() {
-    return disk.getFreeBytes();
   }
 
   long getStartAddress() {

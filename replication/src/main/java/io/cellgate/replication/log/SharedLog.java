@@ -20,6 +20,7 @@ public final class SharedLog {
   private final SegmentFiles files;
   private final LogWriter writer;
   private final LogPurger purger;
+  private final LogArchive archive;
   private final LongConsumer frameListener;
   private final Map<Integer, LogStore> storesByShard = new LinkedHashMap<>();
   private final EntryCache cache;
@@ -46,18 +47,27 @@ public final class SharedLog {
     this.frameListener = frameListener;
     files = new SegmentFiles(disk, clusterId, options.segmentBytes(), loop.getRandom().nextLong());
     writer = new LogWriter(loop, files, counters, this::onWritten);
+    backgroundReads = new BackgroundReads(loop, files);
+    archive =
+        new LogArchive(
+            loop, disk, clusterId, options.retention(), storesByShard, backgroundReads, counters);
     purger =
         new LogPurger(
-            loop, files, writer, storesByShard.values(), options.retainedBytes(), counters);
+            loop,
+            files,
+            writer,
+            archive,
+            storesByShard.values(),
+            options.retainedBytes(),
+            counters);
     cache = new EntryCache(options.cachedBytes());
-    backgroundReads = new BackgroundReads(loop, files);
     shards.forEach(this::addStore);
   }
 
   private LogStore addStore(int shard) {
     cache.addReplica();
     LogStore store =
-        new LogStore(shard, files, writer, purger, cache, readScheduler, backgroundReads);
+        new LogStore(shard, files, writer, purger, archive, cache, readScheduler, backgroundReads);
     storesByShard.put(shard, store);
     return store;
   }
@@ -68,7 +78,7 @@ public final class SharedLog {
   }
 
   /**
-   * Reads and checks the whole log, and converts one of format 1.
+   * Reads and checks all segments, and converts a log of format 1.
    *
    * @param createCluster whether a replica that the log does not know is new, rather than lost
    */
@@ -95,6 +105,7 @@ public final class SharedLog {
     if (!newReplicas.isEmpty() || storesByShard.isEmpty()) {
       applyFrame(files.append(minAddress, newReplicas));
     }
+    archive.recover();
     writer.resumeAfter(minAddress);
     purger.resumeAfter(minAddress);
   }
@@ -170,6 +181,22 @@ public final class SharedLog {
         .filter(LogStore::hasTerm)
         .map(store -> store.shard)
         .toList();
+  }
+
+  /** Returns the durable commit index of each shard, whether or not its replica runs. */
+  public Map<Integer, Long> listCommitIndexes() {
+    Map<Integer, Long> indexes = LinkedHashMap.newLinkedHashMap(storesByShard.size());
+    storesByShard.forEach((shard, store) -> indexes.put(shard, store.getDurableCommitIndex()));
+    return indexes;
+  }
+
+  public LogArchive getArchive() {
+    return archive;
+  }
+
+  /** Returns the size of all frames that were ever written. */
+  public long getEndAddress() {
+    return files.getEndAddress();
   }
 
   public boolean isShared() {

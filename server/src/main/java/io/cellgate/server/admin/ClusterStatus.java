@@ -64,6 +64,8 @@ public record ClusterStatus(
    * @param role recovering if any of its replicas is, and otherwise primary if any is
    * @param readLatencyMicros the highest 98th percentile that a router of its site measures
    * @param slowness why its peers or its site's routers avoid it; empty if they do not
+   * @param remainingDowntimeSeconds how much longer it can stay down and still catch up from the
+   *     log of each of its peers; 0 if it needs a copy, and null unless a peer misses it
    * @param leaving whether it is being removed
    * @param stopProblem what would be lost if it alone stopped now; empty if nothing
    */
@@ -85,6 +87,7 @@ public record ClusterStatus(
       String problem,
       String slowness,
       String stopProblem,
+      @Nullable Long remainingDowntimeSeconds,
       boolean leaving,
       @Nullable ProcessStatus process) {}
 

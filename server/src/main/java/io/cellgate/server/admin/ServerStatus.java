@@ -2,6 +2,7 @@ package io.cellgate.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.replication.RetentionStatus;
 import io.cellgate.router.routing.RouterStatus;
 import java.util.List;
 import java.util.Map;
@@ -13,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param problem why the process cannot serve; empty if it can
  * @param replicas the running replicas of a node, by id
  * @param stopReasons why replicas of a node stay stopped until an operator acts, by id
+ * @param logRetention null for a router
  */
 public record ServerStatus(
     String problem,
     Map<String, NodeStatus> replicas,
     Map<String, String> stopReasons,
+    @Nullable RetentionStatus logRetention,
     @Nullable Router router) {
   /** Returns why the replica {@code id} cannot serve, or nothing. */
   public String describeReplicaProblem(String id) {

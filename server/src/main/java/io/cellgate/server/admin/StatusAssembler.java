@@ -11,6 +11,7 @@ import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.transport.netty.ClusterGeneration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +26,7 @@ public final class StatusAssembler {
   private final Map<String, AdminReply> replies;
   private final boolean readsLockFiles;
   private final ClusterGeneration newestGeneration;
+  private final Map<String, Long> remainingDowntimeSeconds = new HashMap<>();
 
   /**
    * @param readsLockFiles whether to find the pid of a silent process from its data directory
@@ -38,6 +40,11 @@ public final class StatusAssembler {
         ProcessStatus.findNewestGeneration(
             config,
             replies.values().stream().flatMap(reply -> Stream.ofNullable(reply.status())).toList());
+    replies.values().stream()
+        .flatMap(reply -> Stream.ofNullable(reply.status()))
+        .flatMap(process -> Stream.ofNullable(process.server().logRetention()))
+        .flatMap(retention -> retention.remainingDowntimeSeconds().entrySet().stream())
+        .forEach(peer -> remainingDowntimeSeconds.merge(peer.getKey(), peer.getValue(), Math::min));
   }
 
   public ClusterStatus assembleStatus() {
@@ -168,6 +175,7 @@ public final class StatusAssembler {
         getProblem(node),
         describeSlowness(getReply(node.id()).status(), measurements),
         stopCheck.findProblems().stream().findFirst().orElse(""),
+        remainingDowntimeSeconds.get(node.id()),
         config.getState(node.id()) == PlacementMap.State.LEAVING,
         getReply(node.id()).status());
   }

@@ -1,5 +1,6 @@
 package io.cellgate.server.config;
 
+import io.cellgate.replication.LogRetention;
 import io.cellgate.transport.netty.ClusterGeneration;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.HexFormat;
  *     then never wait for a primary. It is off by default because every write takes longer; turn it
  *     on if read latency matters more. See journal/reads-in-a-failover.md
  * @param replaceAfter how long a node is down before its replicas are rebuilt on other nodes
+ * @param logDiskPercent the share of its disk in which a node keeps log for nodes that are down
  * @param generation that of the last forced recovery; a process that has stored a higher one keeps
  *     that
  */
@@ -35,6 +37,7 @@ public record ClusterSettings(
     boolean readLog,
     boolean commitWait,
     Duration replaceAfter,
+    int logDiskPercent,
     ClusterGeneration generation) {
   public static final int DEFAULT_ROUTER_CACHE_MEBIBYTES = 256;
   public static final int DEFAULT_PACING_INTERVAL_MICROS = 1000;
@@ -65,6 +68,7 @@ public record ClusterSettings(
         false,
         false,
         DEFAULT_REPLACE_AFTER,
+        LogRetention.DEFAULT_DISK_PERCENT,
         ClusterGeneration.INITIAL);
   }
 
@@ -98,6 +102,7 @@ public record ClusterSettings(
         readLog,
         commitWait,
         newReplaceAfter,
+        logDiskPercent,
         newGeneration);
   }
 

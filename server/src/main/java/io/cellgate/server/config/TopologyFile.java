@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.LogRetention;
 import io.cellgate.server.CommandException;
 import io.cellgate.transport.netty.ClusterGeneration;
 import java.io.IOException;
@@ -83,6 +84,7 @@ public final class TopologyFile {
             .put("router_threads", settings.routerThreadCount())
             .put("pacing_interval_us", settings.pacingIntervalMicros())
             .put("replace_after", Durations.format(settings.replaceAfter()))
+            .put("log_disk_percent", settings.logDiskPercent())
             .put("read_log", settings.readLog())
             .put("commit_wait", settings.commitWait());
     ClusterGeneration generation = findNewestGeneration(config);
@@ -181,6 +183,7 @@ public final class TopologyFile {
             fields.readBoolean("commit_wait", false),
             fields.readValue(
                 "replace_after", ClusterSettings.DEFAULT_REPLACE_AFTER, Durations::parse),
+            fields.readInteger("log_disk_percent", LogRetention.DEFAULT_DISK_PERCENT, 1, 45),
             fields.readValue(
                 "cluster_generation", ClusterGeneration.INITIAL, ClusterGeneration::parse));
     Map<String, PlacementMap.Change> changes = new HashMap<>();

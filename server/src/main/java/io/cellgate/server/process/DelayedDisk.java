@@ -21,6 +21,11 @@ final class DelayedDisk implements Disk {
   }
 
   @Override
+  public long getTotalBytes() {
+    return delegate.getTotalBytes();
+  }
+
+  @Override
   public List<String> listFiles() throws IOException {
     return delegate.listFiles();
   }
@@ -28,6 +33,11 @@ final class DelayedDisk implements Disk {
   @Override
   public DiskFile openFile(String name) throws IOException {
     return new DelayedFile(delegate.openFile(name));
+  }
+
+  @Override
+  public DiskFile openExistingFile(String name) throws IOException {
+    return new DelayedFile(delegate.openExistingFile(name));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.replication.RetentionStatus;
 import io.cellgate.router.routing.ReadMetrics;
 import io.cellgate.router.routing.RouterStatus;
 import io.cellgate.server.admin.ProcessStatus;
@@ -54,6 +55,10 @@ final class MetricsPage {
     } else {
       page.addSample("cellgate_node_slow", status.server().findSlowness().isEmpty() ? 0 : 1);
     }
+    RetentionStatus retention = status.server().logRetention();
+    if (retention != null) {
+      page.addRetentionSamples(retention);
+    }
     status.counters().forEach((name, value) -> page.addSample("cellgate_" + name, value));
     return new HttpPage(
         200,
@@ -63,6 +68,17 @@ final class MetricsPage {
 
   private static String formatShardLabel(ReplicaSpec replica) {
     return "shard=\"" + replica.shard() + "\"";
+  }
+
+  private void addRetentionSamples(RetentionStatus retention) {
+    addSample("cellgate_node_log_archive_bytes", retention.archiveBytes());
+    addSample("cellgate_node_log_archive_limit_bytes", retention.archiveLimitBytes());
+    addSample("cellgate_node_log_bytes_per_second", retention.logBytesPerSecond());
+    retention
+        .remainingDowntimeSeconds()
+        .forEach((id, seconds) ->
+            addSample(
+                "cellgate_node_peer_remaining_downtime_seconds", "{node=\"" + id + "\"}", seconds));
   }
 
   private void addRouterSamples(ServerStatus.Router router) {

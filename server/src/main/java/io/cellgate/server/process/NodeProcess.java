@@ -14,6 +14,7 @@ import io.cellgate.node.Node;
 import io.cellgate.node.NodeLimits;
 import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogCorruptedException;
+import io.cellgate.replication.LogRetention;
 import io.cellgate.replication.NodeReplication;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.disk.FileSystemDisk;
@@ -306,7 +307,9 @@ public final class NodeProcess {
                 loop.callAndWait(() ->
                     NodeReplication.openWithShards(
                         environment,
-                        ReplicationOptions.createDefault(expectedReplicaCount),
+                        ReplicationOptions.createDefault(expectedReplicaCount)
+                            .withRetention(
+                                LogRetention.create(config.getSettings().logDiskPercent())),
                         createCluster,
                         specs.stream().map(ReplicaSpec::shard).toList())),
             MEDIA_ERROR_TIMEOUT);
@@ -337,7 +340,8 @@ public final class NodeProcess {
               new ProcessController(
                   context,
                   loop,
-                  new NodeServer(node, context, placement, slowDisk, starter::getStopReasons),
+                  new NodeServer(
+                      node, replication, context, placement, slowDisk, starter::getStopReasons),
                   agent,
                   Map.of(loop, network)));
       checkInstance(instances, hosted, 0);

@@ -4,6 +4,7 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.node.Replica;
+import io.cellgate.replication.NodeReplication;
 import io.cellgate.server.admin.ServerStatus;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.PlacementMap;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 /** A {@link Node} under admin control. */
 record NodeServer(
     Node node,
+    NodeReplication replication,
     ProcessContext context,
     NodePlacement placement,
     SlowDiskFault slowDisk,
@@ -36,7 +38,13 @@ record NodeServer(
           specs.subList(start, Math.min(start + REPLICAS_PER_SLICE, specs.size()));
       statuses.putAll(loop.callAndWait(() -> getStatuses(slice)));
     }
-    ServerStatus status = new ServerStatus("", statuses, stopReasons.get(), null);
+    ServerStatus status =
+        new ServerStatus(
+            "",
+            statuses,
+            stopReasons.get(),
+            loop.callAndWait(replication::getRetentionStatus),
+            null);
     // A replica that is being added or has just left is not expected to serve.
     List<ReplicaSpec> voters =
         specs.stream().filter(spec -> isLastingVoter(spec, config.getShard(spec.shard()))).toList();
@@ -44,7 +52,7 @@ record NodeServer(
         context.placement().isComplete()
             ? describeProblem(voters, status)
             : "it has an empty disk, and waits for a majority of the processes to tell it its replicas";
-    return new ServerStatus(problem, statuses, status.stopReasons(), null);
+    return new ServerStatus(problem, statuses, status.stopReasons(), status.logRetention(), null);
   }
 
   private static boolean isLastingVoter(ReplicaSpec spec, PlacementMap.Shard shard) {

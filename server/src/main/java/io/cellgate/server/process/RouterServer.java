@@ -26,6 +26,7 @@ record RouterServer(ClusterMonitor monitor, PrimaryProbe probe, SqlServer sqlSer
         sqlServer.getGate().getProblem(),
         Map.of(),
         Map.of(),
+        null,
         new ServerStatus.Router(
             status.siteCut(),
             hasCut ? Math.max(0, status.siteCutAgeNanos()) : -1,

@@ -100,7 +100,7 @@ class StatusAssemblerTest {
           config.getTopology().getReplicas().stream()
               .filter(replica -> replica.nodeId().equals(id))
               .collect(Collectors.toMap(ReplicaSpec::id, getState));
-      ServerStatus server = new ServerStatus("", states, Map.of(), null);
+      ServerStatus server = new ServerStatus("", states, Map.of(), null, null);
       replies.put(
           id,
           new AdminReply(

@@ -100,6 +100,13 @@ public record ClusterConfig(
         readCache);
   }
 
+  /** In a third of the draws, a node that was down catches up from its peers' log archives. */
+  public ClusterConfig withDrawnRetention(RandomGenerator random) {
+    return random.nextInt(3) == 0
+        ? withLimits(replication.withRetention(ReplicationOptions.DEFAULT.retention()), nodeLimits)
+        : this;
+  }
+
   /** Draws limits that ordinary transactions exceed, so that the routers' fallbacks run. */
   public ClusterConfig withDrawnKeyLists(RandomGenerator random) {
     return withKeyLists(

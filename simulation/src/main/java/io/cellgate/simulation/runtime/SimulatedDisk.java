@@ -20,6 +20,7 @@ public final class SimulatedDisk {
   private final Map<String, SimulatedFile> files = new TreeMap<>();
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
+  private long capacityBytes = Long.MAX_VALUE;
   private boolean full;
   private boolean refusesWrites;
   private boolean corrupted;
@@ -36,6 +37,11 @@ public final class SimulatedDisk {
 
   public long getSizeBytes() {
     return files.values().stream().mapToLong(file -> file.getContent().getSize()).sum();
+  }
+
+  /** Sets the size that the disk reports. Only {@link #setFull} makes writes fail. */
+  public void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
   }
 
   public boolean isFull() {
@@ -120,6 +126,16 @@ public final class SimulatedDisk {
     Attachment(SimulatedProcess process, Consumer<byte[]> syncListener) {
       this.process = process;
       this.syncListener = syncListener;
+    }
+
+    @Override
+    public long getFreeBytes() {
+      return capacityBytes - getSizeBytes();
+    }
+
+    @Override
+    public long getTotalBytes() {
+      return capacityBytes;
     }
 
     @Override

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Compares a log of many replicas with one map per replica, through truncations, snapshots, purges,
- * failed syncs, full disks, crashes and power losses. {@code -Dseeds=N} runs more seeds.
+ * archives, failed syncs, full disks, crashes and power losses. {@code -Dseeds=N} runs more seeds.
  */
 final class RandomLogTest {
   private static final int STEP_COUNT = 3000;
@@ -99,6 +99,7 @@ final class RandomLogTest {
               random.nextBoolean() ? 0 : random.nextInt(30_000));
       replicas = node.shards.stream().map(ReplicaModel::new).toList();
       node.onDurable = shard -> recordDurable(replicas.get(shard));
+      node.disk.setCapacityBytes(20_000L << random.nextInt(8));
       if (seed % 2 == 1) {
         // Every shard then joins a running log.
         node.shards = List.of();
@@ -149,9 +150,24 @@ final class RandomLogTest {
         node.disk.failSyncs(1);
       } else if (choice < 830) {
         node.disk.setFull(choice < 779);
+      } else if (choice < 860) {
+        moveNeededIndex(replica);
+      } else if (choice < 875) {
+        checkArchive(replica);
       } else {
         checkRead(replica);
       }
+    }
+
+    private void moveNeededIndex(ReplicaModel replica) {
+      node.neededIndexes.put(replica.shard, random.nextLong(replica.terms.lastKey() + 20));
+    }
+
+    private void checkArchive(ReplicaModel replica) {
+      long retainedIndex = replica.log.getRetainedIndex();
+      assertThat(retainedIndex).isBetween(replica.terms.firstKey(), replica.log.getBase().index());
+      long index = random.nextLong(retainedIndex, replica.log.getBase().index() + 1);
+      node.countRetainedEntries(replica.shard, index + 1, replica.terms::get);
     }
 
     private void appendEntries(ReplicaModel replica) {

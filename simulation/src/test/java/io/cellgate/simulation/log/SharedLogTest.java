@@ -127,10 +127,10 @@ final class SharedLogTest {
     node.neededIndexes.put(0, 100L);
     log.compactThrough(log.getLast());
     node.runFor(1000);
-    assertThat(log.getBase().index()).isBetween(60L, 100L);
+    assertThat(log.getRetainedIndex()).isBetween(60L, 100L);
     node.neededIndexes.clear();
     node.appendThrough(0, 1, 340);
-    assertThat(log.getBase().index()).isBetween(230L, 280L);
+    assertThat(log.getRetainedIndex()).isBetween(230L, 280L);
     assertThat(node.listSegments()).hasSizeLessThan(6);
 
     node.restart();

@@ -11,6 +11,7 @@ import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.disk.Disk;
 import io.cellgate.replication.disk.DiskFile;
 import io.cellgate.replication.log.EntryLog;
+import io.cellgate.replication.log.EntryReader;
 import io.cellgate.replication.log.LogStore;
 import io.cellgate.replication.log.SharedLog;
 import io.cellgate.simulation.runtime.Machine;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -149,18 +151,47 @@ final class SimulatedLog {
     }
   }
 
+  /**
+   * Reads and checks entries from {@code firstIndex} as a primary does for a follower, until the
+   * log ends or no longer retains the next one. Returns their number.
+   */
+  long countRetainedEntries(int shard, long firstIndex, LongUnaryOperator getTerm) {
+    EntryLog log = getLog(shard);
+    EntryReader reader = log.createReader();
+    long index = firstIndex;
+    while (index > log.getRetainedIndex() && index <= log.getLast().index()) {
+      if (!reader.hasEntry(index)) {
+        reader.startRead(index);
+        runFor(1);
+        continue;
+      }
+      if (index <= log.getBase().index()) {
+        assertThat(reader.findPreviousId(index))
+            .isEqualTo(createEntry(shard, getTerm.applyAsLong(index - 1), index - 1).getId());
+      }
+      for (LogEntry entry : reader.takeEntries(index, 200)) {
+        assertEntry(entry, createEntry(shard, getTerm.applyAsLong(index), index++));
+      }
+    }
+    return index - firstIndex;
+  }
+
+  long getArchiveBytes() {
+    return sharedLog.getArchive().getSizeBytes();
+  }
+
   static void assertEntry(LogEntry actual, LogEntry expected) {
     assertThat(actual.getId()).isEqualTo(expected.getId());
     assertThat(actual.payload()).isEqualTo(expected.payload());
   }
 
   List<String> listSegments() throws IOException {
-    return files.listFiles().stream().sorted().toList();
+    return files.listFiles().stream().filter(name -> name.endsWith(".log")).sorted().toList();
   }
 
   /** Inverts one bit of the first occurrence of {@code text} in the log. */
   void corruptText(String text) throws IOException {
-    for (String name : listSegments()) {
+    for (String name : files.listFiles().stream().sorted().toList()) {
       try (DiskFile file = files.openFile(name)) {
         int offset = new String(file.read(0, (int) file.getSize()), ISO_8859_1).indexOf(text);
         if (offset >= 0) {

@@ -7,6 +7,7 @@ import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.NodeReplication;
 import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.RetentionStatus;
 import io.cellgate.simulation.replication.ChecksumStateMachine.State;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.MemorySnapshot;
@@ -256,6 +257,10 @@ final class SimulatedReplica {
 
   void wipe() {
     restore(new Backup(new SimulatedDisk(), State.INITIAL));
+  }
+
+  RetentionStatus getRetentionStatus() {
+    return replication.getRetentionStatus();
   }
 
   long getCounter(String name) {
