@@ -56,9 +56,8 @@ that was cut off a moment ago, which must answer for 5 s. No rule that stays wit
 | A quorum round trip | The same, and load on the primaries for every read |
 | `CLOCK_BOOTTIME` | It gains only the sleep time that the guest's kernel sees. A hypervisor stops it too |
 
-Accounts and named locks follow the rule too ([M604](bugs/M604-resumed-router-accepts-revoked-account.md)). Two narrower cases remain:
+Accounts and named locks follow the rule too ([M604](bugs/M604-resumed-router-accepts-revoked-account.md)). A position jump that both hosts have missed is covered by the node ([M603](bugs/M603-position-jump-hides-suspension.md)). One narrower case remains:
 
-- **A position jump** that the router and its second host have both missed hides a suspension of that length ([M603](bugs/M603-position-jump-hides-suspension.md)).
 - **Two names for one machine** in the topology file count as two hosts. Two spellings of one address do not.
 
 ## On real processes

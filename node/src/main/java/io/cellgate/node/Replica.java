@@ -51,6 +51,7 @@ public final class Replica {
   private final ApplyLoop applyLoop;
   private final NodeReporter reporter;
   private final RequestMemory requestMemory;
+  private final DeferredRequests deferredRequests;
   private final SliceQueue applyQueue;
   private final RecoveryBudget recoveryBudget;
   private final Runnable maintenanceTask;
@@ -121,10 +122,19 @@ public final class Replica {
             node, scope, context, transfer, engineWriter, reads, () -> primary, this::onApplied);
     this.reporter = node.reporter();
     this.requestMemory = new RequestMemory(scope.openAccount(node.budgets().requests()));
+    this.deferredRequests = new DeferredRequests(context, () -> primary != null);
     setReportSource(this::createReport);
     RequestDispatcher dispatcher =
         new RequestDispatcher(
-            node, scope, context, requestMemory, reads, snapshotReads, engineWriter, () -> primary);
+            node,
+            scope,
+            context,
+            requestMemory,
+            reads,
+            snapshotReads,
+            engineWriter,
+            deferredRequests,
+            () -> primary);
     network.listen(Service.SHARD, dispatcher::createHandler);
   }
 
@@ -261,8 +271,15 @@ public final class Replica {
   private void onApplied(long index) {
     if (primary != null) {
       primary.onApplied();
-    } else if (index >= firstIndexOfTerm) {
+    } else {
+      startPrimaryTerm(index);
+    }
+  }
+
+  private void startPrimaryTerm(long appliedIndex) {
+    if (primary == null && appliedIndex >= firstIndexOfTerm) {
       primary = new PrimaryTerm(context, topology, network, requestMemory);
+      loop.execute(deferredRequests::releaseRequests);
     }
   }
 
@@ -282,6 +299,7 @@ public final class Replica {
     if (primary != null) {
       primary.runMaintenance(recoveryBudget);
     }
+    deferredRequests.releaseRequests();
     reads.expire();
     snapshotReads.runMaintenance(primary != null);
   }
@@ -304,6 +322,7 @@ public final class Replica {
     @Override
     public void onElected(long term, long firstIndex) {
       firstIndexOfTerm = firstIndex;
+      loop.execute(() -> startPrimaryTerm(state.getApplied().index()));
     }
 
     @Override

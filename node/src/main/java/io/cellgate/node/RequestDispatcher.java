@@ -37,6 +37,7 @@ final class RequestDispatcher {
   private final ReadService reads;
   private final SnapshotReads snapshotReads;
   private final EngineWriter engineWriter;
+  private final DeferredRequests deferredRequests;
   private final Supplier<@Nullable PrimaryTerm> primaryTerm;
 
   RequestDispatcher(
@@ -47,6 +48,7 @@ final class RequestDispatcher {
       ReadService reads,
       SnapshotReads snapshotReads,
       EngineWriter engineWriter,
+      DeferredRequests deferredRequests,
       Supplier<@Nullable PrimaryTerm> primaryTerm) {
     this.context = context;
     this.loop = scope;
@@ -57,6 +59,7 @@ final class RequestDispatcher {
     this.reads = reads;
     this.snapshotReads = snapshotReads;
     this.engineWriter = engineWriter;
+    this.deferredRequests = deferredRequests;
     this.primaryTerm = primaryTerm;
   }
 
@@ -100,7 +103,7 @@ final class RequestDispatcher {
         case SnapshotRequest request ->
             snapshotReads.handle(call, request, primaryTerm.get() != null);
         case ReplicaRequest.GetChanges request -> call.reply(changeService.listChanges(request));
-        case ReplicaRequest.GetLastPosition _ -> reads.sendLastPosition(call);
+        case ReplicaRequest.GetLastPosition _ -> reads.sendLastPosition(call, loop.nanoTime());
         case ReplicaRequest.GetClock _ ->
             call.reply(
                 reads.isReadable() ? new Reply.CurrentClock() : new Reply.Unavailable(false));
@@ -109,9 +112,12 @@ final class RequestDispatcher {
             context.state().recordCommit(committed.commitId(), committed.commitPosition());
         case Request.InDoubt _ ->
             call.fail(ClusterError.INTERNAL, "The request is for a router, not for a node");
-        case PrimaryRequest request ->
-            primaryQueue.submit(loop.guardTask(() -> handleAsPrimary(call, request)));
+        case PrimaryRequest request -> submitAsPrimary(() -> handleAsPrimary(call, request));
       }
+    }
+
+    private void submitAsPrimary(Runnable task) {
+      deferredRequests.submitRequest(() -> primaryQueue.submit(loop.guardTask(task)));
     }
 
     private void handleAsPrimary(Call call, PrimaryRequest request) {
@@ -126,13 +132,12 @@ final class RequestDispatcher {
     @Override
     public void onClose() {
       // Behind the connection's queued requests, whose transactions it must end too.
-      primaryQueue.submit(
-          loop.guardTask(() -> {
-            PrimaryTerm primary = primaryTerm.get();
-            if (primary != null) {
-              primary.onConnectionClosed(connection);
-            }
-          }));
+      submitAsPrimary(() -> {
+        PrimaryTerm primary = primaryTerm.get();
+        if (primary != null) {
+          primary.onConnectionClosed(connection);
+        }
+      });
     }
 
     @Override

@@ -136,7 +136,12 @@ public final class NodeReplication {
             loop, environment.clock(), rollbackRecord.verifyLog(loop.nanoTime()), this::onAlarm);
     health =
         new HealthMonitor(
-            loop, routes, log::getWriteNanos, log::listCommitIndexes, environment.counters());
+            loop,
+            routes,
+            log::getWriteNanos,
+            log::listCommitIndexes,
+            () -> raftLogsByShard.values().forEach(RaftLog::requestPoll),
+            environment.counters());
     retention =
         new RetentionMonitor(loop, options.retention(), log, health, raftLogsByShard.values());
   }

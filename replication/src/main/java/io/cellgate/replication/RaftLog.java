@@ -18,6 +18,8 @@ import io.cellgate.replication.health.BulkPacer;
 import io.cellgate.replication.health.HealthMonitor;
 import io.cellgate.replication.health.HealthReport;
 import io.cellgate.replication.health.PeerNode;
+import io.cellgate.replication.health.PeerSite;
+import io.cellgate.replication.health.Ping;
 import io.cellgate.replication.log.EntryLog;
 import io.cellgate.replication.log.LogStore;
 import io.cellgate.replication.log.RollbackRecord;
@@ -63,6 +65,7 @@ public final class RaftLog implements ReplicatedLog {
   private final SharedLog sharedLog;
   private final PeerTable peers = new PeerTable();
   private final List<PeerNode> peerNodes = new ArrayList<>();
+  private final List<PeerSite> peerSites = new ArrayList<>();
   private final RevertGuard revertGuard;
   private final PeerLinks links;
   private final LocalReplica replica;
@@ -150,7 +153,7 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   /** Defers the poll to the end of this loop iteration, which batches its sends and its fsync. */
-  private void requestPoll() {
+  void requestPoll() {
     if (!pollRequested) {
       pollRequested = true;
       loop.execute(() -> {
@@ -211,6 +214,25 @@ public final class RaftLog implements ReplicatedLog {
 
   EntryLog getEntryLog() {
     return log;
+  }
+
+  private PeerSite getPeerSite(int peer) {
+    while (peerSites.size() <= peer) {
+      ReplicaSpec spec = peers.getSpec(peerSites.size());
+      peerSites.add(health.getSite(spec.site(), spec.nodeId()));
+    }
+    return peerSites.get(peer);
+  }
+
+  /** This replica's own site is never watched: this node shows that it is running. */
+  private void recordMessage(int sender, RaftMessage message) {
+    PeerSite site = getPeerSite(sender);
+    site.recordMessage();
+    if (message instanceof RaftMessage.Append append
+        && append.endsWithWrite()
+        && !peers.getSpec(sender).site().equals(environment.spec().site())) {
+      site.recordWrite();
+    }
   }
 
   private void schedulePoll(long deadline) {
@@ -375,6 +397,7 @@ public final class RaftLog implements ReplicatedLog {
   private final class Receiver implements PeerLinks.Receiver {
     @Override
     public void onMessage(int sender, RaftMessage message) {
+      recordMessage(sender, message);
       // A paused replica drops the message, as the network may.
       if (!stopped && revertGuard.checkEvidence(loop.nanoTime())) {
         try {
@@ -389,7 +412,21 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public void onHealthReport(int sender, HealthReport report) {
+      getPeerSite(sender).recordMessage();
       health.recordReport(getNodeId(sender), report);
+    }
+
+    @Override
+    public void onPing(int sender, Ping ping) {
+      getPeerSite(sender).recordMessage();
+      if (!ping.isResponse()) {
+        links.send(sender, Ping.RESPONSE);
+      }
+    }
+
+    @Override
+    public void onDisconnected() {
+      requestPoll();
     }
 
     @Override
@@ -459,6 +496,11 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public boolean isConnected(int peer) {
       return links.isConnected(peer);
+    }
+
+    @Override
+    public boolean isSuspected(int peer) {
+      return !links.isConnected(peer) || getPeerSite(peer).isSilent();
     }
 
     @Override

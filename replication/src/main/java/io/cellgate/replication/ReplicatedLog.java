@@ -6,9 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's handle on its shard's log. All calls are on the node's event loop. */
 public interface ReplicatedLog {
-  /**
-   * The lease length. A new primary's first position is this far above the last entry before it.
-   */
+  /** The lease length. A term's first write is this far above the last entry of earlier terms. */
   long LEASE_NANOS = 800_000_000L;
 
   /**
@@ -35,12 +33,12 @@ public interface ReplicatedLog {
 
   /**
    * Returns the entries above {@code appliedIndex} and at or below {@code position}, committed or
-   * not, provided that no other entry can ever commit there. Returns null if that is not certain,
-   * or if they are more than {@code maxCount}.
+   * not, provided that only empty entries can otherwise commit there. Returns null if that is not
+   * certain, or if they are more than {@code maxCount}.
    */
   @Nullable List<LogEntry> findPendingEntries(long appliedIndex, long position, int maxCount);
 
-  /** Returns whether this replica is primary and no other replica can be elected yet. */
+  /** Returns whether this replica is primary and no other replica can write yet. */
   boolean hasLease();
 
   /** Returns whether this replica counts toward quorums. An unverified replica answers no read. */
@@ -135,7 +133,8 @@ public interface ReplicatedLog {
 
     /**
      * This replica is primary of {@code term}, whose first entry, an empty one, is {@code
-     * firstIndex}.
+     * firstIndex}. This follows the end of all earlier leases, so that entry may be applied
+     * already.
      */
     void onElected(long term, long firstIndex);
 

@@ -8,11 +8,21 @@ import java.util.function.LongSupplier;
  * any higher position heard from a cluster member. Thread-safe.
  */
 public final class PositionClock {
+  /** The margin between a lease and its voters' promise covers a smaller jump. */
+  private static final long MIN_JUMP_NANOS = 20_000_000L;
+
+  /**
+   * A router takes its clock from replicas whose freshness proofs are at most 5 s old, and from
+   * their reports for 800 ms more. The rest is the time in which a jump reaches their primaries.
+   */
+  private static final long JUMP_PROPAGATION_NANOS = 7_000_000_000L;
+
   private final LongSupplier nanoTime;
   private final long initialPosition;
   private final long initialOffset;
   private final AtomicLong offset;
   private final WallClockSteps wallClockSteps;
+  private volatile long jumpPropagatedNanoTime;
 
   /** Creates a clock with no wall clock, for a process that holds no lease or proof. */
   public PositionClock(LongSupplier nanoTime, long initialPosition) {
@@ -24,6 +34,7 @@ public final class PositionClock {
     this.nanoTime = nanoTime;
     this.initialPosition = initialPosition;
     this.initialOffset = initialPosition - nanoTime.getAsLong();
+    this.jumpPropagatedNanoTime = initialPosition - initialOffset;
     this.offset = new AtomicLong(initialOffset);
     this.wallClockSteps = new WallClockSteps(nanoTime, wallNanos);
   }
@@ -69,10 +80,23 @@ public final class PositionClock {
     return wallClockSteps.getOffset();
   }
 
+  /**
+   * Returns whether this clock has made a jump that the sender of a request may have missed. The
+   * request's position then shows that much less of a suspension of this machine.
+   */
+  public boolean hasRecentJump(long now) {
+    return now - jumpPropagatedNanoTime < 0;
+  }
+
   /** Raises the clock to {@code position}, which must not come from client input. */
   public void observe(long position) {
-    long requiredOffset = position - nanoTime.getAsLong();
-    if (requiredOffset > offset.get()) {
+    long now = nanoTime.getAsLong();
+    long requiredOffset = position - now;
+    long currentOffset = offset.get();
+    if (requiredOffset > currentOffset) {
+      if (requiredOffset - currentOffset >= MIN_JUMP_NANOS) {
+        jumpPropagatedNanoTime = now + JUMP_PROPAGATION_NANOS;
+      }
       offset.accumulateAndGet(requiredOffset, Math::max);
     }
   }

@@ -49,6 +49,7 @@ final class BatchRun {
   private final RowLoader loader;
   private final Call call;
   private final PrimaryRequest.Execute request;
+  private final long arrivalNanoTime;
   private final long deadlineNanoTime;
   private long snapshot;
   private @Nullable LockRequest awaitedLock;
@@ -73,7 +74,8 @@ final class BatchRun {
     this.loader = new RowLoader(context);
     this.call = call;
     this.request = request;
-    this.deadlineNanoTime = context.loop().nanoTime() + request.waitNanos();
+    this.arrivalNanoTime = context.loop().nanoTime();
+    this.deadlineNanoTime = arrivalNanoTime + request.waitNanos();
     this.snapshot = Math.max(request.snapshot(), transaction.snapshot);
   }
 
@@ -379,10 +381,10 @@ final class BatchRun {
           call, transaction, commitId, List.of(context.spec().shard()), pages.getFirst().output());
       return;
     }
-    if (!context.log().hasLease()) {
+    if (!context.confirmLease(arrivalNanoTime)) {
       discardParts();
       transaction.discardWritesFrom(request.batch());
-      pollForQuorum();
+      awaitLease();
       return;
     }
     int resultBytes = Call.countOutputBytes(pages);
@@ -483,6 +485,15 @@ final class BatchRun {
     failBatch(
         ClusterError.LOCK_WAIT_TIMEOUT.toException(
             "Lock wait timeout exceeded; try restarting transaction"));
+  }
+
+  private void awaitLease() {
+    if (context.log().hasLease()) {
+      Runnable next = context.confirmLease(arrivalNanoTime) ? this::runBatch : this::awaitLease;
+      timer = context.loop().schedule(POLL_INTERVAL_NANOS, next);
+    } else {
+      pollForQuorum();
+    }
   }
 
   private void pollForQuorum() {

@@ -100,9 +100,10 @@ final class ResolveReports {
     List.copyOf(openLinks.values()).forEach(NodeLink::close);
   }
 
+  /** The closed position would be too high: a reverted primary closes PREPAREs that it forgot. */
   private ResolveReport createOwnReport() {
     long position =
-        context.state().getClosedPosition()
+        context.state().getApplied().position()
             - context.limits().outcomeRetentionNanos() / REPORT_DELAY_DIVISOR;
     return createReport(context.spec().shard(), context.state(), position);
   }

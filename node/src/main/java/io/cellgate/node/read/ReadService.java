@@ -67,6 +67,8 @@ public final class ReadService {
   /** A lookup asks every participant, so a read of a wider transaction waits for its RESOLVE. */
   private static final int MAX_LOOKUP_PARTICIPANTS = 16;
 
+  private static final long PROOF_POLL_NANOS = MILLISECONDS.toNanos(10);
+
   /** A pinned request. While it waits it holds no thread, only entries in the two sets. */
   private static final class PendingRead {
     final Call call;
@@ -121,10 +123,15 @@ public final class ReadService {
    * Answers {@link ReplicaRequest.GetLastPosition}. The commit position would be too low: a
    * follower can learn of a commit before the primary does.
    */
-  public void sendLastPosition(Call call) {
+  public void sendLastPosition(Call call, long arrivalNanoTime) {
     long position = context.log().getLastAppended().position();
-    call.reply(
-        context.log().hasLease() ? new Reply.LastPosition(position) : new Reply.Unavailable(false));
+    if (context.confirmLease(arrivalNanoTime)) {
+      call.reply(new Reply.LastPosition(position));
+    } else if (context.log().hasLease()) {
+      context.loop().schedule(PROOF_POLL_NANOS, () -> sendLastPosition(call, arrivalNanoTime));
+    } else {
+      call.reply(new Reply.Unavailable(false));
+    }
   }
 
   /** Returns whether this replica is verified and holds a proof that is within the 5 s bound. */
@@ -184,7 +191,7 @@ public final class ReadService {
       return;
     }
     long startFloor = getStartFloor(read.request);
-    long requiredPosition = findRequiredPosition(read.request.options(), read.arrivalNanoTime);
+    long requiredPosition = findRequiredPosition(read);
     long awaitedPosition = getBlockingPosition(read.request.options());
     boolean isClosed = awaitedPosition <= state.getClosedPosition();
     PendingEntries pending =
@@ -277,10 +284,26 @@ public final class ReadService {
     }
   }
 
-  /** Returns the lowest cut that {@code options} allow, or NO_PROOF if it needs a newer proof. */
-  private long findRequiredPosition(ReadOptions options, long arrivalNanoTime) {
+  /**
+   * After a jump of this clock, a request can understate a suspension by up to the default bound. A
+   * tighter bound then needs a proof from after the request's arrival.
+   */
+  private long findRequiredPosition(PendingRead read) {
+    long boundNanos = read.request.options().maxStalenessNanos();
+    boolean needsNewProof =
+        boundNanos != ReadOptions.UNCHECKED
+            && boundNanos < Cluster.MAX_STALENESS_NANOS
+            && context.clock().hasRecentJump(read.arrivalNanoTime);
+    return findRequiredPosition(
+        read.request.options(), needsNewProof ? 0 : boundNanos, read.arrivalNanoTime);
+  }
+
+  /**
+   * Returns the lowest cut within {@code maxStalenessNanos}, or NO_PROOF if it needs a newer proof.
+   */
+  private long findRequiredPosition(
+      ReadOptions options, long maxStalenessNanos, long arrivalNanoTime) {
     long historyFloor = state.getVersions().getFloorPosition();
-    long maxStalenessNanos = options.maxStalenessNanos();
     if (maxStalenessNanos == ReadOptions.UNCHECKED) {
       return historyFloor;
     }
@@ -356,7 +379,7 @@ public final class ReadService {
       ReadOptions options, long arrivalNanoTime, long knownPosition, int maxCount) {
     long floor =
         isReadable() && options.position() <= state.getClosedPosition()
-            ? findRequiredPosition(options, arrivalNanoTime)
+            ? findRequiredPosition(options, options.maxStalenessNanos(), arrivalNanoTime)
             : FreshnessProofs.NO_PROOF;
     return floor == FreshnessProofs.NO_PROOF
         ? Reply.Changes.UNAVAILABLE

@@ -4,6 +4,7 @@ import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeLimits;
+import io.cellgate.node.state.FreshnessProofs;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.replication.ReplicatedLog;
 
@@ -30,5 +31,23 @@ public record NodeContext(
    */
   public long getStartFloor() {
     return startedVerified ? 0 : clock.getStartPosition();
+  }
+
+  /**
+   * Returns whether the lease may answer a request that arrived at {@code arrivalNanoTime}. After a
+   * jump of this clock, a request may not show a suspension. It then needs the commit of a newer
+   * entry, which this requests, or to wait until any valid lease is newer too.
+   */
+  public boolean confirmLease(long arrivalNanoTime) {
+    long now = loop.nanoTime();
+    long waitedNanos = now - arrivalNanoTime;
+    if (clock.hasRecentJump(arrivalNanoTime) && waitedNanos < ReplicatedLog.LEASE_NANOS) {
+      long proofAgeNanos = state.getProofs().getAgeNanos(now);
+      if (proofAgeNanos == FreshnessProofs.NO_PROOF || proofAgeNanos >= waitedNanos) {
+        log.requestEntry();
+        return false;
+      }
+    }
+    return log.hasLease();
   }
 }

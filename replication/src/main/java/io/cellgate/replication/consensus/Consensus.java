@@ -15,6 +15,7 @@ import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
 import io.cellgate.replication.consensus.RaftMessage.Append;
 import io.cellgate.replication.consensus.RaftMessage.DiscardBranch;
 import io.cellgate.replication.consensus.RaftMessage.ForkReport;
+import io.cellgate.replication.consensus.RaftMessage.LeaseRelease;
 import io.cellgate.replication.consensus.RaftMessage.NewerTerm;
 import io.cellgate.replication.consensus.RaftMessage.ProgressRequest;
 import io.cellgate.replication.consensus.RaftMessage.Rejection;
@@ -51,6 +52,9 @@ public final class Consensus {
   private final LongAdder transferCount;
   private @Nullable Primary primary;
   private @Nullable Follower follower;
+
+  /** The highest term whose primary is known to have released its lease. */
+  private long releasedTerm = -1;
 
   public Consensus(LocalReplica replica, ReplicationOptions options, Counters counters) {
     this.replica = replica;
@@ -97,7 +101,7 @@ public final class Consensus {
       case VoteRequest request -> onVoteRequest(sender, request, now);
       case VoteResponse response -> {
         observeTerm(response.term(), now);
-        election.onVoteResponse(sender, response);
+        election.onVoteResponse(sender, response, now);
       }
       case TimeoutNow timeoutNow -> {
         if (timeoutNow.term() == log.getTerm() && timeoutNow.last().equals(log.getLast())) {
@@ -105,6 +109,7 @@ public final class Consensus {
           election.startVote(log.getTerm() + 1, VoteKind.TRANSFER, now);
         }
       }
+      case LeaseRelease release -> releasedTerm = Math.max(releasedTerm, release.term());
       case ProgressRequest request -> {
         if (primary != null) {
           primary.requestProgress(request.position(), request.needsEntry());
@@ -156,6 +161,7 @@ public final class Consensus {
   private void onVoteRequest(int candidate, VoteRequest request, long now) {
     if (primary != null || election.isBoundByLease(request.kind(), now)) {
       election.deny(candidate, request);
+      election.recordDeniedRequest(candidate, request, now);
     } else if (request.kind() == VoteKind.PRE_VOTE) {
       election.onPreVoteRequest(candidate, request, now);
     } else {
@@ -166,9 +172,21 @@ public final class Consensus {
 
   private void observeTerm(long term, long now) {
     if (term > log.getTerm()) {
+      boolean releasesLease = primary != null && !primary.isDeferring();
       stepDown("another replica is in term " + term, now);
+      if (releasesLease) {
+        releaseLease();
+      }
       follower = null;
       election.startTerm(term);
+    }
+  }
+
+  private void releaseLease() {
+    for (int voter : replica.getMembership().voters) {
+      if (voter != replica.index) {
+        host.send(voter, new LeaseRelease(log.getTerm()));
+      }
     }
   }
 
@@ -177,9 +195,12 @@ public final class Consensus {
       LOGGER.info(
           "{} steps down in term {}: {}", getReplicaId(replica.index), log.getTerm(), reason);
       primary.cancelSnapshots();
+      boolean wasAnnounced = !primary.isDeferring();
       primary = null;
       election.awaitTimeout(replica.index, now);
-      replica.listener.onDeposed();
+      if (wasAnnounced) {
+        replica.listener.onDeposed();
+      }
     }
   }
 
@@ -218,6 +239,9 @@ public final class Consensus {
       pollAsReplica(now);
     }
     if (primary != null) {
+      if (primary.tryEndDeferral(releasedTerm == log.getTerm() - 1, now)) {
+        replica.listener.onElected(log.getTerm(), primary.firstIndex);
+      }
       long deadline = primary.poll(now);
       if (!giveUpRole(primary, now)) {
         return deadline;
@@ -227,30 +251,26 @@ public final class Consensus {
   }
 
   private void pollAsReplica(long now) {
+    election.checkAwaitedReplica(now);
     if (follower != null && now < election.getDeadline()) {
       follower.poll(now);
     } else {
       follower = null;
     }
-    VoteKind victory = election.poll(now);
+    Election.Victory victory = election.poll(now);
     if (victory == null) {
       return;
     }
-    // The last primary may have served snapshots up to a lease above its last commit. After a
-    // transfer they are below its clock, which arrived with its TimeoutNow.
-    if (victory != VoteKind.TRANSFER) {
-      replica.clock.observe(log.getLast().position() + ReplicatedLog.LEASE_NANOS);
-    }
     LOGGER.info("{} is primary of term {}", getReplicaId(replica.index), log.getTerm());
     electionCount.increment();
-    primary = new Primary(replica, options, victory == VoteKind.TRANSFER, now);
-    replica.listener.onElected(log.getTerm(), primary.firstIndex);
+    primary = new Primary(replica, options, victory, now);
   }
 
   /** Steps down or hands over if there is a reason to, and returns whether it did. */
   private boolean giveUpRole(Primary role, long now) {
     boolean blockedByDisk = role.isBlockedByOwnDisk();
-    int successor = role.successorPolicy.chooseSuccessor(blockedByDisk, now);
+    int successor =
+        role.isDeferring() ? -1 : role.successorPolicy.chooseSuccessor(blockedByDisk, now);
     if (successor >= 0
         && (blockedByDisk
             || replica.listener.prepareTransfer()

@@ -24,6 +24,12 @@ public interface ConsensusHost {
 
   boolean isConnected(int replica);
 
+  /**
+   * Returns whether {@code replica} has probably failed, so that an election need not wait for its
+   * lease. A wrong answer costs only time and open transactions.
+   */
+  boolean isSuspected(int replica);
+
   /** Returns whether {@code replica} is connected and its send queue has room for entries. */
   boolean isWritable(int replica);
 

@@ -31,7 +31,13 @@ final class Election {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(200);
   private static final long RETRY_STAGGER_NANOS = MILLISECONDS.toNanos(40);
   private static final long JITTER_NANOS = MILLISECONDS.toNanos(40);
-  private static final long DEFERRAL_NANOS = MILLISECONDS.toNanos(300);
+  private static final long YIELD_NANOS = MILLISECONDS.toNanos(300);
+  private static final long EARLY_STAGGER_NANOS = MILLISECONDS.toNanos(50);
+
+  /**
+   * A lease, plus the drift by which a router's clock can understate a suspension of its holder.
+   */
+  private static final long PROMISE_NANOS = ReplicatedLog.LEASE_NANOS + MILLISECONDS.toNanos(100);
 
   /** Without it, one campaign could collect its votes across the reverts of two voters. */
   private static final long VOTE_LIFETIME_NANOS = SECONDS.toNanos(10);
@@ -60,6 +66,15 @@ final class Election {
   private long deadline;
   private int lastPrimary = -1;
 
+  /** The primary or candidate for which {@link #deadline} waits, or -1. */
+  private int awaitedReplica = -1;
+
+  /** No primary relies for its lease on this replica, or on its voters, after this time. */
+  private long promiseEnd;
+
+  /** By candidate, the pre-votes that a lease forbade. The candidate may notice a failure first. */
+  private final Map<Integer, DeniedRequest> deniedPreVotes = new TreeMap<>();
+
   /** True at start too. No vote is repeated, since a candidate's disk may have been rolled back. */
   private boolean votedInTerm = true;
 
@@ -82,6 +97,11 @@ final class Election {
 
   private record Grant(int candidate, VoteResponse response) {}
 
+  private record DeniedRequest(VoteRequest request, long time) {}
+
+  /** A won election. Before {@code deferralEnd}, an earlier primary may still have a lease. */
+  record Victory(boolean transferred, long deferralEnd) {}
+
   private @Nullable Campaign preVote;
 
   /** Stays open during later pre-votes, so that slow disks or links still complete an election. */
@@ -94,6 +114,7 @@ final class Election {
     this.replica = replica;
     this.log = replica.log;
     this.restartLeaseExpiry = newCluster ? now : now + ReplicatedLog.LEASE_NANOS;
+    this.promiseEnd = newCluster ? now : now + PROMISE_NANOS;
     this.deadline = newCluster && getRank(replica.index) == 0 ? now : now + computeTimeout();
   }
 
@@ -114,9 +135,10 @@ final class Election {
     unsentGrant = null;
   }
 
-  /** Promises the primary of the current term not to help elect another for a lease length. */
+  /** Promises the current primary that no successor with this vote writes within a lease length. */
   void promiseLease(int primary, long now) {
     promisedLeaseExpiry = now + ReplicatedLog.LEASE_NANOS;
+    promiseEnd = now + PROMISE_NANOS;
     comparisons.clear();
     missedRecovery = false;
     awaitTimeout(primary, now);
@@ -125,6 +147,7 @@ final class Election {
   /** Ends any campaign, and starts none before an election timeout without {@code primary}. */
   void awaitTimeout(int primary, long now) {
     lastPrimary = primary;
+    awaitedReplica = primary;
     votedInTerm = true;
     yielded = false;
     preVote = null;
@@ -132,9 +155,42 @@ final class Election {
     deadline = now + computeTimeout();
   }
 
+  /** Stops waiting for a primary or a candidate that has probably failed. */
+  void checkAwaitedReplica(long now) {
+    if (!isSuspected(awaitedReplica) || isBoundByLease(VoteKind.PRE_VOTE, now)) {
+      return;
+    }
+    awaitedReplica = -1;
+    yielded = false;
+    long rank =
+        IntStream.of(replica.getMembership().voters)
+            .filter(voter -> getRank(voter) < getRank(replica.index) && !isSuspected(voter))
+            .count();
+    deadline = Math.min(deadline, now + getIneligibleDelay() + rank * EARLY_STAGGER_NANOS);
+    deniedPreVotes.forEach((candidate, denied) -> {
+      if (now - denied.time() < RETRY_NANOS) {
+        onPreVoteRequest(candidate, denied.request(), now);
+      }
+    });
+    deniedPreVotes.clear();
+  }
+
+  private boolean isSuspected(int peer) {
+    return peer >= 0 && peer != replica.index && replica.host.isSuspected(peer);
+  }
+
+  void recordDeniedRequest(int candidate, VoteRequest request, long now) {
+    if (request.kind() == VoteKind.PRE_VOTE) {
+      deniedPreVotes.put(candidate, new DeniedRequest(request, now));
+    }
+  }
+
   private long computeTimeout() {
-    long delay = replica.canLead() && !replica.host.isDiskStalled() ? 0 : INELIGIBLE_DELAY_NANOS;
-    return TIMEOUT_NANOS + delay + computeStagger(TIMEOUT_STAGGER_NANOS);
+    return TIMEOUT_NANOS + getIneligibleDelay() + computeStagger(TIMEOUT_STAGGER_NANOS);
+  }
+
+  private long getIneligibleDelay() {
+    return replica.canLead() && !replica.host.isDiskStalled() ? 0 : INELIGIBLE_DELAY_NANOS;
   }
 
   private long computeStagger(long stepNanos) {
@@ -164,9 +220,10 @@ final class Election {
     return deadline;
   }
 
-  /** Returns whether a lease that this replica may have promised forbids a vote of {@code kind}. */
+  /** Returns whether a primary that is probably running forbids a vote of {@code kind}. */
   boolean isBoundByLease(VoteKind kind, long now) {
-    return now < restartLeaseExpiry || (kind != VoteKind.TRANSFER && now < promisedLeaseExpiry);
+    return now < restartLeaseExpiry
+        || (kind != VoteKind.TRANSFER && now < promisedLeaseExpiry && !isSuspected(lastPrimary));
   }
 
   void deny(int candidate, VoteRequest request) {
@@ -192,7 +249,8 @@ final class Election {
         replica.incarnation,
         committed,
         log.getTermStarts(),
-        log.getLast());
+        log.getLast(),
+        Math.max(0, promiseEnd - replica.host.nanoTime()));
   }
 
   /** Returns how this replica's vote counts for {@code request}, which may be its own. */
@@ -220,8 +278,9 @@ final class Election {
     if (granted
         && (preVote == null || logOrder > 0 || getRank(candidate) < getRank(replica.index))) {
       yielded = true;
+      awaitedReplica = candidate;
       preVote = null;
-      deadline = Math.max(deadline, now + DEFERRAL_NANOS);
+      deadline = Math.max(deadline, now + YIELD_NANOS);
     } else if (logOrder < 0
         && !divergesFromMajority()
         && preVote == null
@@ -254,7 +313,8 @@ final class Election {
     reportedRecoveryStates.put(peer, recoveryState);
   }
 
-  void onVoteResponse(int voter, VoteResponse response) {
+  void onVoteResponse(int voter, VoteResponse response, long now) {
+    promiseEnd = Math.max(promiseEnd, now + Math.min(response.promiseNanos(), PROMISE_NANOS));
     reportedRecoveryStates.put(voter, response.recoveryState());
     reportedIncarnations.put(voter, response.incarnation());
     boolean lacksCommit =
@@ -299,20 +359,22 @@ final class Election {
   }
 
   /** Advances the election. Returns how this replica has won the current term, or null. */
-  @Nullable VoteKind poll(long now) {
+  @Nullable Victory poll(long now) {
     if (unsentGrant != null && log.isTermDurable()) {
       replica.host.send(unsentGrant.candidate(), unsentGrant.response());
-      unsentGrant = null;
       awaitTimeout(lastPrimary, now);
+      awaitedReplica = unsentGrant.candidate();
+      unsentGrant = null;
       yielded = true;
     }
     if (vote != null && replica.toProofTime(now) >= vote.expiry()) {
       vote = null;
     }
     if (vote != null && log.isTermDurable() && hasQuorum(vote)) {
-      VoteKind kind = vote.request().kind();
+      boolean transferred = vote.request().kind() == VoteKind.TRANSFER;
       awaitTimeout(replica.index, now);
-      return kind;
+      // A TimeoutNow is a LeaseRelease too.
+      return new Victory(transferred, transferred ? now : computeDeferralEnd(now));
     }
     if (now >= deadline) {
       scheduleRetry(now);
@@ -329,6 +391,17 @@ final class Election {
       startVote(term, VoteKind.VOTE, now);
     }
     return null;
+  }
+
+  /**
+   * Every lease rests on the promise of one of the voters. Earlier primaries may also have closed,
+   * and served, positions up to a lease above the last entry.
+   */
+  private long computeDeferralEnd(long now) {
+    long positionLimit = log.getLast().position() + ReplicatedLog.LEASE_NANOS;
+    long waitNanos = positionLimit - replica.clock.getPosition();
+    // The process can stall between two clock readings, so the monotonic one comes last.
+    return Math.max(promiseEnd, waitNanos > 0 ? replica.host.nanoTime() + waitNanos : now);
   }
 
   /**

@@ -90,7 +90,8 @@ final class Follower {
       }
       return;
     }
-    if (previous.index() == log.getLast().index()) {
+    // A heartbeat from before a snapshot ends below it, and can be the last with term starts.
+    if (previous.index() == log.getLast().index() || log.getLast().term() == append.term()) {
       log.adoptTermStarts(append.termStarts());
     }
     if (isBacklogFull) {

@@ -326,7 +326,7 @@ public final class LocalReplica {
 
   /**
    * Closes the positions up to the first uncommitted entry. A later primary keeps that entry, or
-   * starts a lease above the committed one.
+   * writes a lease above the committed one.
    *
    * @param matchIndex the log equals the current primary's through this index
    */
@@ -358,7 +358,7 @@ public final class LocalReplica {
 
   /**
    * See {@link ReplicatedLog#findPendingEntries}. As in {@link #closeBelowNextEntry}, a later
-   * primary keeps a prefix of these entries, and starts a lease above the committed one.
+   * primary keeps a prefix of these entries, and writes a lease above the committed one.
    */
   public @Nullable List<LogEntry> findPendingEntries(
       long appliedIndex, long position, int maxCount) {

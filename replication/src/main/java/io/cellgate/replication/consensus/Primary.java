@@ -66,6 +66,13 @@ final class Primary {
   private BatchSchedule batchSchedule;
   private final Quorum matchIndexes;
   private final Quorum leaseTimes;
+
+  /** An earlier primary may have a lease until this time. */
+  private final long deferralEnd;
+
+  /** While true, this primary appends only empty entries, has no lease, and hands nothing over. */
+  private boolean deferring = true;
+
   private long leaseExpiry = Long.MIN_VALUE;
   private long quorumDeadline;
   private long lastAppendTime;
@@ -83,7 +90,8 @@ final class Primary {
   private long lastProgressTime;
 
   /** Takes the role and appends the term's first entry. */
-  Primary(LocalReplica replica, ReplicationOptions options, boolean transferred, long now) {
+  Primary(LocalReplica replica, ReplicationOptions options, Election.Victory victory, long now) {
+    this.deferralEnd = victory.deferralEnd();
     this.replica = replica;
     this.log = replica.log;
     this.idleIntervalNanos = options.idleIntervalNanos();
@@ -92,7 +100,7 @@ final class Primary {
     this.membership = replica.getMembership();
     this.matchIndexes = new Quorum(membership);
     this.leaseTimes = new Quorum(membership);
-    this.successorPolicy = new SuccessorPolicy(replica, followers, options, transferred);
+    this.successorPolicy = new SuccessorPolicy(replica, followers, options, victory.transferred());
     this.batchSchedule = updateFollowers(now);
     this.quorumDeadline = now + QUORUM_TIMEOUT_NANOS;
     this.commitStallTime = now + COMMIT_STALL_NANOS;
@@ -125,7 +133,23 @@ final class Primary {
   }
 
   private boolean canChangeConfiguration() {
-    return replica.getCommitted().index() >= firstIndex && replica.isConfigurationCommitted();
+    return isEstablished() && replica.isConfigurationCommitted();
+  }
+
+  /** Before its first commit, a later primary can still commit entries that this one lacks. */
+  private boolean isEstablished() {
+    return !deferring && replica.getCommitted().index() >= firstIndex;
+  }
+
+  boolean isDeferring() {
+    return deferring;
+  }
+
+  /** Returns true once. {@code isReleased} is whether the previous term's lease was released. */
+  boolean tryEndDeferral(boolean isReleased, long now) {
+    boolean ends = deferring && (isReleased || now >= deferralEnd);
+    deferring &= !ends;
+    return ends;
   }
 
   private void appendConfiguration(ShardConfiguration next, long now) {
@@ -256,6 +280,9 @@ final class Primary {
     replica.closeBelowNextEntry(log.getLast().index());
     batchSchedule.update(log.getLast().index(), now);
     long deadline = Math.min(getEmptyEntryTime(), getCloseTime());
+    if (deferring) {
+      deadline = Math.min(deadline, deferralEnd);
+    }
     for (FollowerProgress follower : followers) {
       long conditionalIndex =
           limitCommit(matchIndexes.getValueAssuming(follower.index, Long.MAX_VALUE));
@@ -305,7 +332,7 @@ final class Primary {
     return deadline - Math.floorMod(deadline - replica.host.getTimerPhase(), periodNanos);
   }
 
-  /** This primary appends above its clock, and the next one starts above this limit. */
+  /** This primary appends above its clock, and the next one writes above this limit. */
   private long getClosedPositionLimit() {
     return log.getLast().position() + ReplicatedLog.LEASE_NANOS;
   }
@@ -329,7 +356,7 @@ final class Primary {
   }
 
   boolean hasLease(long proofTime) {
-    return proofTime < leaseExpiry;
+    return proofTime < leaseExpiry && isEstablished();
   }
 
   void extendQuorumDeadline(long nanos) {

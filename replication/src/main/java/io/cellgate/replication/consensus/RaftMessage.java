@@ -23,7 +23,8 @@ public sealed interface RaftMessage extends Message {
     TIMEOUT_NOW,
     PROGRESS_REQUEST,
     FORK_REPORT,
-    DISCARD_BRANCH
+    DISCARD_BRANCH,
+    LEASE_RELEASE
   }
 
   static RaftMessage readFrom(ByteReader reader) {
@@ -45,6 +46,7 @@ public sealed interface RaftMessage extends Message {
       case TIMEOUT_NOW -> new TimeoutNow(term, EntryId.readFrom(reader));
       case FORK_REPORT -> ForkReport.readFrom(term, reader);
       case DISCARD_BRANCH -> new DiscardBranch(term);
+      case LEASE_RELEASE -> new LeaseRelease(term);
       case PROGRESS_REQUEST -> new ProgressRequest(term, reader.readLong(), reader.readBoolean());
     };
   }
@@ -90,6 +92,11 @@ public sealed interface RaftMessage extends Message {
       implements RaftMessage {
     long getLastIndex() {
       return previous.index() + entries.size();
+    }
+
+    /** Returns whether the last entry is not an empty one. */
+    public boolean endsWithWrite() {
+      return !entries.isEmpty() && entries.getLast().payload().length > 0;
     }
 
     /** {@code index} is that of {@code previous} or of one of {@code entries}. */
@@ -242,6 +249,7 @@ public sealed interface RaftMessage extends Message {
    *
    * @param committed the last entry that the voter knows to be committed
    * @param last the voter's last entry, which a candidate whose log ends in the same term must have
+   * @param promiseNanos how much longer an earlier primary can rely on the voter for its lease
    */
   record VoteResponse(
       long term,
@@ -251,7 +259,8 @@ public sealed interface RaftMessage extends Message {
       long incarnation,
       EntryId committed,
       TermStarts termStarts,
-      EntryId last)
+      EntryId last,
+      long promiseNanos)
       implements RaftMessage {
     /** Omits the voter's history, which a denial does not need. */
     VoteResponse(
@@ -268,7 +277,8 @@ public sealed interface RaftMessage extends Message {
           incarnation,
           EntryId.NONE,
           TermStarts.NONE,
-          EntryId.NONE);
+          EntryId.NONE,
+          0);
     }
 
     @Override
@@ -278,6 +288,7 @@ public sealed interface RaftMessage extends Message {
       committed.writeTo(writer);
       termStarts.writeTo(writer);
       last.writeTo(writer);
+      writer.writeVarLong(promiseNanos);
     }
 
     static VoteResponse readFrom(long term, ByteReader reader) {
@@ -289,7 +300,8 @@ public sealed interface RaftMessage extends Message {
           reader.readLong(),
           EntryId.readFrom(reader),
           TermStarts.readFrom(reader),
-          EntryId.readFrom(reader));
+          EntryId.readFrom(reader),
+          reader.readVarLong());
     }
   }
 
@@ -300,6 +312,17 @@ public sealed interface RaftMessage extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       last.writeTo(writeHeader(writer, Type.TIMEOUT_NOW, term));
+    }
+  }
+
+  /**
+   * The primary of {@code term} has stepped down, and all earlier leases had ended. It served no
+   * position above the clock that arrives with this message.
+   */
+  record LeaseRelease(long term) implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writeHeader(writer, Type.LEASE_RELEASE, term);
     }
   }
 

@@ -31,6 +31,9 @@ public final class HealthMonitor {
   private final long incarnation;
   private final LongAdder slowCount;
   private final Map<String, PeerNode> peersById = new LinkedHashMap<>();
+  private final Map<String, PeerSite> sitesByName = new LinkedHashMap<>();
+  private final JitterEstimate jitter = new JitterEstimate();
+  private final Runnable onSilence;
   private final SmoothedDelay diskDelay = new SmoothedDelay();
   private final SmoothedDelay loopDelay = new SmoothedDelay();
   private final SlowHostDetector detector;
@@ -38,13 +41,25 @@ public final class HealthMonitor {
   private long dueTime;
   private long lastLateNanos;
 
-  /** {@code syncNanos} returns the duration of the log's last or present write. */
+  /**
+   * Creates a monitor.
+   *
+   * @param syncNanos returns the duration of the log's last or present write
+   * @param onSilentSite runs when {@link PeerSite#isSilent} has become true
+   */
   public HealthMonitor(
       EventLoop loop,
       NodeRoutes routes,
       LongSupplier syncNanos,
       Supplier<Map<Integer, Long>> storedIndexes,
+      Runnable onSilentSite,
       Counters counters) {
+    LongAdder silenceCount = counters.getCounter("replication_silent_site_detections_total");
+    this.onSilence =
+        () -> {
+          silenceCount.increment();
+          onSilentSite.run();
+        };
     this.loop = loop;
     this.routes = routes;
     this.syncNanos = syncNanos;
@@ -61,6 +76,14 @@ public final class HealthMonitor {
 
   public PeerNode getPeer(String nodeId) {
     return peersById.computeIfAbsent(nodeId, _ -> new PeerNode(loop.nanoTime()));
+  }
+
+  /** Returns the site {@code name}, and records that it has the peer node {@code nodeId}. */
+  public PeerSite getSite(String name, String nodeId) {
+    PeerSite site =
+        sitesByName.computeIfAbsent(name, _ -> new PeerSite(name, loop, routes, jitter, onSilence));
+    site.addNode(nodeId, getPeer(nodeId));
+    return site;
   }
 
   public boolean isSlow() {
@@ -85,6 +108,8 @@ public final class HealthMonitor {
   private void runCheck() {
     long now = loop.nanoTime();
     loopDelay.addSample(now - dueTime);
+    jitter.decayPeak();
+    jitter.addSample(now - dueTime);
     diskDelay.addSample(syncNanos.getAsLong());
     long maxSampleNanos = Math.max(loopDelay.pollMaxSampleNanos(), diskDelay.pollMaxSampleNanos());
     List<HealthReport> reports = new ArrayList<>();
@@ -100,6 +125,7 @@ public final class HealthMonitor {
           long loopNanos = loopDelay.getNanos() + report.loopDelayNanos();
           excessNanos.add(Math.max(0, peer.excessRoundTrip.getNanos() - loopNanos));
           maxSampleNanos = Math.max(maxSampleNanos, roundTripSampleNanos);
+          jitter.addSample(peer.excessRoundTrip.getNanos());
         }
       }
     }

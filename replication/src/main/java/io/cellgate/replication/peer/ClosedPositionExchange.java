@@ -53,9 +53,7 @@ public final class ClosedPositionExchange {
   /** Examines a message that this node sends or receives. Idle routers ask only for entries. */
   void recordMessage(Message message, long now) {
     if ((message instanceof RaftMessage.ProgressRequest request && !request.needsEntry())
-        || (message instanceof RaftMessage.Append append
-            && !append.entries().isEmpty()
-            && append.entries().getLast().payload().length > 0)) {
+        || (message instanceof RaftMessage.Append append && append.endsWithWrite())) {
       activeUntil = now + ACTIVE_NANOS;
     }
   }

@@ -31,13 +31,15 @@ public final class NodeRoutes {
 
   /** Sends each peer node the message that {@code createMessage} returns for its id. */
   public void sendToAll(Function<String, Message> createMessage) {
-    routesByNode.forEach((nodeId, routes) -> {
-      Message message = createMessage.apply(nodeId);
-      for (Route route : routes) {
-        if (route.trySend(message)) {
-          return;
-        }
+    routesByNode.keySet().forEach(nodeId -> sendTo(nodeId, createMessage.apply(nodeId)));
+  }
+
+  /** Drops {@code message} unless a link to {@code nodeId} is connected. */
+  public void sendTo(String nodeId, Message message) {
+    for (Route route : routesByNode.getOrDefault(nodeId, List.of())) {
+      if (route.trySend(message)) {
+        return;
       }
-    });
+    }
   }
 }

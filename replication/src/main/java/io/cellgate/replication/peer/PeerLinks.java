@@ -13,6 +13,7 @@ import io.cellgate.replication.clock.ClockProbe;
 import io.cellgate.replication.consensus.PeerTable;
 import io.cellgate.replication.consensus.RaftMessage;
 import io.cellgate.replication.health.HealthReport;
+import io.cellgate.replication.health.Ping;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Message;
 import io.cellgate.transport.Service;
@@ -45,6 +46,10 @@ public final class PeerLinks {
 
     void onHealthReport(int sender, HealthReport report);
 
+    void onPing(int sender, Ping ping);
+
+    void onDisconnected();
+
     /** The link to {@code peer} has opened, and has carried no message yet. */
     void onConnected(int peer);
   }
@@ -53,7 +58,8 @@ public final class PeerLinks {
     CONSENSUS,
     CLOCK_PROBE,
     HEALTH_REPORT,
-    CLOSED_POSITIONS
+    CLOSED_POSITIONS,
+    PING
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -68,6 +74,7 @@ public final class PeerLinks {
             case ClockProbe _ -> Kind.CLOCK_PROBE;
             case HealthReport _ -> Kind.HEALTH_REPORT;
             case ClosedPositionBatch _ -> Kind.CLOSED_POSITIONS;
+            case Ping _ -> Kind.PING;
             default -> Kind.CONSENSUS;
           };
       message.writeTo(writer.writeEnum(kind));
@@ -264,6 +271,7 @@ public final class PeerLinks {
             receiver.onProbe(sender, readBody(message, ClockProbe::readFrom, position));
         case HEALTH_REPORT ->
             receiver.onHealthReport(sender, readBody(message, HealthReport::readFrom, position));
+        case PING -> receiver.onPing(sender, readBody(message, Ping::readFrom, position));
         case CLOSED_POSITIONS ->
             closedPositions.receiveBatch(readBody(message, closedPositions::readBatch, position));
       }
@@ -322,6 +330,7 @@ public final class PeerLinks {
       if (equals(peer.established)) {
         peer.established = null;
         peer.updateRoutes();
+        receiver.onDisconnected();
       }
       peer.isDialing &= !dialed;
       peer.scheduleDial(peer.backoffNanos);

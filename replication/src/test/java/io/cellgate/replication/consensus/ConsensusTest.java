@@ -6,7 +6,6 @@ import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.HistoryComparison;
 import io.cellgate.replication.LogEntry;
-import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
 import io.cellgate.replication.consensus.RaftMessage.Append;
 import io.cellgate.replication.consensus.RaftMessage.Proof;
@@ -173,7 +172,8 @@ final class ConsensusTest {
             0,
             committed,
             TermStarts.NONE,
-            EntryId.NONE));
+            EntryId.NONE,
+            0));
     return node.consensus.getHistoryComparisons().get("1") == HistoryComparison.CONTAINS;
   }
 
@@ -207,12 +207,6 @@ final class ConsensusTest {
     assertThat(getCommittedIndex()).isZero();
     sendAcknowledgement(2);
     assertThat(getCommittedIndex()).isEqualTo(2);
-  }
-
-  @Test
-  void newPrimaryStartsALeaseAboveItsLastEntryEvenIfItsClockIsBehind() {
-    winElection();
-    assertThat(node.log.getLast().position()).isGreaterThan(1 + ReplicatedLog.LEASE_NANOS);
   }
 
   @Test

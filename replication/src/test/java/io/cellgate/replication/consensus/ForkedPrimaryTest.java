@@ -46,7 +46,7 @@ final class ForkedPrimaryTest {
       node.receive(
           voter,
           new VoteResponse(
-              1, request, true, RecoveryState.VERIFIED, 0, EntryId.NONE, TermStarts.NONE, last));
+              1, request, true, RecoveryState.VERIFIED, 0, EntryId.NONE, TermStarts.NONE, last, 0));
     }
     node.syncLog();
   }

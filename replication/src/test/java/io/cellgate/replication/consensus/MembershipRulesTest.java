@@ -174,7 +174,7 @@ final class MembershipRulesTest {
       node.receive(
           voter,
           new VoteResponse(
-              1, request, true, state, 0, new EntryId(1, 5, 5), TermStarts.NONE, EntryId.NONE));
+              1, request, true, state, 0, new EntryId(1, 5, 5), TermStarts.NONE, EntryId.NONE, 0));
     }
     assertThat(node.log.getTerm()).isEqualTo(expectedVictory ? 2 : 1);
   }

@@ -13,11 +13,11 @@ import java.util.TreeMap;
 
 /**
  * Watches the replicas of one shard: a term has one primary, no lease outlasts a later election,
- * all replicas commit the same entries, positions increase along them, and no entry breaks a closed
+ * all replicas commit the same entries, positions increase along them, and no write breaks a closed
  * position.
  */
 public final class SinglePrimary {
-  private record CommittedEntry(EntryId id, int payloadHash, String nodeId) {}
+  private record CommittedEntry(EntryId id, int payloadHash, boolean isEmpty, String nodeId) {}
 
   private final NavigableMap<Long, String> primariesByTerm = new TreeMap<>();
   private final NavigableMap<Long, Long> highestTermsByTime = new TreeMap<>();
@@ -42,9 +42,13 @@ public final class SinglePrimary {
     checkClosedPosition(nodeId, closed.index());
   }
 
+  /** A primary that defers its writes appends empty entries below its predecessor's promise. */
   private void checkClosedPosition(String nodeId, long index) {
-    CommittedEntry next = entriesByIndex.get(index + 1);
     long closedPosition = closedPositionsByIndex.getOrDefault(index, 0L);
+    CommittedEntry next = entriesByIndex.get(index + 1);
+    while (next != null && next.isEmpty() && next.id().position() <= closedPosition) {
+      next = entriesByIndex.get(next.id().index() + 1);
+    }
     if (next != null && next.id().position() <= closedPosition) {
       throw createViolation(
           "%s sees %s at or below the closed position %d".formatted(nodeId, next, closedPosition));
@@ -91,17 +95,26 @@ public final class SinglePrimary {
 
   public void recordCommitted(String nodeId, LogEntry entry) {
     CommittedEntry current =
-        new CommittedEntry(entry.getId(), Arrays.hashCode(entry.payload()), nodeId);
+        new CommittedEntry(
+            entry.getId(), Arrays.hashCode(entry.payload()), entry.payload().length == 0, nodeId);
     CommittedEntry known = entriesByIndex.putIfAbsent(entry.index(), current);
     if (known != null
         && !(known.id().equals(current.id()) && known.payloadHash() == current.payloadHash())) {
       throw createViolation("one index has two committed entries: " + known + " and " + current);
     }
-    checkClosedPosition(nodeId, entry.index() - 1);
+    long closedIndex = entry.index();
+    do {
+      checkClosedPosition(nodeId, --closedIndex);
+    } while (!current.isEmpty() && isEmptyEntry(closedIndex));
     CommittedEntry previous = entriesByIndex.get(entry.index() - 1);
     if (previous != null && previous.id().position() >= entry.position()) {
       throw createViolation("the position does not increase from " + previous + " to " + current);
     }
+  }
+
+  private boolean isEmptyEntry(long index) {
+    CommittedEntry entry = entriesByIndex.get(index);
+    return entry != null && entry.isEmpty();
   }
 
   private static InvariantViolation createViolation(String detail) {

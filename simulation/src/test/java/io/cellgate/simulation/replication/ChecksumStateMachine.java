@@ -133,7 +133,11 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
   @Override
   public void onCommit() {
     while (!installing && !applySuspended && state.last().index() < log.getCommitted().index()) {
-      state = state.apply(log.getCommittedEntry(state.last().index() + 1));
+      LogEntry entry = log.getCommittedEntry(state.last().index() + 1);
+      if (entry.payload().length > 0) {
+        invariants.checkWrite(entry.getId());
+      }
+      state = state.apply(entry);
       invariants.checkState(state);
     }
   }

@@ -81,6 +81,10 @@ final class LogInvariants {
         < 3) {
       throw new InvariantViolation("Durability", entry + " is synced on fewer than three disks");
     }
+  }
+
+  /** Checks a committed entry that is not empty. */
+  void checkWrite(EntryId entry) {
     Map.Entry<Long, Long> snapshot = highestSnapshotByTerm.lowerEntry(entry.term());
     if (snapshot != null && entry.position() <= snapshot.getValue()) {
       throw new InvariantViolation("SnapshotsStayClosed", entry + " is below snapshot " + snapshot);
@@ -109,7 +113,9 @@ final class LogInvariants {
             "ExclusiveLease", replica.getId() + " has a lease as term " + term + " starts");
       }
     }
-    if (term == primaryByTerm.lastKey() && firstIndex < commits.size()) {
+    if (commits.stream()
+        .skip(firstIndex)
+        .anyMatch(commit -> commit.state() != null && commit.state().last().term() < term)) {
       throw new InvariantViolation("PrimaryIsComplete", "term " + term + " lacks " + firstIndex);
     }
   }

@@ -127,6 +127,22 @@ final class OutcomeScenarioTest extends Scenario {
   }
 
   @Test
+  void reportEndsAtACommittedEntry() {
+    HostedReplica primary = getPrimary(1);
+    long lastPosition = run("a", planWrite(Y)).getPosition();
+    isolateFromPeers(primary);
+    runForMillis(700);
+
+    long delayNanos = cluster.getConfig().nodeLimits().outcomeRetentionNanos() / 4;
+    assertThat(callDirectly(primary, new PrimaryRequest.GetResolveReports()))
+        .isInstanceOfSatisfying(
+            Reply.ResolveReports.class,
+            reply ->
+                assertThat(reply.reports().getFirst().position())
+                    .isEqualTo(lastPosition - delayNanos));
+  }
+
+  @Test
   void commitIsNeverFencedAfterItsOutcomeIsDeleted() {
     run("a", planWrite(X, Y));
     TransactionId id = commitIds.getLast();

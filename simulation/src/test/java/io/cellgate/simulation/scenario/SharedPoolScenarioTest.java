@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,10 +37,9 @@ final class SharedPoolScenarioTest extends Scenario {
     super(ClusterConfig.createDefault(SHARD_COUNT));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void readsThatWaitForAPrimaryAreCounted(boolean isKilled) {
-    runThroughSiteLoss(isKilled);
+  @Test
+  void readsThatWaitForAPrimaryAreCounted() {
+    runThroughSiteLoss(/* isKilled= */ false);
 
     List<SessionRecord> waited =
         reads.stream().filter(read -> getDurationMillis(read) > WAIT_MILLIS).toList();

@@ -106,12 +106,8 @@ final class SuspendedHostScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "M603: a position jump that the second host has missed too hides a suspension",
-      withExceptions = StaleReadException.class)
   void secondHostThatMissedAPositionJumpConfirmsNoReplacedPrimary() {
-    SimulatedNode secondHost = getNode(1, getNode(1, 1).equals(getNode(0, 4)) ? 3 : 1);
-    suspendPrimaryAfterPositionJump(List.of(getRouter("a"), getRouter("c"), secondHost));
+    suspendPrimaryAfterPositionJump(listRoutersAndSecondHost());
     List<StrongCut> cuts = new ArrayList<>();
     Gateway gateway = getRouter("a").findGateway();
     for (int round = 0; round < 35; round++) {
@@ -121,9 +117,21 @@ final class SuspendedHostScenarioTest extends Scenario {
       runForMillis(20);
     }
 
-    if (cuts.stream().anyMatch(cut -> cut.getLimit(0) != StrongCut.NO_ANSWER)) {
-      throw new StaleReadException("the cut of a strong read");
-    }
+    runForMillis(1500);
+    assertThat(cuts).isNotEmpty().allMatch(cut -> cut.getLimit(0) == StrongCut.NO_ANSWER);
+  }
+
+  @Test
+  void tightStalenessBoundHoldsForARouterThatMissedAPositionJump() {
+    long position = run("a", planRead(Mode.CUT, X)).getPosition();
+    suspendPrimaryAfterPositionJump(listRoutersAndSecondHost());
+    assertThat(readDirectly(getReplica(0, 0), position, MILLISECONDS.toNanos(1500)))
+        .isInstanceOf(Reply.Failed.class);
+  }
+
+  private List<Member> listRoutersAndSecondHost() {
+    SimulatedNode secondHost = getNode(1, getNode(1, 1).equals(getNode(0, 4)) ? 3 : 1);
+    return List.of(getRouter("a"), getRouter("c"), secondHost);
   }
 
   @Test

@@ -38,7 +38,10 @@ final class UncommittedEntryScenarioTest extends Scenario {
             .partition((from, to) ->
                 to.equals(primary) && !from.getSite().equals("a") && !isRouter(from)));
     Cancellable readerPartition = cluster.getNetwork().partition((_, to) -> to.equals(reader));
-    getNode(0, 0).advanceClock(MILLISECONDS.toNanos(300));
+    // In small steps, as by drift. After one jump the primary would not rely on its lease.
+    for (int step = 0; step < 30; step++) {
+      getNode(0, 0).advanceClock(MILLISECONDS.toNanos(10));
+    }
     SessionRecord write = start("c", planWrite(X));
     runForMillis(50);
     long token = getReplica(0, 4).findStatus().closedPosition();

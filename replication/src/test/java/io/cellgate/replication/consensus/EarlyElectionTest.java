@@ -1,0 +1,205 @@
+package io.cellgate.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.replication.ClosedPosition;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.ReplicatedLog;
+import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
+import io.cellgate.replication.consensus.RaftMessage.Append;
+import io.cellgate.replication.consensus.RaftMessage.LeaseRelease;
+import io.cellgate.replication.consensus.RaftMessage.NewerTerm;
+import io.cellgate.replication.consensus.RaftMessage.Stamp;
+import io.cellgate.replication.consensus.RaftMessage.TimeoutNow;
+import io.cellgate.replication.consensus.RaftMessage.VoteKind;
+import io.cellgate.replication.consensus.RaftMessage.VoteRequest;
+import io.cellgate.replication.consensus.RaftMessage.VoteResponse;
+import io.cellgate.replication.log.TermStarts;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An election during the lease of replica 1, which is the primary of term 2. */
+final class EarlyElectionTest {
+  private static final int OLD_PRIMARY = 1;
+  private static final List<Integer> VOTERS = List.of(2, 3);
+
+  @TempDir Path directory;
+  private ScriptedReplica node;
+
+  @BeforeEach
+  void createReplica() throws IOException {
+    node = new ScriptedReplica(directory, /* verified= */ true);
+    node.advanceMillis(1000);
+  }
+
+  @Test
+  void winnerClosesPositionsAtOnceAndDefersAllElseUntilItsPromiseEnds() {
+    winElection();
+    commitLastEntry();
+    node.advanceMillis(200);
+    assertThat(node.replica.getClosedPosition().position())
+        .isEqualTo(node.replica.clock.getPosition());
+    node.advanceMillis(690);
+    commitLastEntry();
+    assertThat(node.announcedTerms).isEmpty();
+    assertThat(node.consensus.hasLease()).isFalse();
+    node.advanceMillis(10);
+    assertThat(node.announcedTerms).containsExactly(3L);
+    assertThat(node.consensus.hasLease()).isTrue();
+  }
+
+  @Test
+  void winnerWaitsForThePromiseOfAVoterThatHeardThePrimaryLater() {
+    receiveEntry(1);
+    node.advanceMillis(1000);
+    grantVotes(MILLISECONDS.toNanos(500));
+    node.advanceMillis(490);
+    assertThat(node.announcedTerms).isEmpty();
+    node.advanceMillis(10);
+    assertThat(node.announcedTerms).containsExactly(3L);
+  }
+
+  @Test
+  void firstWriteIsALeaseAboveTheLastEntryEvenIfTheClockWasBehind() {
+    long lastPosition = SECONDS.toNanos(2);
+    receiveEntry(lastPosition);
+    node.advanceMillis(1000);
+    grantVotes(0);
+    for (int millis = 0; millis < 1000 && node.announcedTerms.isEmpty(); millis += 10) {
+      node.advanceMillis(10);
+    }
+    assertThat(node.announcedTerms).containsExactly(3L);
+    assertThat(node.consensus.append(new byte[] {1}).position())
+        .isGreaterThan(lastPosition + ReplicatedLog.LEASE_NANOS);
+    assertThat(node.replica.clock.getMissedNanos()).as("the jump").isLessThan(1000);
+  }
+
+  @Test
+  void leaseNeedsTheFirstCommitOfTheTerm() {
+    winElection();
+    node.advanceMillis(900);
+    sendAcknowledgements(1);
+    assertThat(node.consensus.hasLease()).isFalse();
+    commitLastEntry();
+    assertThat(node.consensus.hasLease()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 1"})
+  void onlyTheReleaseOfThePreviousTermEndsTheDeferral(long releasedTerm, int expectedCount) {
+    winElection();
+    node.receive(OLD_PRIMARY, new LeaseRelease(releasedTerm));
+    assertThat(node.announcedTerms).hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"890, 0", "900, 4"})
+  void deposedPrimaryReleasesItsLeaseOnlyAfterItsOwnDeferral(int millis, int expectedCount) {
+    winElection();
+    node.advanceMillis(millis);
+    node.receive(2, new NewerTerm(4));
+    assertThat(node.takeSent(LeaseRelease.class))
+        .hasSize(expectedCount)
+        .allMatch(release -> release.term() == 3);
+  }
+
+  @Test
+  void deferringPrimaryHandsNothingOver() {
+    winElection();
+    node.advanceMillis(800);
+    commitLastEntry();
+    node.consensus.transferPrimary(2);
+    node.advanceMillis(90);
+    assertThat(node.takeSent(TimeoutNow.class)).isEmpty();
+    node.advanceMillis(10);
+    assertThat(node.takeSent(TimeoutNow.class)).hasSize(1);
+  }
+
+  @Test
+  void voterGrantsADeniedPreVoteOnceItSuspectsThePrimaryToo() {
+    receiveEntry(1);
+    node.receive(2, new VoteRequest(3, VoteKind.PRE_VOTE, 0, node.log.getLast()));
+    assertThat(node.takeSent(VoteResponse.class)).map(VoteResponse::granted).containsExactly(false);
+    node.suspectedPeers.add(OLD_PRIMARY);
+    node.advanceMillis(20);
+    assertThat(node.takeSent(VoteResponse.class)).map(VoteResponse::granted).containsExactly(true);
+  }
+
+  @Test
+  void voterCampaignsAtOnceWhenItsCandidateFailsToo() {
+    receiveEntry(1);
+    node.suspectedPeers.add(OLD_PRIMARY);
+    node.receive(2, new VoteRequest(3, VoteKind.VOTE, 0, node.log.getLast()));
+    node.syncLog();
+    node.advanceMillis(20);
+    assertThat(node.takeSent(VoteRequest.class)).noneMatch(request -> request.term() == 4);
+    node.suspectedPeers.add(2);
+    node.advanceMillis(1);
+    assertThat(node.takeSent(VoteRequest.class)).anyMatch(request -> request.term() == 4);
+  }
+
+  private void receiveEntry(long position) {
+    List<LogEntry> entries = List.of(new LogEntry(2, 1, position, new byte[0]));
+    node.receive(
+        OLD_PRIMARY,
+        new Append(
+            2, 0, 0, EntryId.NONE, TermStarts.NONE, 0, 0, ClosedPosition.NONE, null, entries));
+    node.syncLog();
+  }
+
+  /** Wins term 3 at the time of the old primary's last append. */
+  private void winElection() {
+    receiveEntry(1);
+    node.suspectedPeers.add(OLD_PRIMARY);
+    node.advanceMillis(0);
+    grantVotes(0);
+  }
+
+  private void grantVotes(long promiseNanos) {
+    for (int round = 0; round < 2; round++) {
+      VoteRequest request = node.takeSent(VoteRequest.class).getLast();
+      VoteResponse response =
+          new VoteResponse(
+              node.log.getTerm(),
+              request,
+              true,
+              RecoveryState.VERIFIED,
+              0,
+              EntryId.NONE,
+              TermStarts.NONE,
+              EntryId.NONE,
+              promiseNanos);
+      VOTERS.forEach(voter -> node.receive(voter, response));
+    }
+    node.syncLog();
+    assertThat(node.consensus.getPrimaryIndex()).isZero();
+  }
+
+  private void commitLastEntry() {
+    node.syncLog();
+    sendAcknowledgements(node.log.getLast().index());
+  }
+
+  private void sendAcknowledgements(long matchIndex) {
+    Acknowledgement acknowledgement =
+        new Acknowledgement(
+            3,
+            matchIndex,
+            node.log.getId(matchIndex),
+            node.replica.toProofTime(node.nanoTime()),
+            new Stamp(0, 0),
+            RecoveryState.VERIFIED,
+            true,
+            5);
+    VOTERS.forEach(voter -> node.receive(voter, acknowledgement));
+  }
+}
