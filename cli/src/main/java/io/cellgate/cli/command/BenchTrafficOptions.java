@@ -37,6 +37,13 @@ final class BenchTrafficOptions {
   private double strongReadShare;
 
   @Option(
+      names = "--reads-per-write",
+      paramLabel = "X",
+      defaultValue = "16",
+      description = "The read rate divided by the write rate.")
+  private double readsPerWrite;
+
+  @Option(
       names = "--threads",
       paramLabel = "N",
       defaultValue = "0",
@@ -48,6 +55,6 @@ final class BenchTrafficOptions {
   }
 
   TrafficOptions createOptions() {
-    return new TrafficOptions(poolMode, readKeys, strongReadShare, threadCount);
+    return new TrafficOptions(poolMode, readKeys, strongReadShare, readsPerWrite, threadCount);
   }
 }

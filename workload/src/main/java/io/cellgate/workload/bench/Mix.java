@@ -29,7 +29,6 @@ final class Mix {
   /** The log-normal shape that puts about one transaction in 1,800 past 200 keys. */
   private static final double KEY_COUNT_SIGMA = 1.2;
 
-  private static final double READS_PER_WRITE = 16;
   private static final double TRANSACTION_SHARE_OF_READ_REQUESTS = 0.1;
   private static final double TOKEN_SHARE_OF_READS = 0.1;
   private static final double CROSS_SHARD_SHARE_OF_WRITES = 0.03;
@@ -38,12 +37,13 @@ final class Mix {
   private Mix() {}
 
   /** Returns the requests per second of {@code requestClass} at {@code readRate} reads/s. */
-  static double getRate(RequestClass requestClass, double readRate, int shardCount) {
+  static double getRate(
+      RequestClass requestClass, double readRate, double readsPerWrite, int shardCount) {
     double readRequestRate =
         readRate / (1 + TRANSACTION_SHARE_OF_READ_REQUESTS * (MEAN_TRANSACTION_SELECT_COUNT - 1));
     double transactionRate = readRequestRate * TRANSACTION_SHARE_OF_READ_REQUESTS;
     double tokenRate = readRate * TOKEN_SHARE_OF_READS;
-    double writeRate = readRate / READS_PER_WRITE;
+    double writeRate = readRate / readsPerWrite;
     // One buyer and seller pair in shardCount shares a shard, so more pairs are needed.
     double paymentRate =
         writeRate * CROSS_SHARD_SHARE_OF_WRITES * shardCount / Math.max(1, shardCount - 1);

@@ -40,7 +40,7 @@ public final class StreamFactory {
             : ownedShare;
     List<RequestStream> streams = new ArrayList<>();
     for (RequestClass requestClass : Mix.CLASSES) {
-      double rate = Mix.getRate(requestClass, readRate, shardCount);
+      double rate = Mix.getRate(requestClass, readRate, traffic.readsPerWrite(), shardCount);
       if (requestClass == RequestClass.POINT_READ) {
         double strongRate = rate * traffic.strongReadShare();
         streams.addAll(createClassStreams(RequestClass.STRONG_READ, strongRate * ownedShare));

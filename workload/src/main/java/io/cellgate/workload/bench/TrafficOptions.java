@@ -4,12 +4,17 @@ package io.cellgate.workload.bench;
  * How the clients spread their requests.
  *
  * @param strongReadShare the share of point reads that use {@code read_mode = 'strong'}
+ * @param readsPerWrite SELECT statements for each write
  * @param threadCount the event loops of each client site, or 0 to derive them from the rate
  */
 public record TrafficOptions(
-    PoolMode poolMode, ReadKeys readKeys, double strongReadShare, int threadCount) {
+    PoolMode poolMode,
+    ReadKeys readKeys,
+    double strongReadShare,
+    double readsPerWrite,
+    int threadCount) {
   public static final TrafficOptions DEFAULT =
-      new TrafficOptions(PoolMode.SHARED, ReadKeys.ALL, 0, 0);
+      new TrafficOptions(PoolMode.SHARED, ReadKeys.ALL, 0, 16, 0);
 
   private static final int MAX_THREAD_COUNT = 256;
 
@@ -31,6 +36,8 @@ public record TrafficOptions(
   }
 
   public TrafficOptions {
+    BenchmarkOptions.requireArgument(
+        readsPerWrite > 0, "the reads per write must be positive", readsPerWrite);
     BenchmarkOptions.requireArgument(
         strongReadShare >= 0 && strongReadShare <= 1,
         "the strong read share must be from 0 to 1",

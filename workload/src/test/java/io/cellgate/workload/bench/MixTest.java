@@ -51,7 +51,7 @@ class MixTest {
   }
 
   private static double getRate(RequestClass requestClass) {
-    return Mix.getRate(requestClass, 400_000, 8);
+    return Mix.getRate(requestClass, 400_000, 16, 8);
   }
 
   private static void assertClose(double actual, double expected) {
