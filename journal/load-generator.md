@@ -45,3 +45,18 @@ only the owner can check a row's staleness and upper bound. Exchanging acknowled
 | About 1,000 rows of one shard; 48 connections | 14 s | 159 s |
 
 The two changes were not measured apart. Another 4 million buyers took 51 s, or 157,000 rows/s, while the generator used about half a core. 60 million were not loaded.
+
+## Pacing and thread count at 200,000 reads/s
+
+On the quiet 32-core machine, 256 shards on twelve nodes, three runs each. The cluster was saturated in every window, so these figures are for full batches, and are a lower bound.
+Windows in which most requests timed out are left out.
+
+| Sleep | Requests/s per thread | Generator CPU per read, µs |
+|---|---|---|
+| 100 µs (kept) | 16,000 (kept) | 26.9, 33.7, 33.4 |
+| 300 µs | 16,000 | 31.9, 32.6, 33.8 |
+| 100 µs | 32,000 | 29.5, 31.4 |
+| 300 µs | 32,000 | 29.3 |
+
+The guess that wake-ups dominate was wrong: no setting leaves the range of the default. A profile on the busy machine, also with full batches, has 43% in the kernel, 19% in Netty,
+and 31% in the generator's own code, where no method has over 6%. Reaching 20 µs needs fewer system calls and a client without Netty's pipeline, not other settings.
