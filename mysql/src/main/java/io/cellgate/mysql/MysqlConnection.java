@@ -87,6 +87,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     this.packets =
         new PacketWriter(
             channel,
+            batch.buffers,
             sequence,
             new MemoryBudget(settings.outputBudget(), this::getBudgetOwner),
             new MemoryBudget(settings.bufferBudget(), this::getBudgetOwner));
@@ -98,6 +99,8 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   /** Joins the channel's pipeline and greets the client. */
   public void start(CommandHandler commandHandler) {
     handler = commandHandler;
+    // A TLS handshake reads on another loop.
+    channel.config().setRecvByteBufAllocator(batch.buffers.createReceiveAllocator(channel.eventLoop()::inEventLoop));
     channel.pipeline().addLast(this);
     loginTimeout = scheduleClose(settings.loginTimeout());
     authenticator.writeGreeting(id);
@@ -421,7 +424,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     if (input.isReadable() && !isClosed) {
       input.discardSomeReadBytes();
     } else {
-      takeInput().release();
+      batch.buffers.releaseBuffer(takeInput());
     }
     reserveInputMemory();
     if (isDisconnected) {

@@ -14,13 +14,13 @@ import org.slf4j.LoggerFactory;
 /** Frames payloads into one buffer, so that a short response is one write system call. */
 final class PacketWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(PacketWriter.class);
-  private static final int INITIAL_BUFFER_BYTES = 512;
   private static final int FLUSH_THRESHOLD_BYTES = 32 * 1024;
 
   /** Shorter buffers are charged only if the kernel does not take them at once. */
   private static final int SMALL_BUFFER_BYTES = 16 * 1024;
 
   private final Channel channel;
+  private final BufferStack buffers;
   private final MemoryBudget outputBudget;
   private final MemoryBudget bufferBudget;
   private final PacketSequence sequence;
@@ -41,12 +41,14 @@ final class PacketWriter {
 
   PacketWriter(
       Channel channel,
+      BufferStack buffers,
       PacketSequence sequence,
       MemoryBudget outputBudget,
       MemoryBudget bufferBudget) {
     this.bufferBudget = bufferBudget;
     this.outputBudget = outputBudget;
     this.channel = channel;
+    this.buffers = buffers;
     this.sequence = sequence;
   }
 
@@ -131,7 +133,9 @@ final class PacketWriter {
   void flush() {
     if (buffer != null) {
       int capacity = buffer.capacity();
-      sendBuffer(takeBuffer(buffer.writerIndex(completeLength)));
+      ByteBuf output = takeBuffer(buffer.writerIndex(completeLength));
+      sendBuffer(output.retain());
+      buffers.releaseBuffer(output);
       if (reservedBytes == 0 && reservedResultBytes == 0 && hasQueuedOutput()) {
         reserveQueuedBuffer(capacity);
       }
@@ -141,7 +145,7 @@ final class PacketWriter {
 
   private ByteBuf getBuffer() {
     if (buffer == null) {
-      buffer = channel.alloc().ioBuffer(INITIAL_BUFFER_BYTES);
+      buffer = buffers.takeBuffer(channel.alloc());
     }
     return buffer.writerIndex(completeLength);
   }

@@ -12,6 +12,7 @@ public final class ResponseBatch {
   /** Bounds how long a response waits in the long pass of an overloaded loop. */
   private static final int MAX_RESPONSE_COUNT = 32;
 
+  final BufferStack buffers = new BufferStack();
   private final Executor loop;
   private final Queue<PacketWriter> writers = new ArrayDeque<>();
   private final Runnable flushTask = this::flushWriters;

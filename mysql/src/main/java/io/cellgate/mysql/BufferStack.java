@@ -1,0 +1,74 @@
+package io.cellgate.mysql;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
+import java.util.function.BooleanSupplier;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The small I/O buffers of one event loop's clients. It reuses the most recent one, which is still
+ * in the processor's cache; Netty's allocator cycles through all of its memory.
+ */
+final class BufferStack {
+  static final int BUFFER_BYTES = 512;
+  private static final int MAX_BUFFER_COUNT = 64;
+  private static final int MAX_READ_BYTES = 64 << 10;
+  private static final int READ_GROWTH_FACTOR = 8;
+  private static final int MAX_READS_PER_EVENT = 16;
+
+  private final Deque<ByteBuf> buffers = new ArrayDeque<>();
+
+  /** Returns an empty buffer of {@link #BUFFER_BYTES}, which can grow. */
+  ByteBuf takeBuffer(ByteBufAllocator allocator) {
+    return buffers.isEmpty() ? allocator.ioBuffer(BUFFER_BYTES) : buffers.pop();
+  }
+
+  /** Replaces {@link ByteBuf#release} for any buffer. */
+  void releaseBuffer(ByteBuf buffer) {
+    if (buffer.capacity() == BUFFER_BYTES
+        && buffer.maxCapacity() == Integer.MAX_VALUE
+        && buffer.isDirect()
+        && buffer.refCnt() == 1
+        && buffers.size() < MAX_BUFFER_COUNT) {
+      buffers.push(buffer.clear());
+    } else {
+      buffer.release();
+    }
+  }
+
+  /** Returns an allocator that uses this stack for small reads while {@code isOnLoop} holds. */
+  RecvByteBufAllocator createReceiveAllocator(BooleanSupplier isOnLoop) {
+    return new DefaultMaxMessagesRecvByteBufAllocator() {
+      @Override
+      public ExtendedHandle newHandle() {
+        return new MaxMessageHandle() {
+          private int nextBytes = BUFFER_BYTES;
+
+          @Override
+          public int guess() {
+            return nextBytes;
+          }
+
+          @Override
+          public ByteBuf allocate(ByteBufAllocator allocator) {
+            return nextBytes == BUFFER_BYTES && isOnLoop.getAsBoolean()
+                ? takeBuffer(allocator)
+                : super.allocate(allocator);
+          }
+
+          @Override
+          public void lastBytesRead(int byteCount) {
+            super.lastBytesRead(byteCount);
+            if (byteCount > 0) {
+              int factor = byteCount == attemptedBytesRead() ? READ_GROWTH_FACTOR : 2;
+              nextBytes = Math.clamp((long) factor * byteCount, BUFFER_BYTES, MAX_READ_BYTES);
+            }
+          }
+        };
+      }
+    }.maxMessagesPerRead(MAX_READS_PER_EVENT);
+  }
+}
