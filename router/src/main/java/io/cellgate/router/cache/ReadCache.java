@@ -25,10 +25,13 @@ public final class ReadCache {
   private final ResultStore results;
   private final ChangeIndex changes;
   private final ChangePoller poller;
+  private final KeyEncoder keys;
+  private final ByteWriter scratch = new ByteWriter();
 
   public ReadCache(ClusterClient client, ResultStore results) {
     this.client = client;
     this.results = results;
+    this.keys = new KeyEncoder(results);
     this.changes = results.getChanges();
     this.poller = new ChangePoller(client, changes);
   }
@@ -42,27 +45,22 @@ public final class ReadCache {
     Window window = changes.getWindow(shard);
     changes.recordRead(shard);
     poller.ensurePolling();
-    ByteReader result =
+    ResultStore.Result result =
         hasValidProof(shard, window) && window.provesFreshness(position)
-            ? results.find(request)
+            ? results.find(keys.encodeKey(request))
             : null;
-    if (result == null || result.readVarLong() != window.recoveryEpoch()) {
+    if (result == null || result.rows().readSet().recoveryEpoch() != window.recoveryEpoch()) {
       return null;
     }
-    long resultPosition = result.readLong();
-    int[] keyHashes = new int[result.readByte()];
-    Arrays.setAll(keyHashes, _ -> result.readInt());
+    long resultPosition = result.position();
+    int[] keyHashes = result.rows().readSet().keyHashes();
     // An equal position is the only hit that a key which changes all the time can have.
     if (resultPosition == position
         ? isInDoubtAtFloor(window, keyHashes)
         : !isUnchanged(shard, window, keyHashes, position, resultPosition)) {
       return null;
     }
-    return new Hit(
-        new Reply.Rows(
-            new Page(result.readRaw(result.getRemaining()), null),
-            new Reply.ReadSet(keyHashes, window.recoveryEpoch())),
-        window.expiryProofTime());
+    return new Hit(result.rows(), window.expiryProofTime());
   }
 
   private static boolean isInDoubtAtFloor(Window window, int[] keyHashes) {
@@ -103,10 +101,7 @@ public final class ReadCache {
         || (position > window.end() && !isSharedCut)) {
       return;
     }
-    ByteWriter result = new ByteWriter(256).writeVarLong(rows.readSet().recoveryEpoch());
-    result.writeLong(position).writeByte(keyHashes.length);
-    Arrays.stream(keyHashes).forEach(result::writeInt);
-    results.put(request, result.writeRaw(rows.page().output()).toByteArray());
+    results.put(keys.encodeKey(request), position, rows, scratch);
   }
 
   private boolean hasValidProof(int shard, Window window) {

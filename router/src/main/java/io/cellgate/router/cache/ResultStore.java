@@ -1,5 +1,8 @@
 package io.cellgate.router.cache;
 
+import java.util.Arrays;
+import io.cellgate.core.shard.Page;
+import io.cellgate.transport.protocol.Reply;
 import io.cellgate.core.codec.ByteCache;
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.codec.ByteReader;
@@ -22,6 +25,9 @@ public final class ResultStore {
   private static final int MAX_REQUEST_BYTES = 1024;
   private static final int CAPACITY_BYTES_PER_BUCKET = 128;
   private static final int MAX_BUCKET_COUNT = 1 << 22;
+
+  /** The {@code rows} of a request at the cut {@code position}. */
+  record Result(long position, Reply.Rows rows) {}
 
   private final long capacityBytes;
   private final ChangeIndex changes;
@@ -64,20 +70,38 @@ public final class ResultStore {
         && request.program().length + request.arguments().length <= MAX_REQUEST_BYTES;
   }
 
-  @Nullable ByteReader find(ShardRequest request) {
-    byte[] key = createKey(request);
+  @Nullable Result find(byte[] key) {
     ByteCache stripe = getStripe(key);
     synchronized (stripe) {
-      ByteReader result = stripe.find(key);
-      return result == null ? null : new ByteReader(result.readRaw(result.getRemaining()));
+      ByteReader reader = stripe.find(key);
+      if (reader == null) {
+        return null;
+      }
+      long recoveryEpoch = reader.readVarLong();
+      long position = reader.readLong();
+      int[] keyHashes = new int[reader.readByte()];
+      for (int index = 0; index < keyHashes.length; index++) {
+        keyHashes[index] = reader.readInt();
+      }
+      Page page = new Page(reader.readRaw(reader.getRemaining()), null);
+      return new Result(position, new Reply.Rows(page, new Reply.ReadSet(keyHashes, recoveryEpoch)));
     }
   }
 
-  void put(ShardRequest request, byte[] result) {
-    byte[] key = createKey(request);
+  /** Overwrites {@code scratch}. */
+  void put(byte[] key, long position, Reply.Rows rows, ByteWriter scratch) {
+    int[] keyHashes = rows.readSet().keyHashes();
+    scratch.truncate(0);
+    scratch.writeVarLong(rows.readSet().recoveryEpoch()).writeLong(position).writeByte(keyHashes.length);
+    for (int keyHash : keyHashes) {
+      scratch.writeInt(keyHash);
+    }
+    byte[] output = rows.page().output();
+    byte[] value = Arrays.copyOf(scratch.getBuffer(), scratch.getSize() + output.length);
+    System.arraycopy(output, 0, value, scratch.getSize(), output.length);
     ByteCache stripe = getStripe(key);
     synchronized (stripe) {
-      stripe.put(key, result);
+      stripe.put(key, value);
     }
   }
 
@@ -86,8 +110,8 @@ public final class ResultStore {
     return stripes.get((ByteKey.computeHash(key) >>> 24) % STRIPE_COUNT);
   }
 
-  private byte[] createKey(ShardRequest request) {
-    ByteKey program = new ByteKey(request.program());
+  long getProgramId(byte[] encodedProgram) {
+    ByteKey program = new ByteKey(encodedProgram);
     Long programId = programIds.get(program);
     if (programId == null) {
       if (programIds.size() >= MAX_PROGRAMS) {
@@ -95,10 +119,6 @@ public final class ResultStore {
       }
       programId = programIds.computeIfAbsent(program, _ -> lastProgramId.incrementAndGet());
     }
-    return new ByteWriter()
-        .writeVarLong(programId)
-        .writeVarInt(request.shard())
-        .writeRaw(request.arguments())
-        .toByteArray();
+    return programId;
   }
 }
