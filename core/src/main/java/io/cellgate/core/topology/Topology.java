@@ -117,7 +117,8 @@ public final class Topology {
 
   /** Returns the node of the replica {@code id}. Any other id is that of a process already. */
   public String getProcessId(String id) {
-    return nodeIdsByReplica.getOrDefault(id, ReplicaSpec.parseProcessId(id));
+    String nodeId = nodeIdsByReplica.get(id);
+    return nodeId != null ? nodeId : ReplicaSpec.parseProcessId(id);
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.cellgate.transport.multiplex;
 
+import io.netty.util.collection.IntObjectMap;
+import io.netty.util.collection.IntObjectHashMap;
 import static io.cellgate.transport.MalformedMessageException.decodeMessage;
 import static java.util.Objects.requireNonNull;
 
@@ -29,7 +31,7 @@ final class SharedConnection implements Connection.Handler {
   }
 
   private final EventLoop loop;
-  private final Map<Integer, Channel> channels = new HashMap<>();
+  private final IntObjectMap<Channel> channels = new IntObjectHashMap<>();
   private final @Nullable AcceptorLookup acceptors;
   private @Nullable Connection connection;
   private int lastChannelId;
@@ -108,6 +110,7 @@ final class SharedConnection implements Connection.Handler {
     failureNanoTime = loop.nanoTime();
     closed = true;
     List<Channel> open = List.copyOf(channels.values());
+    channels.clear();
     open.forEach(Channel::detach);
     open.forEach(channel -> requireNonNull(channel.handler).onClose());
   }

@@ -45,10 +45,9 @@ public final class NodeLink implements Connection.Handler {
   private final Network network;
   private final PositionClock clock;
   private final Consumer<Request> onNotification;
-  private Map<Long, Consumer<Reply>> callbacks = new LinkedHashMap<>();
+  private final PendingCalls calls = new PendingCalls();
   private @Nullable Connection connection;
   private long reconnectNanoTime;
-  private long lastRequestId;
 
   public NodeLink(
       String nodeId,
@@ -71,8 +70,7 @@ public final class NodeLink implements Connection.Handler {
   /** Sends {@code request}. The callback runs once and later, at the latest on disconnection. */
   public void call(Request request, Consumer<Reply> callback) {
     if (ensureConnected()) {
-      callbacks.put(++lastRequestId, callback);
-      writeRequest(lastRequestId, request);
+      writeRequest(calls.addCall(callback), request);
     } else {
       loop.execute(() -> callback.accept(new Reply.Unavailable(false)));
     }
@@ -95,7 +93,7 @@ public final class NodeLink implements Connection.Handler {
   }
 
   public int getPendingCount() {
-    return callbacks.size();
+    return calls.getCallCount();
   }
 
   public void close() {
@@ -122,7 +120,7 @@ public final class NodeLink implements Connection.Handler {
     // The callback of a malformed reply must remain for onClose.
     Reply reply = decodeMessage(message, Reply::readFrom);
     clock.observe(envelope.position());
-    Consumer<Reply> callback = callbacks.remove(envelope.requestId());
+    Consumer<Reply> callback = calls.removeCall(envelope.requestId());
     if (callback != null) {
       callback.accept(reply);
     }
@@ -132,14 +130,12 @@ public final class NodeLink implements Connection.Handler {
   public void onClose() {
     connection = null;
     reconnectNanoTime = loop.nanoTime() + RECONNECT_DELAY_NANOS;
-    Collection<Consumer<Reply>> unanswered = callbacks.values();
-    callbacks = new LinkedHashMap<>();
-    unanswered.forEach(callback -> callback.accept(new Reply.Unavailable(true)));
+    calls.removeAllCalls().forEach(callback -> callback.accept(new Reply.Unavailable(true)));
   }
 
   @Override
   public boolean isIdle() {
-    return callbacks.isEmpty();
+    return calls.getCallCount() == 0;
   }
 
   private boolean ensureConnected() {
