@@ -18,7 +18,7 @@ public interface Execution {
     return switch (plan.operation()) {
       case Operation.PointRead read -> new PointReadExecution(read, complete, sink, callback);
       case Operation.KeyListRead read ->
-          complete.session() instanceof Transaction
+          complete.session() instanceof Transaction || !read.isCheaperThanScan(complete.getShardCount())
               ? new QueryExecution(read.query(), complete, sink, callback)
               : new KeyListExecution(read, complete, sink, callback);
       case Operation.Query query -> new QueryExecution(query, complete, sink, callback);

@@ -28,7 +28,15 @@ public sealed interface Operation {
    * A {@code query} of plain columns by a few whole primary keys. On replicas it runs as one {@code
    * pointProgram} per key.
    */
-  record KeyListRead(Query query, byte[] pointProgram) implements Operation {}
+  record KeyListRead(Query query, byte[] pointProgram, int keyCount) implements Operation {
+    private static final int MIN_KEY_LIMIT = 32;
+    private static final int MAX_KEYS_PER_SHARD = 2;
+
+    /** Keys that miss the cache and share a shard cost less in one scan. */
+    public boolean isCheaperThanScan(int shardCount) {
+      return keyCount <= Math.max(MIN_KEY_LIMIT, MAX_KEYS_PER_SHARD * shardCount);
+    }
+  }
 
   /**
    * Any other SELECT. {@code program} outputs rows of {@code projection}, or partial groups that

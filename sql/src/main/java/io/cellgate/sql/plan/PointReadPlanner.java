@@ -12,11 +12,13 @@ import io.cellgate.sql.program.TableScan;
  * unique key.
  */
 final class PointReadPlanner {
-  /** A key that misses the cache costs more in a request of its own than in a scan. */
-  private static final int MAX_LISTED_KEYS = 32;
+  /** Bounds the time for which one statement's requests hold an event loop. */
+  private static final int MAX_LISTED_KEYS = 512;
 
   /** The rows of a key list are not paged, so their declared width is limited. */
   private static final int MAX_LISTED_ROW_LENGTH = 8192;
+
+  private static final int MAX_LISTED_TOTAL_LENGTH = 32 * MAX_LISTED_ROW_LENGTH;
 
   private PointReadPlanner() {}
 
@@ -29,8 +31,9 @@ final class PointReadPlanner {
     if (scan.path().selectsAtMostOneRow()) {
       return new Operation.PointRead(query.route(), encodeProgram(query), query.limit());
     }
-    return scan.path().index().isPrimary() && isShortKeyList(query, scan)
-        ? new Operation.KeyListRead(query, encodeProgram(query))
+    int keyCount = (int) scan.path().conditions().stream().mapToDouble(KeyCondition::getSpanCount).sum();
+    return scan.path().index().isPrimary() && isShortKeyList(query, keyCount)
+        ? new Operation.KeyListRead(query, encodeProgram(query), keyCount)
         : query;
   }
 
@@ -46,16 +49,16 @@ final class PointReadPlanner {
         && projection.outputs().stream().allMatch(ColumnSlot.class::isInstance);
   }
 
-  private static boolean isShortKeyList(Operation.Query query, TableScan scan) {
+  private static boolean isShortKeyList(Operation.Query query, int keyCount) {
     Projection projection = query.projection();
+    long rowLength = projection.outputs().stream().mapToLong(PointReadPlanner::getMaxLength).sum();
     return query.inlineRows() == null
         && query.limit() == null
         && projection.sortKeys().isEmpty()
         && !projection.distinct()
-        && scan.path().conditions().stream().mapToDouble(KeyCondition::getSpanCount).sum()
-            <= MAX_LISTED_KEYS
-        && projection.outputs().stream().mapToLong(PointReadPlanner::getMaxLength).sum()
-            <= MAX_LISTED_ROW_LENGTH;
+        && keyCount <= MAX_LISTED_KEYS
+        && rowLength <= MAX_LISTED_ROW_LENGTH
+        && keyCount * rowLength <= MAX_LISTED_TOTAL_LENGTH;
   }
 
   private static long getMaxLength(BoundExpression column) {
