@@ -1,5 +1,6 @@
 package io.cellgate.mysql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.cellgate.mysql.WireFormat.writeLengthEncoded;
 
 import io.netty.buffer.ByteBuf;
@@ -15,15 +16,18 @@ public final class StateChange {
   private final byte[] entry;
 
   private StateChange(int type, String... fields) {
-    ByteBuf data = Unpooled.buffer();
-    for (String field : fields) {
-      writeLengthEncoded(data, field);
+    byte[][] values = new byte[fields.length][];
+    int dataLength = 0;
+    for (int index = 0; index < fields.length; index++) {
+      values[index] = fields[index].getBytes(UTF_8);
+      dataLength += WireFormat.computeEncodedLength(values[index].length);
     }
-    ByteBuf output = Unpooled.buffer().writeByte(type);
-    writeLengthEncoded(output, ByteBufUtil.getBytes(data));
-    entry = ByteBufUtil.getBytes(output);
-    data.release();
-    output.release();
+    entry = new byte[1 + WireFormat.computeEncodedLength(dataLength)];
+    ByteBuf output = Unpooled.wrappedBuffer(entry).clear().writeByte(type);
+    writeLengthEncoded(output, dataLength);
+    for (byte[] value : values) {
+      writeLengthEncoded(output, value);
+    }
   }
 
   public static StateChange ofVariable(String name, String value) {

@@ -66,13 +66,13 @@ final class LockCalls {
 
   /** Returns null if {@code statement} has no call that can run. */
   static @Nullable LockCalls find(
-      Statement statement, @Nullable Object[] parameters, SessionState state, Responder responder) {
-    List<Expression> expressions = findExpressions(statement);
+      StatementTemplate template, @Nullable Object[] parameters, SessionState state, Responder responder) {
+    List<Expression> expressions = template.getLockExpressions();
     if (expressions.isEmpty()) {
       return null;
     }
     LockCalls calls = new LockCalls(state, responder, expressions, parameters);
-    return calls.hasZeroLimit(statement) ? null : calls;
+    return calls.hasZeroLimit(template.getStatement()) ? null : calls;
   }
 
   private boolean hasZeroLimit(Statement statement) {
@@ -86,7 +86,7 @@ final class LockCalls {
   /**
    * Returns the expressions of {@code statement} that have a call and are evaluated exactly once.
    */
-  private static List<Expression> findExpressions(Statement statement) {
+  static List<Expression> findExpressions(Statement statement) {
     Stream<Expression> candidates =
         switch (statement) {
           case Select select

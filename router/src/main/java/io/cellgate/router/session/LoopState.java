@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionToken;
@@ -22,6 +23,9 @@ import java.util.Map;
 final class LoopState {
   private static final long CLIENT_CHECK_INTERVAL_NANOS = SECONDS.toNanos(5);
 
+  /** A prime, since a coarse clock makes all positions multiples of its resolution. */
+  private static final int ENCODED_TOKEN_COUNT = 61;
+
   final EventLoop loop;
   final LoopPacer pacer;
   final ResponseBatch responseBatch;
@@ -34,8 +38,11 @@ final class LoopState {
   private final AccountFreshness currentAccounts;
   private final AccountFreshness replicaReadAccounts;
   private final long clusterId;
-  private long encodedPosition = -1;
-  private List<StateChange> encodedToken = List.of();
+
+  /** By a hash of the position. */
+  private final @Nullable EncodedToken[] encodedTokens = new EncodedToken[ENCODED_TOKEN_COUNT];
+
+  private record EncodedToken(long position, List<StateChange> changes) {}
 
   LoopState(SqlLoop sqlLoop, long clusterId, CatalogCache catalogs) {
     this.loop = sqlLoop.loop();
@@ -55,14 +62,16 @@ final class LoopState {
     return staleness == Staleness.CURRENT ? currentAccounts : replicaReadAccounts;
   }
 
-  /** Most reads of a loop share the site cut, so its token is encoded once for all of them. */
+  /** Most reads share the site cut or a recent commit position, whose token is encoded once. */
   List<StateChange> getTokenChange(long position) {
-    if (position != encodedPosition) {
+    int index = Math.floorMod(position, ENCODED_TOKEN_COUNT);
+    EncodedToken encoded = encodedTokens[index];
+    if (encoded == null || encoded.position() != position) {
       String token = PositionToken.encode(clusterId, position);
-      encodedToken = List.of(StateChange.ofVariable(SystemVariables.POSITION_TOKEN, token));
-      encodedPosition = position;
+      encoded = new EncodedToken(position, List.of(StateChange.ofVariable(SystemVariables.POSITION_TOKEN, token)));
+      encodedTokens[index] = encoded;
     }
-    return encodedToken;
+    return encoded.changes();
   }
 
   /** Closes the sessions that hold locks or a snapshot for a lost host, now and periodically. */

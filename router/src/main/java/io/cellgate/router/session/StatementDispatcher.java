@@ -171,7 +171,7 @@ final class StatementDispatcher {
       beginLongSnapshot(null, () -> authorizeAndExecute(template, parameters));
       return;
     }
-    LockCalls lockCalls = LockCalls.find(statement, parameters, state, responder);
+    LockCalls lockCalls = LockCalls.find(template, parameters, state, responder);
     state.lockCalls = lockCalls;
     if (lockCalls == null) {
       runStatement(template, parameters);

@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.ast.Expression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.mysql.ResultColumns;
@@ -71,6 +72,7 @@ final class StatementTemplate {
   private final ParsedStatement parsed;
   private final @Nullable String database;
   private final boolean isMetadataQuery;
+  private final List<Expression> lockExpressions;
 
   /** Whether the parameters are literals, which have their own types, instead of placeholders. */
   private final boolean isNormalized;
@@ -94,6 +96,7 @@ final class StatementTemplate {
     this.parsed = parsed;
     this.database = database;
     this.isMetadataQuery = MetadataQueries.isMetadataQuery(parsed.statement(), database);
+    this.lockExpressions = LockCalls.findExpressions(parsed.statement());
   }
 
   static StatementTemplate ofNormalized(ParsedStatement parsed, @Nullable String database) {
@@ -110,6 +113,10 @@ final class StatementTemplate {
 
   Statement getStatement() {
     return parsed.statement();
+  }
+
+  List<Expression> getLockExpressions() {
+    return lockExpressions;
   }
 
   int getParameterCount() {

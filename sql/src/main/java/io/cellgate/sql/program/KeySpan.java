@@ -28,7 +28,9 @@ public record KeySpan(byte[] start, byte @Nullable [] end) {
       return spans;
     }
     List<KeySpan> merged = new ArrayList<>(spans.size());
-    for (KeySpan span : spans.stream().sorted(START_ORDER).toList()) {
+    List<KeySpan> sorted = new ArrayList<>(spans);
+    sorted.sort(START_ORDER);
+    for (KeySpan span : sorted) {
       if (merged.isEmpty() || Arrays.compareUnsigned(merged.getLast().getEnd(), span.start) <= 0) {
         merged.add(span);
       } else if (Arrays.compareUnsigned(merged.getLast().getEnd(), span.getEnd()) < 0) {
