@@ -100,7 +100,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   public void start(CommandHandler commandHandler) {
     handler = commandHandler;
     // A TLS handshake reads on another loop.
-    channel.config().setRecvByteBufAllocator(batch.buffers.createReceiveAllocator(channel.eventLoop()::inEventLoop));
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            batch.buffers.createReceiveAllocator(channel.eventLoop()::inEventLoop));
     channel.pipeline().addLast(this);
     loginTimeout = scheduleClose(settings.loginTimeout());
     authenticator.writeGreeting(id);

@@ -1,10 +1,9 @@
 package io.cellgate.mysql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.cellgate.mysql.WireFormat.writeLengthEncoded;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 

@@ -32,7 +32,8 @@ final class WireFormat {
 
   /** Returns the size of a length-encoded string of {@code byteCount} bytes. */
   static int computeEncodedLength(int byteCount) {
-    return byteCount + (byteCount > 0xFFFFFF ? 9 : byteCount > 0xFFFF ? 4 : byteCount > 250 ? 3 : 1);
+    return byteCount
+        + (byteCount > 0xFFFFFF ? 9 : byteCount > 0xFFFF ? 4 : byteCount > 250 ? 3 : 1);
   }
 
   /** Writes {@code value} as an unsigned length-encoded integer. */

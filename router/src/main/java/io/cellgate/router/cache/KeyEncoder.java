@@ -28,6 +28,9 @@ final class KeyEncoder {
       programIds.put(request.program(), programId);
     }
     key.truncate(0);
-    return key.writeVarLong(programId).writeVarInt(request.shard()).writeRaw(request.arguments()).toByteArray();
+    return key.writeVarLong(programId)
+        .writeVarInt(request.shard())
+        .writeRaw(request.arguments())
+        .toByteArray();
   }
 }

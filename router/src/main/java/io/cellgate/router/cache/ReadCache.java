@@ -1,13 +1,10 @@
 package io.cellgate.router.cache;
 
-import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
-import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.router.cache.ChangeIndex.Window;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.transport.protocol.Reply;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**

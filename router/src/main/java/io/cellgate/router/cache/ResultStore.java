@@ -1,13 +1,13 @@
 package io.cellgate.router.cache;
 
-import java.util.Arrays;
-import io.cellgate.core.shard.Page;
-import io.cellgate.transport.protocol.Reply;
 import io.cellgate.core.codec.ByteCache;
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.transport.protocol.Reply;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -84,7 +84,8 @@ public final class ResultStore {
         keyHashes[index] = reader.readInt();
       }
       Page page = new Page(reader.readRaw(reader.getRemaining()), null);
-      return new Result(position, new Reply.Rows(page, new Reply.ReadSet(keyHashes, recoveryEpoch)));
+      return new Result(
+          position, new Reply.Rows(page, new Reply.ReadSet(keyHashes, recoveryEpoch)));
     }
   }
 
@@ -92,7 +93,10 @@ public final class ResultStore {
   void put(byte[] key, long position, Reply.Rows rows, ByteWriter scratch) {
     int[] keyHashes = rows.readSet().keyHashes();
     scratch.truncate(0);
-    scratch.writeVarLong(rows.readSet().recoveryEpoch()).writeLong(position).writeByte(keyHashes.length);
+    scratch
+        .writeVarLong(rows.readSet().recoveryEpoch())
+        .writeLong(position)
+        .writeByte(keyHashes.length);
     for (int keyHash : keyHashes) {
       scratch.writeInt(keyHash);
     }

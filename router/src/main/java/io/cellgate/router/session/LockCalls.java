@@ -66,7 +66,10 @@ final class LockCalls {
 
   /** Returns null if {@code statement} has no call that can run. */
   static @Nullable LockCalls find(
-      StatementTemplate template, @Nullable Object[] parameters, SessionState state, Responder responder) {
+      StatementTemplate template,
+      @Nullable Object[] parameters,
+      SessionState state,
+      Responder responder) {
     List<Expression> expressions = template.getLockExpressions();
     if (expressions.isEmpty()) {
       return null;

@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionToken;
@@ -18,6 +17,7 @@ import io.cellgate.transport.netty.PeerLiveness;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What the sessions of one event loop share. Only that loop uses its mutable members. */
 final class LoopState {
@@ -68,7 +68,9 @@ final class LoopState {
     EncodedToken encoded = encodedTokens[index];
     if (encoded == null || encoded.position() != position) {
       String token = PositionToken.encode(clusterId, position);
-      encoded = new EncodedToken(position, List.of(StateChange.ofVariable(SystemVariables.POSITION_TOKEN, token)));
+      encoded =
+          new EncodedToken(
+              position, List.of(StateChange.ofVariable(SystemVariables.POSITION_TOKEN, token)));
       encodedTokens[index] = encoded;
     }
     return encoded.changes();

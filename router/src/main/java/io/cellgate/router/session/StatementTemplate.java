@@ -1,10 +1,10 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.ast.Expression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.mysql.ResultColumns;
 import io.cellgate.mysql.StatementDescription;
+import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;

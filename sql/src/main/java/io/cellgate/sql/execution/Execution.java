@@ -18,7 +18,8 @@ public interface Execution {
     return switch (plan.operation()) {
       case Operation.PointRead read -> new PointReadExecution(read, complete, sink, callback);
       case Operation.KeyListRead read ->
-          complete.session() instanceof Transaction || !read.isCheaperThanScan(complete.getShardCount())
+          complete.session() instanceof Transaction
+                  || !read.isCheaperThanScan(complete.getShardCount())
               ? new QueryExecution(read.query(), complete, sink, callback)
               : new KeyListExecution(read, complete, sink, callback);
       case Operation.Query query -> new QueryExecution(query, complete, sink, callback);

@@ -31,7 +31,8 @@ final class PointReadPlanner {
     if (scan.path().selectsAtMostOneRow()) {
       return new Operation.PointRead(query.route(), encodeProgram(query), query.limit());
     }
-    int keyCount = (int) scan.path().conditions().stream().mapToDouble(KeyCondition::getSpanCount).sum();
+    int keyCount =
+        (int) scan.path().conditions().stream().mapToDouble(KeyCondition::getSpanCount).sum();
     return scan.path().index().isPrimary() && isShortKeyList(query, keyCount)
         ? new Operation.KeyListRead(query, encodeProgram(query), keyCount)
         : query;

@@ -1,7 +1,5 @@
 package io.cellgate.transport.multiplex;
 
-import io.netty.util.collection.IntObjectMap;
-import io.netty.util.collection.IntObjectHashMap;
 import static io.cellgate.transport.MalformedMessageException.decodeMessage;
 import static java.util.Objects.requireNonNull;
 
@@ -10,9 +8,9 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.Message;
 import io.cellgate.transport.multiplex.ChannelFrame.Kind;
-import java.util.HashMap;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -12,9 +12,6 @@ import io.cellgate.transport.Connection;
 import io.cellgate.transport.Message;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.Service;
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
