@@ -17,8 +17,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param inDoubtTimeoutNanos how long a participant waits for RESOLVE before it asks the others
  * @param flushIntervalNanos how often an engine with new rows is flushed, which lets the log be
  *     truncated
- * @param cutChunkBytes the unit in which a retained snapshot is copied. One is in flight, so 1 MiB
- *     allows 13 MB/s across an 80 ms round trip
+ * @param cutBufferBytes the bytes that copies of retained snapshots have in flight and in memory
  */
 public record NodeLimits(
     long historyNanos,
@@ -31,7 +30,7 @@ public record NodeLimits(
     long outcomeRetentionNanos,
     long inDoubtTimeoutNanos,
     long flushIntervalNanos,
-    int cutChunkBytes,
+    long cutBufferBytes,
     KeyLists keyLists) {
   /**
    * The longest lists of key hashes that a router gets. Beyond one, it must assume that any key of
@@ -59,6 +58,16 @@ public record NodeLimits(
     return Math.max(historyBytes, 2 * maxTransactionBytes);
   }
 
+  /** Like {@link #cutBufferBytes}, for copies of a shard's state. Running copies divide both. */
+  long getStateBufferBytes() {
+    return computeCopyBufferBytes(historyBytes);
+  }
+
+  /** 32 MiB allow 800 MB/s across a 40 ms round trip. */
+  private static long computeCopyBufferBytes(long historyBytes) {
+    return Math.clamp(historyBytes / 4, 1 << 20, 32 << 20);
+  }
+
   /** Returns the defaults for a process whose heap can grow to {@code maxHeapBytes}. */
   public static NodeLimits createDefault(long maxHeapBytes) {
     return new NodeLimits(
@@ -72,7 +81,7 @@ public record NodeLimits(
         SECONDS.toNanos(20),
         MILLISECONDS.toNanos(700),
         SECONDS.toNanos(60),
-        1 << 20,
+        computeCopyBufferBytes(maxHeapBytes / 8),
         KeyLists.DEFAULT);
   }
 }

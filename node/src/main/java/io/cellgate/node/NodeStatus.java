@@ -1,8 +1,10 @@
 package io.cellgate.node;
 
 import io.cellgate.replication.ReplicationStatus;
+import io.cellgate.replication.copy.CopyStatus;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's state, for operators.
@@ -10,6 +12,7 @@ import java.util.List;
  * @param lagNanos how far {@code closedPosition} is behind this process's position clock
  * @param proofAgeNanos the age of the newest freshness proof, or -1 if there is none
  * @param outcomeCount the cross-shard outcomes and fences that the replica keeps
+ * @param copy the progress of its copy of the shard's state, or null if it needs none
  */
 public record NodeStatus(
     Role role,
@@ -26,7 +29,8 @@ public record NodeStatus(
     int outcomeCount,
     List<RetainedSnapshotStatus> retainedSnapshots,
     List<InDoubt> inDoubt,
-    ReplicationStatus replication) {
+    ReplicationStatus replication,
+    @Nullable CopyStatus copy) {
 
   /**
    * A replica is recovering until it is verified, and a follower while it is too stale to serve.

@@ -87,7 +87,8 @@ public final class Replica {
             new EntryDecoder(limits.getMaxInlineCodecBytes(), this::decodeInBackground));
     clock.observe(state.getClosedPosition());
     state.getProofs().trackMissedTime(clock);
-    this.transfer = new StateTransfer(loop, engine, state, this::scheduleApply);
+    this.transfer =
+        new StateTransfer(loop, engine, state, limits.getStateBufferBytes(), this::scheduleApply);
     this.log = logFactory.start(new LogListener(), transfer, state.getApplied());
     this.membership = new MembershipView(spec, log, topology.get());
     this.context =
@@ -167,7 +168,8 @@ public final class Replica {
         state.getOutcomes().getLogged().size(),
         snapshotReads.getStatuses(),
         inDoubt,
-        log.getStatus());
+        log.getStatus(),
+        log.getCopyService().findStatus());
   }
 
   /** Returns the wait-for edges to lock holders that probes have listed in this primary term. */

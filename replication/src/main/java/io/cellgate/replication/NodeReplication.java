@@ -9,6 +9,7 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.replication.clock.ClockAlarm;
 import io.cellgate.replication.clock.ClockMonitor;
+import io.cellgate.replication.copy.NodeCopies;
 import io.cellgate.replication.disk.Disk;
 import io.cellgate.replication.health.HealthMonitor;
 import io.cellgate.replication.log.RollbackRecord;
@@ -49,6 +50,7 @@ public final class NodeReplication {
   final RollbackRecord rollbackRecord;
   final ClockMonitor clockMonitor;
   final NodeRoutes routes = new NodeRoutes();
+  final NodeCopies copies = new NodeCopies();
   final HealthMonitor health;
   final RetentionMonitor retention;
   private final Environment environment;

@@ -14,6 +14,8 @@ import io.cellgate.replication.consensus.LocalReplica;
 import io.cellgate.replication.consensus.Membership;
 import io.cellgate.replication.consensus.PeerTable;
 import io.cellgate.replication.consensus.RaftMessage;
+import io.cellgate.replication.copy.CopyService;
+import io.cellgate.replication.copy.SnapshotOffer;
 import io.cellgate.replication.health.BulkPacer;
 import io.cellgate.replication.health.HealthMonitor;
 import io.cellgate.replication.health.HealthReport;
@@ -26,10 +28,7 @@ import io.cellgate.replication.log.RollbackRecord;
 import io.cellgate.replication.log.SharedLog;
 import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.replication.peer.PeerLinks;
-import io.cellgate.replication.peer.SnapshotReceiver;
-import io.cellgate.replication.peer.SnapshotSender;
 import io.cellgate.transport.Connection;
-import io.cellgate.transport.Service;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +69,8 @@ public final class RaftLog implements ReplicatedLog {
   private final PeerLinks links;
   private final LocalReplica replica;
   private final Consensus consensus;
+  private final CopyHost copyHost;
+  private final CopyService copies;
   private final Consumer<HistoryConflictException> onConflict;
   private @Nullable Membership linkedMembership;
   private boolean stopped;
@@ -112,14 +113,14 @@ public final class RaftLog implements ReplicatedLog {
     }
     consensus = new Consensus(replica, options, environment.counters());
     links = new PeerLinks(environment, peers, node.routes, new Receiver());
+    copyHost = new CopyHost(replica, consensus, log, peers, health, this::onInstalled);
+    copies = new CopyService(environment, node.copies, snapshots, copyHost);
     revertGuard = new RevertGuard(clockMonitor, replica, consensus);
   }
 
   void start() {
     store.attach(log, new StoreOwner());
-    SnapshotReceiver receiver =
-        new SnapshotReceiver(peers, snapshots, consensus::acceptsSnapshot, this::onInstalled);
-    environment.network().listen(Service.SNAPSHOT, receiver::accept);
+    copies.start();
     revertGuard.checkEvidence(loop.nanoTime());
     environment
         .closedPositions()
@@ -136,6 +137,7 @@ public final class RaftLog implements ReplicatedLog {
     consensus.startIncarnation();
     environment.closedPositions().setReplica(shard, null);
     links.stop();
+    copies.stop();
   }
 
   void onAlarm(ClockAlarm alarm) {
@@ -378,6 +380,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public CopyService getCopyService() {
+    return copies;
+  }
+
+  @Override
   public ReplicationStatus getStatus() {
     String diskProblem = store.describeStall();
     return new ReplicationStatus(
@@ -515,13 +522,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public SnapshotTransfer sendSnapshot(int peer, long term) {
-      return new SnapshotSender(
-          environment,
-          snapshots.openSource(),
-          peers.getSpec(peer).id(),
-          term,
-          options.catchUpBytesPerSecond(),
-          getPacer(peer));
+      return new SnapshotOffer(environment, copyHost, peers.getSpec(peer).id(), term);
     }
 
     @Override

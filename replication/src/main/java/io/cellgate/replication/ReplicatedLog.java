@@ -1,6 +1,7 @@
 package io.cellgate.replication;
 
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.copy.CopyService;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +114,8 @@ public interface ReplicatedLog {
   void acceptDataLoss(EntryId newestLast, long minEpoch);
 
   ReplicationStatus getStatus();
+
+  CopyService getCopyService();
 
   /** Starts a log. No listener method runs before {@link #start} returns. */
   @FunctionalInterface

@@ -1,9 +1,18 @@
 package io.cellgate.replication;
 
+import io.cellgate.core.file.FileInfo;
+import io.cellgate.core.file.FileSink;
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.replication.copy.FileExport;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The state machine's side of catch-up by snapshot. Callbacks run on the event loop. */
+/**
+ * The state machine's side of catch-up by snapshot. An image is the set of files of a consistent
+ * state. Callbacks run on the event loop.
+ */
 public interface SnapshotStore {
   /**
    * Returns the payload of the last {@link ShardConfiguration} entry that the stored state
@@ -12,50 +21,35 @@ public interface SnapshotStore {
    */
   byte @Nullable [] readStoredConfiguration();
 
-  /** Opens a consistent image of the state at or after the last compacted entry. */
-  Source openSource();
+  /** Returns the loop whose blocking tasks may use the state machine's files. */
+  EventLoop getLoop();
 
-  /** Starts receiving an image. At most one sink is open. */
-  Sink openSink();
+  /** Returns the bytes that all copies to this node may have in flight and in memory. */
+  long getBufferBytes();
 
-  /** An image that is being sent. One read is outstanding at a time. */
-  interface Source {
-    /** Returns the last entry that the image reflects. */
-    EntryId getLastEntry();
+  /**
+   * Passes a new image to {@code callback}, or nothing after an I/O error. Its description is the
+   * {@link EntryId} of the last entry that it reflects.
+   */
+  void openImage(Consumer<Optional<FileExport>> callback);
 
-    /** Passes the next chunk to {@code callback}; an empty chunk marks the end. */
-    void readChunk(Consumer<byte[]> callback);
+  /** Returns where the files of an image are received. They survive a restart. */
+  FileSink getImageSink();
 
-    /** Sets whether the node's rate limit applies to the next reads. At first it does. */
-    default void setThrottled(boolean throttled) {}
+  /**
+   * Opens the complete {@code files} of {@link #getImageSink}. Passes nothing to {@code callback}
+   * if that fails, or if their state does not end at {@code last}.
+   */
+  void loadImage(List<FileInfo> files, EntryId last, Consumer<Optional<LoadedImage>> callback);
 
-    void close();
-  }
-
-  /** An image that is being received. One operation is outstanding at a time. */
-  interface Sink {
-    /**
-     * Runs {@code onReady} once the node has room for this transfer, unless it is aborted first.
-     */
-    default void waitUntilReady(Runnable onReady) {
-      onReady.run();
-    }
-
-    /** Passes false to {@code onResult} if the disk is full. The caller must then abort. */
-    void writeChunk(byte[] chunk, Consumer<Boolean> onResult);
-
-    /** Writes the buffered chunks after the last one. The result is as for {@link #writeChunk}. */
-    default void flushChunks(Consumer<Boolean> onResult) {
-      onResult.accept(true);
-    }
-
+  /** A received image. Exactly one of its methods must be called. */
+  interface LoadedImage {
     /**
      * Replaces the state with the image, atomically and durably. The state machine pulls no entry
      * from this call until {@code onInstalled} has returned, then resumes after the image.
      */
     void install(Runnable onInstalled);
 
-    /** Discards a partly received image. */
     void abort();
   }
 }

@@ -1,5 +1,6 @@
 package io.cellgate.storage;
 
+import io.cellgate.core.file.FileSource;
 import io.cellgate.core.shard.KeyRange;
 import java.util.List;
 
@@ -14,6 +15,12 @@ public interface Checkpoint extends Engine.Snapshot {
   void complete(byte[] description);
 
   byte[] getDescription();
+
+  /**
+   * Returns the files of this state, for another engine. They lack the added writes until {@link
+   * #complete}. A read of them may overlap {@link #close}, and may then fail.
+   */
+  FileSource getFiles();
 
   /**
    * Returns whether a restart found table files that are not part of this state, as a damaged

@@ -1,6 +1,9 @@
 package io.cellgate.storage;
 
+import io.cellgate.core.file.FileInfo;
+import io.cellgate.core.file.FileSink;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.KeyValueReader;
 import java.util.List;
 
 /**
@@ -37,8 +40,14 @@ public interface Engine extends TieredReader, AutoCloseable {
    */
   Checkpoint createCheckpoint();
 
-  /** Returns an incomplete checkpoint with no keys, for writes in ascending order. It blocks. */
-  Checkpoint createEmptyCheckpoint();
+  /** Returns where the files for {@link #importCheckpoint} are received. */
+  FileSink getCheckpointSink();
+
+  /**
+   * Returns an incomplete checkpoint of the received {@code files} of another engine's checkpoint,
+   * without {@code omittedKeys}. The sink keeps its files. It blocks.
+   */
+  Checkpoint importCheckpoint(List<FileInfo> files, KeyRange omittedKeys);
 
   /** Returns the complete checkpoints that earlier processes left. The caller owns them. */
   List<Checkpoint> getStoredCheckpoints();
@@ -50,6 +59,9 @@ public interface Engine extends TieredReader, AutoCloseable {
   default long estimateBytes(KeyRange range) {
     return 0;
   }
+
+  /** Returns where the files for {@link Import#loadFiles} are received. */
+  FileSink getImportSink();
 
   /** Starts building a replacement for the whole state. */
   Import startImport();
@@ -66,14 +78,12 @@ public interface Engine extends TieredReader, AutoCloseable {
 
   /** A replacement state. A crash before {@link #persist} completes leaves the old state whole. */
   interface Import {
-    /** Adds {@code writes}, whose keys ascend across all calls. Runs off the event loop. */
-    void add(List<Write> writes);
-
     /**
-     * Writes what {@link #add} has buffered, so that {@link #persist} needs next to no disk space.
-     * After an error the import can still be aborted. Runs off the event loop.
+     * Opens the received {@code files} of another engine's checkpoint without {@code omittedKeys},
+     * and returns that state. The sink keeps its files, and {@link #persist} then needs next to no
+     * disk space. After an error the import can still be aborted. Runs off the event loop.
      */
-    default void flush() {}
+    KeyValueReader loadFiles(List<FileInfo> files, KeyRange omittedKeys);
 
     /** Durably makes this the state that a restart opens. Runs off the event loop. */
     void persist();

@@ -1,5 +1,6 @@
 package io.cellgate.storage;
 
+import io.cellgate.core.file.FileSource;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
@@ -44,6 +45,11 @@ public class MemoryCheckpoint implements Checkpoint {
   @Override
   public void addWrites(List<Write> writes) {
     state.tryWrite(writes, List.of());
+  }
+
+  @Override
+  public FileSource getFiles() {
+    return state.encodeFiles();
   }
 
   @Override

@@ -1,7 +1,13 @@
 package io.cellgate.storage;
 
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.file.FileInfo;
+import io.cellgate.core.file.FileSink;
+import io.cellgate.core.file.MemoryFiles;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.core.shard.MapCursor;
 import java.util.List;
 import java.util.NavigableMap;
@@ -11,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** An {@link Engine} with no files, for tests and simulation. It never stalls. */
 public final class MemoryEngine implements Engine {
+  private static final int MAX_FILE_COUNT = 3;
+
+  private final MemoryFiles importSink = new MemoryFiles();
+  private final MemoryFiles checkpointSink = new MemoryFiles();
   private State state = new State(new TreeMap<>(KeyRange.KEY_ORDER));
 
   @Override
@@ -57,8 +67,42 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
-  public Checkpoint createEmptyCheckpoint() {
-    return new MemoryCheckpoint(new MemoryEngine());
+  public FileSink getCheckpointSink() {
+    return checkpointSink;
+  }
+
+  @Override
+  public Checkpoint importCheckpoint(List<FileInfo> files, KeyRange omittedKeys) {
+    return new MemoryCheckpoint(decodeFiles(checkpointSink, files, omittedKeys));
+  }
+
+  /** Returns the contents as a few files, for {@link #decodeFiles}. */
+  public synchronized MemoryFiles encodeFiles() {
+    MemoryFiles files = new MemoryFiles();
+    int keysPerFile = Math.ceilDiv(state.entries.size(), MAX_FILE_COUNT);
+    var entries = state.entries.entrySet().iterator();
+    for (int fileNumber = 0; entries.hasNext(); fileNumber++) {
+      ByteWriter writer = new ByteWriter();
+      for (int keyCount = 0; keyCount < keysPerFile && entries.hasNext(); keyCount++) {
+        var entry = entries.next();
+        new Write(entry.getKey(), entry.getValue()).writeTo(writer);
+      }
+      files.addFile("table-" + fileNumber, writer.toByteArray());
+    }
+    return files;
+  }
+
+  /** Returns an engine with the keys of the complete {@code files} in {@code sink}. */
+  public static MemoryEngine decodeFiles(
+      MemoryFiles sink, List<FileInfo> files, KeyRange omittedKeys) {
+    MemoryEngine engine = new MemoryEngine();
+    for (FileInfo file : files) {
+      for (ByteReader reader = new ByteReader(sink.getContent(file)); reader.getRemaining() > 0; ) {
+        engine.tryWrite(List.of(Write.readFrom(reader)), List.of());
+      }
+    }
+    engine.tryWrite(List.of(), List.of(omittedKeys));
+    return engine;
   }
 
   @Override
@@ -72,12 +116,19 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
+  public FileSink getImportSink() {
+    return importSink;
+  }
+
+  @Override
   public Import startImport() {
-    State imported = new State(new TreeMap<>(KeyRange.KEY_ORDER));
     return new Import() {
+      private MemoryEngine imported = new MemoryEngine();
+
       @Override
-      public void add(List<Write> writes) {
-        imported.apply(writes);
+      public KeyValueReader loadFiles(List<FileInfo> files, KeyRange omittedKeys) {
+        imported = decodeFiles(importSink, files, omittedKeys);
+        return imported;
       }
 
       @Override
@@ -85,7 +136,7 @@ public final class MemoryEngine implements Engine {
 
       @Override
       public void activate() {
-        state = imported;
+        state = imported.state;
       }
 
       @Override

@@ -2,6 +2,7 @@ package io.cellgate.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.file.FileSource;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
@@ -106,7 +107,7 @@ final class RocksCheckpoint implements Checkpoint {
 
   @Override
   public void addWrites(List<Write> writes) {
-    requireNonNull(database.get()).writeBlocking(writes);
+    requireNonNull(database.get()).writeBlocking(writes, List.of());
   }
 
   @Override
@@ -127,6 +128,11 @@ final class RocksCheckpoint implements Checkpoint {
   @Override
   public boolean hasUnlistedTables() {
     return hasUnlistedTables;
+  }
+
+  @Override
+  public FileSource getFiles() {
+    return owner.getFiles(path);
   }
 
   @Override

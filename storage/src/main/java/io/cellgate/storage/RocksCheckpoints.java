@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,31 +53,22 @@ final class RocksCheckpoints implements AutoCloseable {
     this.activePath = activePath;
   }
 
-  Checkpoint create(RocksDatabase source) {
-    return createDirectory(path -> {
-      source.linkFiles(path);
-      return resources.createCheckpointOptions();
-    });
-  }
-
-  /** Compaction only moves its disjoint files out of level 0, where a scan would open them all. */
-  Checkpoint createEmpty() {
-    return createDirectory(_ ->
-        resources
-            .createCheckpointOptions()
-            .setCreateIfMissing(true)
-            .setDisableAutoCompactions(false)
-            .setWriteBufferSize(RocksOptions.BULK_WRITE_BUFFER_BYTES));
-  }
-
-  /** {@code prepareDirectory} returns the options with which to open its argument. */
-  private Checkpoint createDirectory(Function<Path, Options> prepareDirectory) {
+  /** Opens an incomplete checkpoint in the directory that {@code createDatabase} creates. */
+  Checkpoint create(Consumer<Path> createDatabase, Consumer<RocksDatabase> initialize) {
     Path path = root.resolve(UUID.randomUUID().toString());
     try {
       Files.createDirectories(root);
-      Options options = prepareDirectory.apply(path);
-      return addCheckpoint(
-          path, new byte[0], openDatabase(path, options, RocksDatabase.Mode.INCOMPLETE_CHECKPOINT));
+      createDatabase.accept(path);
+      Options options = resources.createCheckpointOptions();
+      RocksDatabase database =
+          openDatabase(path, options, RocksDatabase.Mode.INCOMPLETE_CHECKPOINT);
+      try {
+        initialize.accept(database);
+      } catch (RuntimeException e) {
+        database.release();
+        throw e;
+      }
+      return addCheckpoint(path, new byte[0], database);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot create " + root, e);
     } catch (RuntimeException e) {
@@ -171,6 +162,17 @@ final class RocksCheckpoints implements AutoCloseable {
       throw new UncheckedIOException("Cannot measure the checkpoint " + path, e);
     }
     return byteCount;
+  }
+
+  /** Returns the directories of the active generation and of all checkpoints. */
+  List<Path> listDatabasePaths() {
+    return Stream.concat(
+            Stream.of(activePath.get()), checkpoints.stream().map(RocksCheckpoint::getPath))
+        .toList();
+  }
+
+  RocksFiles getFiles(Path path) {
+    return new RocksFiles(path, resources.getDiskDelay());
   }
 
   List<Checkpoint> getOpen() {

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Holder;
 import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -215,9 +214,9 @@ final class RocksDatabase implements TieredReader {
     }
   }
 
-  void writeBlocking(List<Write> writes) {
+  void writeBlocking(List<Write> writes, List<KeyRange> deletedRanges) {
     try {
-      writeBatch(blockingWrite, writes, List.of());
+      writeBatch(blockingWrite, writes, deletedRanges);
     } catch (RocksDBException e) {
       throw translate(e);
     }
@@ -247,15 +246,6 @@ final class RocksDatabase implements TieredReader {
     diskDelay.delayOperation();
     try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
       database.flush(flushOptions);
-    } catch (RocksDBException e) {
-      throw translate(e);
-    }
-  }
-
-  void setWriteBufferBytes(long byteCount) {
-    try {
-      database.setOptions(
-          MutableColumnFamilyOptions.builder().setWriteBufferSize(byteCount).build());
     } catch (RocksDBException e) {
       throw translate(e);
     }

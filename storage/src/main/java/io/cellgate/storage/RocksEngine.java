@@ -1,6 +1,10 @@
 package io.cellgate.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.auth.PrivateFiles;
+import io.cellgate.core.file.FileInfo;
+import io.cellgate.core.file.FileSink;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
@@ -25,6 +29,8 @@ public final class RocksEngine implements Engine {
   private final EngineResources resources;
   private final OpenHandles handles = new OpenHandles();
   private final RocksCheckpoints checkpoints;
+  private final StagingDirectory importSink;
+  private final StagingDirectory checkpointSink;
 
   /** Has a party for each unfinished disposal, and one for {@link #close}. */
   private final Phaser disposals = new Phaser(1);
@@ -44,6 +50,10 @@ public final class RocksEngine implements Engine {
             this::executeDisposal,
             handles,
             () -> getActive().getPath());
+    this.importSink =
+        new StagingDirectory(root.resolve("received-state"), checkpoints::listDatabasePaths);
+    this.checkpointSink =
+        new StagingDirectory(root.resolve("received-checkpoint"), checkpoints::listDatabasePaths);
   }
 
   /**
@@ -171,15 +181,22 @@ public final class RocksEngine implements Engine {
   public Checkpoint createCheckpoint() {
     RocksDatabase database = retainActive();
     try {
-      return checkpoints.create(database);
+      return checkpoints.create(database::linkFiles, _ -> {});
     } finally {
       database.release();
     }
   }
 
   @Override
-  public Checkpoint createEmptyCheckpoint() {
-    return checkpoints.createEmpty();
+  public FileSink getCheckpointSink() {
+    return checkpointSink;
+  }
+
+  @Override
+  public Checkpoint importCheckpoint(List<FileInfo> files, KeyRange omittedKeys) {
+    return checkpoints.create(
+        path -> checkpointSink.createDatabase(files, path),
+        database -> database.writeBlocking(List.of(), List.of(omittedKeys)));
   }
 
   private synchronized RocksDatabase retainActive() {
@@ -214,6 +231,11 @@ public final class RocksEngine implements Engine {
   }
 
   @Override
+  public FileSink getImportSink() {
+    return importSink;
+  }
+
+  @Override
   public Import startImport() {
     Import started = new GenerationImport(++lastGeneration);
     handles.addHandle(started, started::abort);
@@ -233,7 +255,7 @@ public final class RocksEngine implements Engine {
     disposals.arriveAndAwaitAdvance();
   }
 
-  /** Builds the next generation. Its lock orders an abort after an {@link #add} that is running. */
+  /** Builds the next generation. Its lock orders an abort after a running {@link #loadFiles}. */
   private final class GenerationImport implements Import {
     private final long generation;
     private @Nullable RocksDatabase database;
@@ -246,38 +268,27 @@ public final class RocksEngine implements Engine {
       this.generation = generation;
     }
 
-    /** Opens the database at first use, because opening syncs files. */
-    private RocksDatabase getDatabase() {
-      if (database == null) {
-        long bufferBytes =
-            Math.max(resources.getWriteBufferBytes(), RocksOptions.BULK_WRITE_BUFFER_BYTES);
-        database =
-            openGeneration(
-                generation, resources.createEngineOptions().setWriteBufferSize(bufferBytes));
+    private void requireNotAborted() {
+      if (aborted) {
+        throw new IllegalStateException("The import of generation " + generation + " was aborted");
       }
+    }
+
+    @Override
+    public synchronized KeyValueReader loadFiles(List<FileInfo> files, KeyRange omittedKeys) {
+      requireNotAborted();
+      importSink.createDatabase(files, directory.getGenerationPath(generation));
+      database =
+          openGeneration(generation, resources.createEngineOptions().setCreateIfMissing(false));
+      database.writeBlocking(List.of(), List.of(omittedKeys));
+      database.flush();
       return database;
     }
 
     @Override
-    public synchronized void add(List<Write> writes) {
-      if (!aborted) {
-        getDatabase().writeBlocking(writes);
-      }
-    }
-
-    @Override
-    public synchronized void flush() {
-      if (aborted) {
-        throw new IllegalStateException("The import of generation " + generation + " was aborted");
-      }
-      // Before the flush, which creates the next write buffer.
-      getDatabase().setWriteBufferBytes(resources.getWriteBufferBytes());
-      getDatabase().flush();
-    }
-
-    @Override
     public synchronized void persist() {
-      flush();
+      requireNotAborted();
+      requireNonNull(database, "loadFiles must precede persist");
       mayBeActive = true;
       try {
         directory.writeActiveGeneration(generation);
@@ -311,6 +322,8 @@ public final class RocksEngine implements Engine {
         database.release();
       } else if (database != null) {
         database.releaseAndDelete();
+      } else if (!mayBeActive) {
+        RocksDatabase.deleteObsoleteFiles(directory.getGenerationPath(generation));
       }
       database = null;
     }

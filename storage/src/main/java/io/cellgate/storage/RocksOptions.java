@@ -15,11 +15,6 @@ import org.rocksdb.TablePropertiesCollectorFactory;
 final class RocksOptions {
   private static final long MIN_LEVEL_BASE_BYTES = 8 << 20;
 
-  /**
-   * The write buffer for keys that arrive in order, which sets the size and number of the files.
-   */
-  static final long BULK_WRITE_BUFFER_BYTES = 16 << 20;
-
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   /** A file is compacted if half of any this many consecutive entries are tombstones. */

@@ -3,9 +3,12 @@ package io.cellgate.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.file.FileInfo;
+import io.cellgate.core.file.FileSink;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,6 +21,8 @@ import org.junit.jupiter.api.Test;
 
 /** The behavior that every {@link Engine} shares. */
 abstract class EngineContract {
+  static final KeyRange OMITTED_KEYS = KeyRange.ofKey(encode("omitted"));
+
   static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {-1, -1, -1, -1});
 
   Engine engine;
@@ -106,8 +111,7 @@ abstract class EngineContract {
   @Test
   void importIsInvisibleUntilActivated() {
     put("a", "1");
-    Engine.Import aborted = engine.startImport();
-    aborted.add(List.of(new Write(encode("c"), encode("2"))));
+    Engine.Import aborted = loadImport(engine, List.of(new Write(encode("c"), encode("2"))));
     aborted.abort();
     Engine.Import persisted = persistImport("b", "3");
     assertThat(readAll(engine)).containsExactly("61=31");
@@ -120,7 +124,7 @@ abstract class EngineContract {
   @Test
   void emptyImportClearsTheState() {
     put("a", "1");
-    Engine.Import replacement = engine.startImport();
+    Engine.Import replacement = loadImport(engine, List.of());
     replacement.persist();
     replacement.activate();
     assertThat(readAll(engine)).isEmpty();
@@ -131,10 +135,30 @@ abstract class EngineContract {
   }
 
   Engine.Import persistImport(String key, String value) {
-    Engine.Import replacement = engine.startImport();
-    replacement.add(List.of(new Write(encode(key), encode(value))));
+    Engine.Import replacement = loadImport(engine, List.of(new Write(encode(key), encode(value))));
     replacement.persist();
     return replacement;
+  }
+
+  /** Returns an import of the files of another engine, whose state is {@code writes}. */
+  static Engine.Import loadImport(Engine target, List<Write> writes) {
+    Path directory = org.assertj.core.util.Files.newTemporaryFolder().toPath();
+    try (EngineResources resources = new EngineResources(1 << 20, 1);
+        Engine source =
+            target instanceof MemoryEngine
+                ? new MemoryEngine()
+                : RocksEngine.open(directory, resources)) {
+      source.tryWrite(writes, List.of());
+      source.tryWrite(List.of(new Write(OMITTED_KEYS.start(), encode("1"))), List.of());
+      FileSink sink = target.getImportSink();
+      List<FileInfo> files = sink.copyFiles("source", source.createCheckpoint().getFiles());
+      Engine.Import replacement = target.startImport();
+      replacement.loadFiles(files, OMITTED_KEYS);
+      sink.deleteFiles();
+      return replacement;
+    } finally {
+      RocksEngine.destroy(directory);
+    }
   }
 
   static byte[] encode(String text) {

@@ -196,8 +196,8 @@ final class EngineErrorsTest {
   }
 
   private void importGeneration() {
-    Engine.Import replacement = engine.startImport();
-    replacement.add(List.of(new Write(encode("a"), encode("1"))));
+    Engine.Import replacement =
+        EngineContract.loadImport(engine, List.of(new Write(encode("a"), encode("1"))));
     replacement.persist();
     replacement.activate();
     engine.close();

@@ -3,6 +3,7 @@ package io.cellgate.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.core.file.FileInfo;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import java.io.IOException;
@@ -98,19 +99,17 @@ final class RocksEngineTest extends EngineContract {
   }
 
   @Test
-  void checkpointBuiltFromChunksEqualsItsSourceAfterAReopen() {
+  void importedCheckpointEqualsItsSourceAfterAReopen() {
     for (int index = 0; index < 100; index++) {
       put("key" + index, "value" + index);
     }
     List<String> expected = readAll(engine);
-    Checkpoint copy = engine.createEmptyCheckpoint();
-    for (StateChunk chunk = StateChunk.readChunk(engine, ALL_KEYS, 64);
-        chunk.bytes().length > 0;
-        chunk = StateChunk.readChunk(engine, new KeyRange(chunk.nextKey(), ALL_KEYS.end()), 64)) {
-      copy.addWrites(StateChunk.decodeWrites(chunk.bytes()));
+    put("omitted", "1");
+    try (Checkpoint source = engine.createCheckpoint()) {
+      List<FileInfo> files = engine.getCheckpointSink().copyFiles("source", source.getFiles());
+      engine.importCheckpoint(files, OMITTED_KEYS).complete(encode("copy"));
+      var _ = engine.importCheckpoint(files, OMITTED_KEYS);
     }
-    copy.complete(encode("copy"));
-    var _ = engine.createEmptyCheckpoint();
     reopenEngine();
 
     assertThat(engine.getStoredCheckpoints()).hasSize(1);

@@ -136,7 +136,8 @@ class RecoveryPlanTest {
             0,
             List.of(),
             List.of(),
-            log);
+            log,
+            null);
     return new Replica(id, id, "a", 0, Role.RECOVERING, false, 0, null, 0, "", state);
   }
 }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
-import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.state.MetadataKey;
 import io.cellgate.node.state.ShardState;
@@ -20,6 +19,7 @@ import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
 import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -33,9 +33,6 @@ import org.slf4j.LoggerFactory;
  * SnapshotView}.
  */
 final class RetainedSnapshot {
-  /** The keys that are equal on all holders. The node's own keys follow them. */
-  static final KeyRange DATA_KEYS = new KeyRange(new byte[0], new byte[] {(byte) 0xFF});
-
   private static final Logger LOGGER = LoggerFactory.getLogger(RetainedSnapshot.class);
 
   /** Version 3 added {@link MetadataKey#CHECKPOINT_END}, and 4 the {@link #recoveryEpoch}. */
@@ -58,6 +55,9 @@ final class RetainedSnapshot {
 
   /** Until this time, the engine is kept at or below the cut, so that it can become durable. */
   long checkpointDeadlineNanoTime;
+
+  /** False for a checkpoint from before {@link MetadataKey#CHECKPOINT_END}. */
+  boolean hasEndMarker = true;
 
   boolean checkpointRequested;
   long retainedBytes;
@@ -94,17 +94,24 @@ final class RetainedSnapshot {
       return null;
     }
     int version = reader.readByte();
-    if (version > FORMAT_VERSION
-        || !(version >= 3 ? hasEndMarker(checkpoint) : hasAllTables(checkpoint))) {
+    if (version > FORMAT_VERSION) {
       return null;
     }
-    return new RetainedSnapshot(
-        version == 1 ? RetentionOptions.readVersion1(reader) : RetentionOptions.readFrom(reader),
-        reader.readLong(),
-        reader.readLong(),
-        version >= 4 ? reader.readLong() : readEarliestEpoch(checkpoint),
-        checkpoint,
-        nanoTime);
+    RetainedSnapshot cut =
+        new RetainedSnapshot(
+            version == 1
+                ? RetentionOptions.readVersion1(reader)
+                : RetentionOptions.readFrom(reader),
+            reader.readLong(),
+            reader.readLong(),
+            version >= 4 ? reader.readLong() : readEarliestEpoch(checkpoint),
+            checkpoint,
+            nanoTime);
+    byte[] marker = reader.readRaw(reader.getRemaining());
+    cut.hasEndMarker = version >= 3;
+    return (cut.hasEndMarker ? hasEndMarker(checkpoint, marker) : hasAllTables(checkpoint))
+        ? cut
+        : null;
   }
 
   /** Returns a lower bound of the cut's epoch, which is 0 for a copy or a corrupted checkpoint. */
@@ -153,11 +160,14 @@ final class RetainedSnapshot {
   /**
    * Completes {@code checkpoint}, which has all keys of this cut. RocksDB takes a damaged end of
    * its MANIFEST for a torn write and opens with only the earlier writes, which then lack the
-   * marker.
+   * marker. A copy already has its source's marker, so its own is one byte longer.
    */
   void completeCheckpoint(Checkpoint checkpoint) {
-    checkpoint.addWrites(List.of(new Write(MetadataKey.CHECKPOINT_END.getKey(), new byte[0])));
-    checkpoint.complete(encodeDescription());
+    byte[] key = MetadataKey.CHECKPOINT_END.getKey();
+    byte[] sourceMarker = checkpoint.get(key);
+    byte[] marker = new byte[sourceMarker == null ? 0 : sourceMarker.length + 1];
+    checkpoint.addWrites(List.of(new Write(key, marker)));
+    checkpoint.complete(encodeDescription(marker));
   }
 
   /** Replaces the marker for a checkpoint of an earlier release. */
@@ -169,10 +179,10 @@ final class RetainedSnapshot {
     return true;
   }
 
-  private static boolean hasEndMarker(Checkpoint checkpoint) {
+  private static boolean hasEndMarker(Checkpoint checkpoint, byte[] marker) {
     String problem = "its last writes are missing";
     try {
-      if (checkpoint.get(MetadataKey.CHECKPOINT_END.getKey()) != null) {
+      if (Arrays.equals(checkpoint.get(MetadataKey.CHECKPOINT_END.getKey()), marker)) {
         return true;
       }
     } catch (EngineCorruptedException e) {
@@ -182,11 +192,16 @@ final class RetainedSnapshot {
     return false;
   }
 
-  private byte[] encodeDescription() {
+  private byte[] encodeDescription(byte[] marker) {
     ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
     terms.writeTo(writer);
     byte[] body =
-        writer.writeLong(position).writeLong(logIndex).writeLong(recoveryEpoch).toByteArray();
+        writer
+            .writeLong(position)
+            .writeLong(logIndex)
+            .writeLong(recoveryEpoch)
+            .writeRaw(marker)
+            .toByteArray();
     return new ByteWriter()
         .writeInt(computeChecksum(new ByteReader(body)))
         .writeRaw(body)

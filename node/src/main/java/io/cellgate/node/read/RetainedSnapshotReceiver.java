@@ -1,47 +1,48 @@
 package io.cellgate.node.read;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.file.CorruptedFileException;
+import io.cellgate.core.file.FileInfo;
+import io.cellgate.core.file.FileSink;
 import io.cellgate.core.runtime.Cancellable;
-import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
+import io.cellgate.node.state.MetadataKey;
+import io.cellgate.replication.copy.CopyService;
+import io.cellgate.replication.copy.FileDownload;
+import io.cellgate.replication.copy.FileSetId;
+import io.cellgate.replication.copy.SourceSelector;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
-import io.cellgate.storage.StateChunk;
-import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
-import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotRequest;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies an offered cut from its holders into a new checkpoint, one cut at a time. All holders have
- * the same keys, so each chunk comes from the one that offered last. A restart deletes an
- * incomplete replica, and the next offer starts it again.
+ * Copies the files of an offered cut from a holder into a new checkpoint, one cut at a time. After
+ * a restart, the next offer resumes the copy.
  */
 final class RetainedSnapshotReceiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetainedSnapshotReceiver.class);
-  private static final long BYTES_PER_SECOND = 8_000_000;
-
-  /** The delay after a failed read, and between chunks while either replica is busy. */
-  private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(250);
 
   /** Offers end when the site has a holder again, or when no holder is reachable. */
   private static final long OFFER_TIMEOUT_NANOS = SECONDS.toNanos(30);
@@ -54,24 +55,24 @@ final class RetainedSnapshotReceiver {
   private final NodeContext context;
   private final Engine engine;
   private final RetainedSnapshots cuts;
-  private final PeerLinks links;
-  private final BooleanSupplier isBusy;
+  private final FileSink sink;
+  private final CopyService copies;
   private final LongAdder receivedCuts;
   private final LongAdder receivedBytes;
   private final Map<Long, Long> refusalEndNanoTimes = new HashMap<>();
   private @Nullable Transfer transfer;
+  private boolean deletingFiles;
 
-  RetainedSnapshotReceiver(
-      NodeContext context,
-      Engine engine,
-      RetainedSnapshots cuts,
-      PeerLinks links,
-      BooleanSupplier isBusy) {
+  /** Files that an earlier process has received wait for an offer until this time. */
+  private long cleanupNanoTime;
+
+  RetainedSnapshotReceiver(NodeContext context, Engine engine, RetainedSnapshots cuts) {
     this.context = context;
     this.engine = engine;
     this.cuts = cuts;
-    this.links = links;
-    this.isBusy = isBusy;
+    this.sink = engine.getCheckpointSink();
+    this.copies = context.log().getCopyService();
+    this.cleanupNanoTime = context.loop().nanoTime() + 2 * OFFER_TIMEOUT_NANOS;
     this.receivedCuts = context.counters().getCounter("node_cuts_received_total");
     this.receivedBytes = context.counters().getCounter("node_cut_bytes_received_total");
   }
@@ -95,9 +96,11 @@ final class RetainedSnapshotReceiver {
         && current.getId() == snapshotId
         && current.offer.recoveryEpoch() == offer.recoveryEpoch()) {
       current.offer = offer;
+      current.offeringIds.add(offer.sourceId());
       current.offerNanoTime = context.loop().nanoTime();
     } else if (!cuts.hasCut(snapshotId)) {
       if (current != null
+          || deletingFiles
           || context.loop().getBudgets().snapshotCopies().isExhausted()
           || cuts.findExceededQuota(offer.terms()) != null
           || refusalEndNanoTimes.containsKey(snapshotId)) {
@@ -110,7 +113,7 @@ final class RetainedSnapshotReceiver {
       }
       Transfer started = new Transfer(offer);
       transfer = started;
-      started.start();
+      started.startDownload();
     }
     call.reply(new Reply.Reached(offer.logIndex(), offer.recoveryEpoch()));
   }
@@ -123,11 +126,19 @@ final class RetainedSnapshotReceiver {
   void runMaintenance() {
     long now = context.loop().nanoTime();
     refusalEndNanoTimes.values().removeIf(endNanoTime -> now - endNanoTime >= 0);
+    if (transfer != null) {
+      transfer.cancelIfUnneeded();
+    } else if (!deletingFiles && !sink.isEmpty() && now - cleanupNanoTime >= 0) {
+      deletingFiles = true;
+      cleanupNanoTime = now + REFUSAL_NANOS;
+      copies.runDiskTask(sink::deleteFiles, _ -> deletingFiles = false);
+    }
   }
 
   /** One sequence of steps, of which exactly one is pending until {@link #endTransfer}. */
-  private final class Transfer {
+  private final class Transfer implements FileDownload.Listener {
     SnapshotRequest.OfferSnapshot offer;
+    final Set<String> offeringIds = new LinkedHashSet<>();
     long offerNanoTime = context.loop().nanoTime();
 
     /** Written by the blocking steps, and read on the event loop only after each has ended. */
@@ -135,11 +146,14 @@ final class RetainedSnapshotReceiver {
 
     private final Cancellable permit =
         context.loop().acquirePermit(context.loop().getBudgets().snapshotCopies(), _ -> {});
-    private byte[] nextKey = {};
-    private volatile long retainedBytes;
+    private final SourceSelector selector = new SourceSelector();
+    private @Nullable FileDownload download;
+    private long retainedBytes;
+    private boolean hasEndMarker;
 
     Transfer(SnapshotRequest.OfferSnapshot offer) {
       this.offer = offer;
+      offeringIds.add(offer.sourceId());
     }
 
     long getId() {
@@ -167,86 +181,118 @@ final class RetainedSnapshotReceiver {
               < Math.min(OFFER_TIMEOUT_NANOS, offer.remainingLeaseNanos());
     }
 
-    void start() {
-      runStep(() -> checkpoint = engine.createEmptyCheckpoint(), this::checkSize);
+    void startDownload() {
+      List<FileSink.Usage> usages = new ArrayList<>();
+      runStep(() -> usages.add(sink.measureUsage()), () -> connectToSource(usages.getFirst()));
     }
 
-    private void checkSize() {
-      RetentionOptions terms = offer.terms();
-      long otherBytes = cuts.getOtherReplicasBytes();
-      callSource(
-          new SnapshotRequest.MeasureSnapshot(getId(), RetainedSnapshot.DATA_KEYS),
-          Reply.Size.class,
-          size ->
-              runStep(
-                  () ->
-                      requireSpace(terms, size.byteCount(), engine.getFreeDiskBytes() - otherBytes),
-                  () -> requestChunk(true)),
-          this::checkSize);
-    }
-
-    private void requestChunk(boolean lowPriority) {
-      long startNanoTime = context.loop().nanoTime();
-      callSource(
-          new SnapshotRequest.ReadSnapshotChunk(getId(), lowPriority, nextKey),
-          Reply.Chunk.class,
-          chunk -> storeChunk(chunk, startNanoTime),
-          () -> requestChunk(false));
-    }
-
-    private <T extends Reply> void callSource(
-        Request request, Class<T> replyType, Consumer<T> nextStep, Runnable retry) {
+    /** The other replicas of this site are asked first, whether or not they have made an offer. */
+    private void connectToSource(FileSink.Usage usage) {
       if (!isNeeded()) {
         endTransfer();
         return;
       }
-      links.callPeer(
-          offer.sourceId(),
-          request,
-          reply -> {
-            if (replyType.isInstance(reply)) {
-              nextStep.accept(replyType.cast(reply));
-            } else if (RetainedSnapshots.isReleaseReply(reply)) {
-              endTransfer();
-            } else {
-              context.loop().schedule(RETRY_DELAY_NANOS, retry);
-            }
-          });
+      List<String> sourceIds = new ArrayList<>();
+      for (ReplicaSpec member : context.log().getConfiguration().getMembers()) {
+        if (member.site().equals(context.spec().site()) && !member.equals(context.spec())) {
+          sourceIds.add(member.id());
+        }
+      }
+      sourceIds.addAll(offeringIds);
+      download =
+          copies.startDownload(
+              selector.chooseSource(sourceIds, usage, false, context.loop().nanoTime()),
+              new FileSetId(FileSetId.Kind.RETAINED_SNAPSHOT, getId()),
+              sink,
+              receivedBytes,
+              this);
     }
 
-    private void storeChunk(Reply.Chunk chunk, long startNanoTime) {
-      Checkpoint target = requireNonNull(checkpoint);
-      RetainedSnapshot cut = RetainedSnapshot.createFromOffer(offer, target, offerNanoTime);
+    void cancelIfUnneeded() {
+      if (download != null && !isNeeded()) {
+        download.cancel();
+      }
+    }
+
+    @Override
+    public long getBufferBytes() {
+      return context.limits().cutBufferBytes();
+    }
+
+    @Override
+    public void onListed(byte[] description) {
+      hasEndMarker = Arrays.equals(description, describeCut(true));
+      if (hasEndMarker || Arrays.equals(description, describeCut(false))) {
+        requireNonNull(download).acceptFiles();
+      } else {
+        selector.excludeSource(requireNonNull(download).getSourceId());
+        download.cancel();
+      }
+    }
+
+    private byte[] describeCut(boolean withEndMarker) {
+      return RetainedSnapshotFiles.describeCut(
+          offer.position(), offer.recoveryEpoch(), withEndMarker);
+    }
+
+    /** Requires that the copy would not be released for its size. */
+    @Override
+    public boolean permitsSize(long missingBytes, long usableBytes) {
+      retainedBytes = missingBytes;
+      String limit =
+          RetainedSnapshot.findExceededLimit(
+              offer.terms(),
+              missingBytes,
+              usableBytes - cuts.getOtherReplicasBytes() - missingBytes);
+      if (limit != null) {
+        logFailure("it needs " + missingBytes + " bytes, more than " + limit);
+      }
+      return limit == null;
+    }
+
+    @Override
+    public void onEnd(FileDownload.Outcome outcome) {
+      FileDownload ended = requireNonNull(download);
+      selector.recordOutcome(ended, outcome, context.loop().nanoTime());
+      switch (outcome) {
+        case COMPLETE -> importFiles(ended);
+        case NO_SPACE, SINK_FAILED -> refuseCut();
+        case CANCELLED, SOURCE_FAILED, CORRUPTED ->
+            context.loop().schedule(RETRY_DELAY_NANOS, this::startDownload);
+      }
+    }
+
+    private void importFiles(FileDownload ended) {
+      List<FileInfo> files = ended.getFiles();
       runStep(
+          () -> checkpoint = tryImportCheckpoint(files),
           () -> {
-            if (!chunk.hasValidChecksum()) {
-              throw new EngineCorruptedException("A chunk does not match its checksum", null);
-            }
-            List<Write> writes = StateChunk.decodeWrites(chunk.bytes());
-            if (writes.isEmpty()) {
-              cut.completeCheckpoint(target);
+            Checkpoint target = checkpoint;
+            if (target == null) {
+              logFailure("the files of " + ended.getSourceId() + " are incomplete or corrupted");
+              selector.excludeSource(ended.getSourceId());
+              context.loop().schedule(RETRY_DELAY_NANOS, this::startDownload);
             } else {
-              target.addWrites(writes);
-              nextKey = KeyRange.getSuccessor(writes.getLast().key());
-            }
-            retainedBytes = target.getRetainedBytes();
-            requireSpace(cut.terms, retainedBytes, engine.getFreeDiskBytes() + retainedBytes);
-          },
-          () -> {
-            if (chunk.bytes().length > 0) {
-              scheduleNextChunk(chunk.bytes().length, startNanoTime);
-            } else {
-              completeTransfer(cut);
+              RetainedSnapshot cut = RetainedSnapshot.createFromOffer(offer, target, offerNanoTime);
+              runStep(() -> cut.completeCheckpoint(target), () -> completeTransfer(cut));
             }
           });
     }
 
-    private void scheduleNextChunk(int byteCount, long startNanoTime) {
-      receivedBytes.add(byteCount);
-      long intervalNanos =
-          isBusy.getAsBoolean() ? RETRY_DELAY_NANOS : SECONDS.toNanos(byteCount) / BYTES_PER_SECOND;
-      long elapsedNanos = context.loop().nanoTime() - startNanoTime;
-      context.loop().schedule(Math.max(0, intervalNanos - elapsedNanos), () -> requestChunk(true));
+    /** Returns null for files that do not open, or whose MANIFEST lacks the cut's last writes. */
+    private @Nullable Checkpoint tryImportCheckpoint(List<FileInfo> files) {
+      try {
+        checkpoint = engine.importCheckpoint(files, MetadataKey.LOCAL_KEYS);
+        if (!hasEndMarker || checkpoint.get(MetadataKey.CHECKPOINT_END.getKey()) != null) {
+          return checkpoint;
+        }
+      } catch (EngineCorruptedException e) {
+        LOGGER.warn("Cannot open a received checkpoint: {}", e.getMessage());
+      }
+      if (checkpoint != null) {
+        checkpoint.close();
+      }
+      return null;
     }
 
     private void completeTransfer(RetainedSnapshot cut) {
@@ -262,44 +308,38 @@ final class RetainedSnapshotReceiver {
 
     /** Runs {@code work} off the event loop. If it fails, the transfer ends. */
     private void runStep(Runnable work, Runnable nextStep) {
-      String owner = offer.terms().owner();
-      context
-          .loop()
-          .executeBlocking(
-              () -> {
-                try {
-                  work.run();
-                  return true;
-                } catch (UncheckedIOException | EngineCorruptedException e) {
-                  LOGGER.warn(
-                      "Cannot receive the retained snapshot of {}: {}", owner, e.getMessage());
-                  return false;
-                }
-              },
-              succeeded -> {
-                if (succeeded) {
-                  nextStep.run();
-                } else {
-                  refusalEndNanoTimes.put(getId(), context.loop().nanoTime() + REFUSAL_NANOS);
-                  endTransfer();
-                }
-              });
+      copies.runDiskTask(
+          () -> {
+            try {
+              work.run();
+            } catch (EngineCorruptedException e) {
+              throw new CorruptedFileException(String.valueOf(e.getMessage()), e);
+            }
+          },
+          error ->
+              error.ifPresentOrElse(
+                  cause -> {
+                    logFailure(String.valueOf(cause.getMessage()));
+                    refuseCut();
+                  },
+                  nextStep));
+    }
+
+    private void logFailure(String reason) {
+      LOGGER.warn("Cannot receive the retained snapshot of {}: {}", offer.terms().owner(), reason);
+    }
+
+    private void refuseCut() {
+      refusalEndNanoTimes.put(getId(), context.loop().nanoTime() + REFUSAL_NANOS);
+      endTransfer();
     }
 
     private void endTransfer() {
       transfer = null;
+      cleanupNanoTime = context.loop().nanoTime();
       permit.cancel();
       if (checkpoint != null) {
         checkpoint.close();
-      }
-    }
-
-    /** Requires that a copy of {@code byteCount} bytes would not be released for its size. */
-    private static void requireSpace(RetentionOptions terms, long byteCount, long usableBytes) {
-      String limit = RetainedSnapshot.findExceededLimit(terms, byteCount, usableBytes - byteCount);
-      if (limit != null) {
-        String message = "it needs " + byteCount + " bytes, more than " + limit;
-        throw new UncheckedIOException(message, new IOException(message));
       }
     }
   }

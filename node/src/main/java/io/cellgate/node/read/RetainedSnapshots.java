@@ -324,10 +324,14 @@ public final class RetainedSnapshots {
         .toList();
   }
 
+  @Nullable RetainedSnapshot findCut(long snapshotId) {
+    releaseInvalidCuts();
+    return cuts.get(snapshotId);
+  }
+
   /** Returns the cut {@code snapshotId}, or fails {@code call} with the reason and returns null. */
   @Nullable RetainedSnapshot findOrFail(long snapshotId, Call call) {
-    releaseInvalidCuts();
-    RetainedSnapshot cut = cuts.get(snapshotId);
+    RetainedSnapshot cut = findCut(snapshotId);
     if (cut == null) {
       failCall(
           call, releaseReasons.getOrDefault(snapshotId, "it expired, was released or was lost"));

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
-import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.topology.Topology;
@@ -17,11 +16,11 @@ import io.cellgate.node.service.RowLoader;
 import io.cellgate.node.state.Suspension;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.replication.copy.FileSetId;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.HistoryView;
-import io.cellgate.storage.StateChunk;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
@@ -40,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves the requests that name a retained snapshot, from routers, exports and other replicas. */
 public final class SnapshotReads {
   private static final int MAX_CONCURRENT_SCANS = 4;
-  private static final String CORRUPTION_REASON = "its files are corrupted";
+  static final String CORRUPTION_REASON = "its files are corrupted";
 
   /**
    * A replica whose applied position trails its committed one by this much has no time to spare.
@@ -77,7 +76,12 @@ public final class SnapshotReads {
     this.deferredPages = context.counters().getCounter("node_export_pages_yielded_total");
     this.links = new PeerLinks(context, network);
     this.holders = new HolderMonitor(context, topology, cuts, links);
-    this.receiver = new RetainedSnapshotReceiver(context, engine, cuts, links, this::isBusy);
+    this.receiver = new RetainedSnapshotReceiver(context, engine, cuts);
+    context
+        .log()
+        .getCopyService()
+        .setProvider(
+            FileSetId.Kind.RETAINED_SNAPSHOT, new RetainedSnapshotFiles(cuts, this::canServeCuts));
   }
 
   /** Returns the cuts that this replica holds, and the one that it is receiving. */
@@ -125,7 +129,6 @@ public final class SnapshotReads {
       }
       case SnapshotRequest.ListSnapshots _ -> call.reply(listCuts(primary));
       case SnapshotRequest.OfferSnapshot offer -> receiver.handleOffer(call, offer);
-      case SnapshotRequest.ReadSnapshotChunk read -> readChunk(call, read);
     }
   }
 
@@ -155,7 +158,7 @@ public final class SnapshotReads {
    */
   private @Nullable RetainedSnapshot findServableCut(long snapshotId, Call call) {
     RetainedSnapshot cut = cuts.findOrFail(snapshotId, call);
-    if (cut != null && !hasCaughtUp && !reads.isReadable()) {
+    if (cut != null && !canServeCuts()) {
       call.fail(
           ClusterError.NOT_FRESH,
           "Refused: replica " + context.spec().id() + " has not caught up since its start");
@@ -164,17 +167,8 @@ public final class SnapshotReads {
     return cut;
   }
 
-  private void readChunk(Call call, SnapshotRequest.ReadSnapshotChunk request) {
-    if (request.lowPriority() && isBusy()) {
-      refuseScan(call);
-      return;
-    }
-    KeyRange range = new KeyRange(request.startKey(), RetainedSnapshot.DATA_KEYS.end());
-    int chunkBytes = context.limits().cutChunkBytes();
-    readCheckpoint(
-        call,
-        request.snapshotId(),
-        checkpoint -> new Reply.Chunk(StateChunk.readChunk(checkpoint, range, chunkBytes).bytes()));
+  private boolean canServeCuts() {
+    return hasCaughtUp || reads.isReadable();
   }
 
   private void enqueuePage(Call call, SnapshotRequest.ReadSnapshot request, RowLoader loader) {

@@ -29,6 +29,12 @@ public enum MetadataKey {
   /** The first version in which {@link #STORED_ENTRY} ends with the checksum of its entry. */
   static final int CHECKSUM_VERSION = 3;
 
+  /** The keys that hold only for the replica that wrote them. A copy of its files omits them. */
+  public static final KeyRange LOCAL_KEYS =
+      new KeyRange(
+          new byte[] {(byte) 0xFF, (byte) 0xFF},
+          new byte[] {(byte) 0xFF, (byte) 0xFF, (byte) 0xFF});
+
   private final byte tag;
 
   MetadataKey(char tag) {

@@ -1,57 +1,48 @@
 package io.cellgate.node.state;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DiskErrors;
-import io.cellgate.core.runtime.Cancellable;
-import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.file.FileInfo;
+import io.cellgate.core.file.FileSink;
+import io.cellgate.core.file.FileSource;
+import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.SnapshotStore;
-import io.cellgate.replication.consensus.RateLimiter;
+import io.cellgate.replication.copy.FileExport;
+import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
-import io.cellgate.storage.StateChunk;
 import java.io.UncheckedIOException;
-import java.util.concurrent.Callable;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Sends the engine's whole state to a replica that is too far behind, and installs such a state.
- */
+/** Provides the engine's files to a replica that is too far behind, and installs such files. */
 public final class StateTransfer implements SnapshotStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
   private static final long INSTALL_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long EVICTION_POLL_NANOS = MILLISECONDS.toNanos(10);
-  private static final long THROTTLE_DELAY_NANOS = MILLISECONDS.toNanos(20);
-
-  /** A transfer that does not fit fills the disk, which stops the log of all replicas. */
-  private static final long FULL_DISK_RETRY_NANOS = MINUTES.toNanos(10);
-
-  private static final double FREE_SPACE_MARGIN = 1.1;
-  private static final int CHUNK_BYTES = 256 << 10;
-  private static final byte[] END_OF_KEYS = {(byte) 0xFF, (byte) 0xFF};
 
   private final ReplicaScope loop;
   private final Engine engine;
   private final ShardState state;
+  private final long bufferBytes;
   private final Runnable onReplaced;
   private boolean installing;
 
-  /** Until {@link #retryNanoTime}, a transfer starts only with more space than the last one had. */
-  private long requiredFreeBytes;
-
-  private long retryNanoTime;
-
-  public StateTransfer(ReplicaScope loop, Engine engine, ShardState state, Runnable onReplaced) {
+  public StateTransfer(
+      ReplicaScope loop, Engine engine, ShardState state, long bufferBytes, Runnable onReplaced) {
     this.loop = loop;
     this.engine = engine;
     this.state = state;
+    this.bufferBytes = bufferBytes;
     this.onReplaced = onReplaced;
   }
 
@@ -66,182 +57,120 @@ public final class StateTransfer implements SnapshotStore {
   }
 
   @Override
-  public Source openSource() {
-    return new ImageSource(engine.createSnapshot());
+  public EventLoop getLoop() {
+    return loop;
   }
 
   @Override
-  public Sink openSink() {
-    return new ImageSink(engine.startImport());
+  public long getBufferBytes() {
+    return bufferBytes;
+  }
+
+  @Override
+  public void openImage(Consumer<Optional<FileExport>> callback) {
+    loop.executeBlocking(this::tryCreateImage, callback);
+  }
+
+  /** The checkpoint is never completed, so a restart deletes it. */
+  private Optional<FileExport> tryCreateImage() {
+    Checkpoint checkpoint = null;
+    try {
+      checkpoint = engine.createCheckpoint();
+      ByteWriter description = new ByteWriter();
+      ShardState.readStoredEntry(checkpoint).writeTo(description);
+      FileSource source = checkpoint.getFiles();
+      return Optional.of(
+          new FileExport(
+              description.toByteArray(), source.listFiles(), source, new ImageOwner(checkpoint)));
+    } catch (UncheckedIOException | EngineCorruptedException e) {
+      // The error may concern only the checkpoint's directory, so it does not stop the replica.
+      LOGGER.warn("Cannot create a checkpoint for another replica: {}", e.getMessage());
+      if (checkpoint != null) {
+        checkpoint.close();
+      }
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public FileSink getImageSink() {
+    return engine.getImportSink();
+  }
+
+  @Override
+  public void loadImage(
+      List<FileInfo> files, EntryId last, Consumer<Optional<LoadedImage>> callback) {
+    Engine.Import replacement = engine.startImport();
+    loop.executeBlocking(() -> tryLoadImage(replacement, files, last), callback);
   }
 
   /** An error of the import says nothing about the state that the replica has. */
-  private static boolean tryWrite(Runnable write) {
+  private Optional<LoadedImage> tryLoadImage(
+      Engine.Import replacement, List<FileInfo> files, EntryId last) {
     try {
-      write.run();
-      return true;
+      EntryId stored =
+          ShardState.readStoredEntry(replacement.loadFiles(files, MetadataKey.LOCAL_KEYS));
+      if (stored.equals(last)) {
+        return Optional.of(new Installation(replacement));
+      }
+      LOGGER.warn("The received state ends at {} instead of {}", stored, last);
     } catch (UncheckedIOException | EngineCorruptedException e) {
-      LOGGER.warn("Cannot write the state that the primary sent", e);
-      return false;
+      LOGGER.warn("Cannot open the received state", e);
     }
+    replacement.abort();
+    return Optional.empty();
   }
 
-  /** Returns false on a full disk. After any other error, RocksDB would fail every retry. */
-  private static boolean tryPersist(Engine.Import replacement) {
-    try {
-      replacement.persist();
-      return true;
-    } catch (UncheckedIOException e) {
-      if (!DiskErrors.isDiskFull(e)) {
-        throw e;
+  /** Ends a copy once the files that compactions have replaced exceed the disk's free space. */
+  private final class ImageOwner implements FileExport.Owner {
+    private final Checkpoint checkpoint;
+    private boolean measuring;
+    private boolean exceedsFreeSpace;
+
+    ImageOwner(Checkpoint checkpoint) {
+      this.checkpoint = checkpoint;
+    }
+
+    @Override
+    public boolean canKeepFiles() {
+      if (!measuring) {
+        measuring = true;
+        loop.executeBlocking(
+            this::isAboveFreeSpace,
+            result -> {
+              measuring = false;
+              exceedsFreeSpace = result;
+            });
       }
-      LOGGER.warn("Cannot persist the state that the primary sent", e);
-      return false;
-    }
-  }
-
-  /** Runs blocking steps one at a time, and defers cleanup until no step uses the resource. */
-  private class Steps {
-    private boolean running;
-    private @Nullable Runnable cleanup;
-
-    <T> void runStep(Callable<T> work, Consumer<T> callback) {
-      running = true;
-      loop.executeBlocking(
-          work,
-          result -> {
-            running = false;
-            if (cleanup == null) {
-              callback.accept(result);
-            } else {
-              cleanup.run();
-            }
-          });
+      return !exceedsFreeSpace;
     }
 
-    void cleanUp(Runnable action) {
-      if (cleanup == null) {
-        cleanup = action;
-        if (!running) {
-          action.run();
-        }
-      }
-    }
-  }
-
-  private final class ImageSource extends Steps implements Source {
-    private final Engine.Snapshot snapshot;
-    private EntryId lastEntry = EntryId.NONE;
-    private byte[] nextKey = {};
-    private boolean throttled = true;
-
-    ImageSource(Engine.Snapshot snapshot) {
-      this.snapshot = snapshot;
+    private boolean isAboveFreeSpace() {
       try {
-        lastEntry = ShardState.readStoredEntry(snapshot);
-      } catch (EngineCorruptedException e) {
-        // The caller is the log, outside the scope. No chunk follows, since the replica stops.
-        loop.reportCorruption(e);
-      }
-    }
-
-    @Override
-    public EntryId getLastEntry() {
-      return lastEntry;
-    }
-
-    @Override
-    public void readChunk(Consumer<byte[]> callback) {
-      RateLimiter rate = loop.getBudgets().stateSendRate();
-      if (throttled && !rate.hasCapacity(loop.nanoTime())) {
-        loop.schedule(THROTTLE_DELAY_NANOS, () -> readChunk(callback));
-        return;
-      }
-      runStep(
-          this::scanChunk,
-          chunk -> {
-            rate.consume(throttled ? chunk.length : 0);
-            callback.accept(chunk);
-          });
-    }
-
-    @Override
-    public void setThrottled(boolean newThrottled) {
-      throttled = newThrottled;
-    }
-
-    private byte[] scanChunk() {
-      StateChunk chunk =
-          StateChunk.readChunk(snapshot, new KeyRange(nextKey, END_OF_KEYS), CHUNK_BYTES);
-      nextKey = chunk.nextKey();
-      return chunk.bytes();
-    }
-
-    @Override
-    public void close() {
-      cleanUp(snapshot::close);
-    }
-  }
-
-  private final class ImageSink extends Steps implements Sink {
-    private final Engine.Import replacement;
-    private Cancellable permit = Cancellable.NONE;
-    private long writtenBytes;
-
-    /** Both are written by the first step, and read on the event loop only after it has ended. */
-    private long initialFreeBytes;
-
-    private boolean lackedSpace;
-
-    ImageSink(Engine.Import replacement) {
-      this.replacement = replacement;
-    }
-
-    @Override
-    public void waitUntilReady(Runnable onReady) {
-      permit = loop.acquirePermit(loop.getBudgets().stateImports(), _ -> onReady.run());
-    }
-
-    @Override
-    public void writeChunk(byte[] chunk, Consumer<Boolean> onResult) {
-      boolean isFirst = writtenBytes == 0;
-      long requiredBytes = loop.nanoTime() - retryNanoTime < 0 ? requiredFreeBytes : 0;
-      writtenBytes += chunk.length;
-      runStep(
-          () -> {
-            if (isFirst && chunk.length > 0) {
-              initialFreeBytes = findFreeBytes();
-              lackedSpace = initialFreeBytes < requiredBytes;
-            }
-            return !lackedSpace && tryWrite(() -> replacement.add(StateChunk.decodeWrites(chunk)));
-          },
-          written -> finishWrite(written, onResult));
-    }
-
-    @Override
-    public void flushChunks(Consumer<Boolean> onResult) {
-      runStep(() -> tryWrite(replacement::flush), written -> finishWrite(written, onResult));
-    }
-
-    private void finishWrite(boolean written, Consumer<Boolean> onResult) {
-      if (!written && !lackedSpace) {
-        // The lower bound applies to a disk that was already full.
-        requiredFreeBytes =
-            Math.max(
-                (long) (Math.min(initialFreeBytes, writtenBytes) * FREE_SPACE_MARGIN),
-                Math.min(writtenBytes, CHUNK_BYTES));
-        retryNanoTime = loop.nanoTime() + FULL_DISK_RETRY_NANOS;
-      }
-      onResult.accept(written);
-    }
-
-    private long findFreeBytes() {
-      try {
-        return engine.getFreeDiskBytes();
+        return checkpoint.getRetainedBytes() > engine.getFreeDiskBytes();
       } catch (UncheckedIOException _) {
-        // The write reports what is wrong with the disk.
-        return Long.MAX_VALUE;
+        // The next read reports what is wrong with the disk.
+        return false;
       }
+    }
+
+    @Override
+    public void onCorrupted(UncheckedIOException error) {
+      loop.reportCorruption(
+          new EngineCorruptedException(String.valueOf(error.getMessage()), error.getCause()));
+    }
+
+    @Override
+    public void releaseFiles() {
+      checkpoint.close();
+    }
+  }
+
+  private final class Installation implements LoadedImage {
+    private final Engine.Import replacement;
+
+    Installation(Engine.Import replacement) {
+      this.replacement = replacement;
     }
 
     @Override
@@ -252,15 +181,14 @@ public final class StateTransfer implements SnapshotStore {
         loop.schedule(EVICTION_POLL_NANOS, () -> install(onInstalled));
         return;
       }
-      runStep(
-          () -> tryPersist(replacement),
+      loop.executeBlocking(
+          this::tryPersist,
           persisted -> {
             if (!persisted) {
               // The switch may already be durable, so the only safe way on is to complete it.
               loop.schedule(INSTALL_RETRY_DELAY_NANOS, () -> install(onInstalled));
               return;
             }
-            permit.cancel();
             replacement.activate();
             state.load();
             onInstalled.run();
@@ -269,10 +197,23 @@ public final class StateTransfer implements SnapshotStore {
           });
     }
 
+    /** Returns false on a full disk. After any other error, RocksDB would fail every retry. */
+    private boolean tryPersist() {
+      try {
+        replacement.persist();
+        return true;
+      } catch (UncheckedIOException e) {
+        if (!DiskErrors.isDiskFull(e)) {
+          throw e;
+        }
+        LOGGER.warn("Cannot persist the received state", e);
+        return false;
+      }
+    }
+
     @Override
     public void abort() {
-      permit.cancel();
-      cleanUp(replacement::abort);
+      replacement.abort();
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.node.state.MetadataKey;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineResources;
@@ -76,7 +77,17 @@ class RetainedSnapshotTest {
 
   private static Checkpoint createCheckpoint(Engine engine, boolean isReceived) {
     engine.tryWrite(List.of(new Write(KEY, new byte[] {1})), List.of());
-    Checkpoint checkpoint = isReceived ? engine.createEmptyCheckpoint() : engine.createCheckpoint();
+    Checkpoint checkpoint = engine.createCheckpoint();
+    if (isReceived) {
+      try (Checkpoint source = checkpoint) {
+        new RetainedSnapshot(RetentionOptions.createForExport(1, "test", 1, 1), 1, 1, 0, source, 0)
+            .completeCheckpoint(source);
+        checkpoint =
+            engine.importCheckpoint(
+                engine.getCheckpointSink().copyFiles("source", source.getFiles()),
+                MetadataKey.LOCAL_KEYS);
+      }
+    }
     checkpoint.addWrites(List.of(new Write(KEY, new byte[] {2})));
     return checkpoint;
   }

@@ -3,30 +3,22 @@ package io.cellgate.node.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cellgate.core.codec.ByteReader;
-import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
-import io.cellgate.core.shard.KeyRange;
-import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.SnapshotStore;
-import io.cellgate.replication.consensus.PeerTable;
-import io.cellgate.replication.peer.SnapshotReceiver;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.Eviction;
 import io.cellgate.storage.MemoryEngine;
 import io.cellgate.storage.RowCache;
-import io.cellgate.storage.StateChunk;
 import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
-import io.cellgate.transport.Connection;
 import io.cellgate.transport.protocol.TransactionId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,12 +27,11 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Assertions;
@@ -52,6 +43,7 @@ class StateTransferTest {
   private static final byte[] KEY = {1};
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final List<String> importCalls = new ArrayList<>();
   private final MemoryEngine engine = new MemoryEngine();
   private final ShardState state =
       new ShardState(
@@ -69,16 +61,7 @@ class StateTransferTest {
     Eviction eviction = state.startEviction(10);
     AtomicBoolean installed = new AtomicBoolean();
 
-    new StateTransfer(
-            new ReplicaScope(
-                new QueueLoop(),
-                NodeBudgets.create(0, 1, new QueueLoop(), new Counters()),
-                _ -> {}),
-            engine,
-            state,
-            () -> {})
-        .openSink()
-        .install(() -> installed.set(true));
+    loadImage(engine, EntryId.NONE).orElseThrow().install(() -> installed.set(true));
     runTasks();
     oldVersions.finishEviction(eviction, eviction.tryWrite());
     runTasks();
@@ -87,132 +70,72 @@ class StateTransferTest {
     assertThat(engine.get(KEY)).isNull();
   }
 
-  /** Returns a sink on an engine whose imports fail every operation with {@code error}. */
-  private SnapshotStore.Sink openFailingSink(RuntimeException error) {
+  private Optional<SnapshotStore.LoadedImage> loadImage(Engine target, EntryId last) {
+    List<Optional<SnapshotStore.LoadedImage>> results = new ArrayList<>();
+    new StateTransfer(createScope(), target, state, 1, () -> {})
+        .loadImage(List.of(), last, results::add);
+    runTasks();
+    return results.getFirst();
+  }
+
+  /** Returns an engine whose imports throw {@code error} from the method {@code failingName}. */
+  private Engine createFailingEngine(String failingName, RuntimeException error) {
     Engine.Import failing =
         createProxy(
             Engine.Import.class,
-            (_, _, _) -> {
-              throw error;
+            (_, method, _) -> {
+              importCalls.add(method.getName());
+              if (method.getName().equals(failingName)) {
+                throw error;
+              }
+              return engine;
             });
-    ReplicaScope scope = createScope();
-    return new StateTransfer(
-            scope, createProxy(Engine.class, (_, _, _) -> failing), state, () -> {})
-        .openSink();
+    return createProxy(Engine.class, (_, _, _) -> failing);
   }
 
   private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
+  private static UncheckedIOException createIoError(String message) {
+    return new UncheckedIOException(new IOException(message));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importThatIsCorruptedOrFillsTheDiskIsAbortedAndKeepsTheReplica(boolean isCorrupted) {
+    RuntimeException error =
+        isCorrupted
+            ? new EngineCorruptedException("Input/output error", null)
+            : createIoError("No space left on device");
+
+    assertThat(loadImage(createFailingEngine("loadFiles", error), EntryId.NONE)).isEmpty();
+    assertThat(importCalls).containsExactly("loadFiles", "abort");
+  }
+
   @Test
-  void corruptedImportFailsTheTransferAndKeepsTheReplica() {
-    List<Boolean> results = new ArrayList<>();
-    openFailingSink(new EngineCorruptedException("Input/output error", null))
-        .writeChunk(new byte[0], results::add);
-    runTasks();
-    assertThat(results).containsExactly(false);
+  void importThatEndsAtAnotherEntryThanTheApprovedOneIsAborted() {
+    Engine target = createFailingEngine("persist", new IllegalStateException());
+
+    assertThat(loadImage(target, new EntryId(1, 1, 10))).isEmpty();
+    assertThat(importCalls).containsExactly("loadFiles", "abort");
   }
 
   @Test
   void installationIsRetriedOnlyOnAFullDisk() {
-    openFailingSink(new UncheckedIOException(new IOException("No space left on device")))
+    SnapshotStore.LoadedImage image =
+        loadImage(
+                createFailingEngine("persist", createIoError("Too many open files")), EntryId.NONE)
+            .orElseThrow();
+    assertThatThrownBy(() -> image.install(Assertions::fail))
+        .hasRootCauseMessage("Too many open files");
+
+    loadImage(
+            createFailingEngine("persist", createIoError("No space left on device")), EntryId.NONE)
+        .orElseThrow()
         .install(Assertions::fail);
     runTasks();
     assertThat(tasks).isNotEmpty();
-
-    SnapshotStore.Sink sink =
-        openFailingSink(new UncheckedIOException(new IOException("Too many open files")));
-    assertThatThrownBy(() -> sink.install(Assertions::fail))
-        .hasRootCauseMessage("Too many open files");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 500})
-  void transferThatFilledTheDiskIsRepeatedOnlyWithMoreFreeSpace(int initialFreeBytes) {
-    byte[] chunk = createChunk();
-    AtomicLong freeBytes = new AtomicLong(initialFreeBytes);
-    AtomicInteger writeCount = new AtomicInteger();
-    Engine.Import files =
-        createProxy(
-            Engine.Import.class,
-            (_, _, _) -> {
-              writeCount.incrementAndGet();
-              if (freeBytes.get() < chunk.length) {
-                throw new UncheckedIOException(new IOException("No space left on device"));
-              }
-              return null;
-            });
-    Engine target =
-        createProxy(
-            Engine.class,
-            (_, method, _) -> method.getName().equals("startImport") ? files : freeBytes.get());
-    ReplicaScope scope = createScope();
-    StateTransfer transfer = new StateTransfer(scope, target, state, () -> {});
-    List<Boolean> results = new ArrayList<>();
-    for (int attempt = 0; attempt < 4; attempt++) {
-      if (attempt == 3) {
-        freeBytes.set(chunk.length);
-      }
-      transfer.openSink().writeChunk(chunk, results::add);
-      runTasks();
-    }
-
-    assertThat(results).containsExactly(false, false, false, true);
-    assertThat(writeCount).hasValue(2);
-  }
-
-  @Test
-  void transferWhoseLastFlushFailsIsAborted() {
-    List<String> calls = new ArrayList<>();
-    Engine.Import files =
-        createProxy(
-            Engine.Import.class,
-            (_, method, _) -> {
-              calls.add(method.getName());
-              if (List.of("flush", "persist").contains(method.getName())) {
-                throw new UncheckedIOException(new IOException("No space left on device"));
-              }
-              return null;
-            });
-    Engine target =
-        createProxy(
-            Engine.class, (_, method, _) -> method.getName().equals("startImport") ? files : 500L);
-    ReplicaScope scope = createScope();
-    StateTransfer transfer = new StateTransfer(scope, target, state, () -> {});
-    PeerTable peers = new PeerTable();
-    peers.register(new ReplicaSpec("primary", "a", 0, "primary"));
-    SnapshotReceiver receiver =
-        new SnapshotReceiver(peers, transfer, (_, _) -> true, _ -> calls.add("done"));
-    Connection connection =
-        createProxy(
-            Connection.class,
-            (_, method, _) -> method.getName().equals("getPeerId") ? "primary" : null);
-    ByteWriter offer = new ByteWriter().writeVarLong(1);
-    EntryId.NONE.writeTo(offer);
-    List<ByteWriter> messages =
-        List.of(
-            offer,
-            new ByteWriter().writeBytes(createChunk()),
-            new ByteWriter().writeBytes(new byte[0]));
-    for (int attempt = 0; attempt < 2; attempt++) {
-      Connection.Handler handler = receiver.accept(connection);
-      for (ByteWriter message : messages) {
-        handler.onMessage(new ByteReader(message.toByteArray()));
-        runTasks();
-      }
-    }
-
-    // The second attempt has no more free space than the first, so it writes nothing.
-    assertThat(calls).containsExactly("add", "flush", "abort", "abort");
-    assertThat(transfer.isInstalling()).isFalse();
-  }
-
-  private byte[] createChunk() {
-    assertThat(engine.tryWrite(List.of(new Write(KEY, new byte[1000])), List.of())).isTrue();
-    try (Engine.Snapshot snapshot = engine.createSnapshot()) {
-      return StateChunk.readChunk(snapshot, KeyRange.ALL_KEYS, 1).bytes();
-    }
   }
 
   private void runTasks() {

@@ -3,8 +3,8 @@ package io.cellgate.replication.consensus;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.ClosedPosition;
-import io.cellgate.replication.EntryId;
 import io.cellgate.replication.HistoryComparison;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
@@ -24,6 +24,7 @@ import io.cellgate.replication.consensus.RaftMessage.VoteKind;
 import io.cellgate.replication.consensus.RaftMessage.VoteRequest;
 import io.cellgate.replication.consensus.RaftMessage.VoteResponse;
 import io.cellgate.replication.log.EntryLog;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -354,12 +355,20 @@ public final class Consensus {
     return follower == null ? -1 : follower.primaryIndex;
   }
 
-  /** Returns whether an image that ends at {@code last}, sent in {@code term}, may be installed. */
-  public boolean acceptsSnapshot(long term, EntryId last) {
+  /** Returns a primary's followers that are verified, answer, and have its recent entries. */
+  public List<ReplicaSpec> listCurrentFollowers() {
+    return primary == null ? List.of() : primary.listCurrentFollowers(host.nanoTime());
+  }
+
+  /**
+   * Returns whether an image that ends at {@code index}, approved in {@code term}, may be
+   * installed.
+   */
+  public boolean acceptsSnapshot(long term, long index) {
     return primary == null
         && term == log.getTerm()
         && log.isTermDurable()
-        && last.index() > replica.getCommitted().index()
+        && index > replica.getCommitted().index()
         && (follower == null || !follower.hasForkedBranch());
   }
 

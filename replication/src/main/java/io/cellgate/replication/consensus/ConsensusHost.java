@@ -1,7 +1,9 @@
 package io.cellgate.replication.consensus;
 
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.health.BulkPacer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything outside the log that {@link Consensus} observes or causes. Replicas are indexes of a
@@ -36,7 +38,7 @@ public interface ConsensusHost {
   /** Sends {@code message} with the current position clock, or drops it if not connected. */
   void send(int replica, RaftMessage message);
 
-  /** Starts sending the state machine's image to {@code replica}. */
+  /** Tells {@code replica} to copy the state machine's image from a peer. */
   SnapshotTransfer sendSnapshot(int replica, long term);
 
   boolean isDiskStalled();
@@ -56,18 +58,13 @@ public interface ConsensusHost {
   /** Returns the pacer of old entries to the node of {@code replica}. */
   BulkPacer getPacer(int replica);
 
-  /** An image that is being sent. */
+  /** A follower's copy of an image. */
   interface SnapshotTransfer {
-    /** Returns the index of the last entry that the image reflects. */
-    long getLastIndex();
-
-    boolean isInstalled();
+    /** Returns the last entry of the image that the follower copies or has installed, or null. */
+    @Nullable EntryId findImageEntry();
 
     /** Returns whether the transfer has ended, successfully or not. */
     boolean isFinished();
-
-    /** Sets whether the rate limits apply. At first they do. */
-    void setThrottled(boolean throttled);
 
     void cancel();
   }

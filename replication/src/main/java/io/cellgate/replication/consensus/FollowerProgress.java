@@ -186,19 +186,17 @@ final class FollowerProgress {
   /**
    * Sends the entries, commit index and heartbeat that are due.
    *
-   * @param throttled whether a snapshot and committed entries from disk are subject to the catch-up
-   *     rate
+   * @param throttled whether committed entries from disk are subject to the catch-up rate
    */
   void sendDue(long conditionalCommitIndex, boolean throttled, long now) {
     if (snapshot != null && snapshot.isFinished()) {
-      if (snapshot.isInstalled()) {
-        resetNextIndex(snapshot.getLastIndex() + 1);
+      EntryId image = snapshot.findImageEntry();
+      if (image != null) {
+        // If the follower has not installed it, the next append is rejected.
+        resetNextIndex(image.index() + 1);
       }
       snapshot = null;
       nextSnapshotTime = now + SNAPSHOT_RETRY_DELAY_NANOS;
-    }
-    if (snapshot != null) {
-      snapshot.setThrottled(throttled);
     }
     boolean batchDue = now >= nextBatchTime;
     long sentBytes = 0;

@@ -3,6 +3,7 @@ package io.cellgate.replication.consensus;
 import io.cellgate.core.topology.ReplicaSpec;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the replicas of a shard that one replica has heard of, itself included. An index means
@@ -23,7 +24,7 @@ public final class PeerTable {
     return specs.get(index);
   }
 
-  public boolean contains(String replicaId) {
-    return specs.stream().anyMatch(spec -> spec.id().equals(replicaId));
+  public @Nullable ReplicaSpec findSpec(String replicaId) {
+    return specs.stream().filter(spec -> spec.id().equals(replicaId)).findAny().orElse(null);
   }
 }

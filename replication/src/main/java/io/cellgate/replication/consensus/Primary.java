@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
@@ -383,6 +384,13 @@ final class Primary {
         .mapToLong(follower -> follower.getReadIndex(now))
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  List<ReplicaSpec> listCurrentFollowers(long now) {
+    return followers.stream()
+        .filter(follower -> follower.isCaughtUp(log.getBase().index(), now))
+        .map(follower -> replica.peers.getSpec(follower.index))
+        .toList();
   }
 
   void cancelSnapshots() {

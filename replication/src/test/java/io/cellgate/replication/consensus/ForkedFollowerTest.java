@@ -92,7 +92,7 @@ final class ForkedFollowerTest {
     assertThat(node.takeSentTo(1))
         .containsExactly(new ForkReport(2, 1, COMMON.getId(), "1", RecoveryState.VERIFIED));
     assertThat(node.log.getLast()).isEqualTo(FIRST.getLast().getId());
-    assertThat(node.consensus.acceptsSnapshot(2, new EntryId(2, 9, 90))).isFalse();
+    assertThat(node.consensus.acceptsSnapshot(2, new EntryId(2, 9, 90).index())).isFalse();
 
     receiveAndSync(new DiscardBranch(2));
     receiveAndSync(createAppend(2, SECOND));

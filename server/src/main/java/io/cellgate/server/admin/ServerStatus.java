@@ -32,6 +32,11 @@ public record ServerStatus(
     if (replica == null) {
       return "it is starting";
     }
+    if (replica.copy() != null) {
+      String problem = replica.replication().problem();
+      return (problem.isEmpty() ? "catching up: " : problem + "; ")
+          + replica.copy().describeProgress();
+    }
     if (!replica.replication().problem().isEmpty() || replica.readable()) {
       return replica.replication().problem();
     }

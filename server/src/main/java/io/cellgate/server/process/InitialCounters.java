@@ -20,6 +20,7 @@ final class InitialCounters {
           "node_resolve_report_requests_total",
           "node_recovered_transactions_total",
           "replication_snapshots_installed_total",
+          "replication_snapshot_received_bytes_total",
           "replication_snapshot_sent_bytes_total");
   private static final List<String> ROUTER_COUNTERS =
       List.of(

@@ -1,10 +1,12 @@
 package io.cellgate.server.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.replication.RetentionStatus;
+import io.cellgate.replication.copy.CopyStatus;
 import io.cellgate.router.routing.ReadMetrics;
 import io.cellgate.router.routing.RouterStatus;
 import io.cellgate.server.admin.ProcessStatus;
@@ -138,6 +140,15 @@ final class MetricsPage {
     addSample("cellgate_node_history_bytes", labels, node.historyBytes());
     addSample("cellgate_node_waiting_reads", labels, node.waitingReadCount());
     addSample("cellgate_node_open_transactions", labels, node.openTransactionCount());
+    CopyStatus copy = node.copy();
+    if (copy != null) {
+      addSample("cellgate_node_copy_received_bytes", labels, copy.copiedBytes());
+      addSample("cellgate_node_copy_size_bytes", labels, copy.totalBytes());
+      addSample(
+          "cellgate_node_copy_remaining_seconds",
+          labels,
+          toSeconds(SECONDS.toNanos(copy.remainingSeconds())));
+    }
     addSample("cellgate_node_locks", labels, node.lockCount());
     addSample("cellgate_node_frozen_cuts", labels, node.retainedSnapshots().size());
     addSample("cellgate_node_in_doubt_transactions", labels, node.inDoubt().size());

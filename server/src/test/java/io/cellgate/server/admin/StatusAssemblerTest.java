@@ -128,6 +128,7 @@ class StatusAssemblerTest {
         0,
         List.of(),
         List.of(),
-        new ReplicationStatus(1, 0, true, false, false, 1, 1, 1, problem, "", Map.of()));
+        new ReplicationStatus(1, 0, true, false, false, 1, 1, 1, problem, "", Map.of()),
+        null);
   }
 }

@@ -81,7 +81,7 @@ public record ClusterConfig(
             chooseMillis(random, 300, 2000, 20_000),
             chooseMillis(random, 30, 700, 700),
             shortLog ? MILLISECONDS.toNanos(300) : chooseMillis(random, 2000, 60_000),
-            shortLog ? 1 << 20 : 16,
+            shortLog ? 1 << 20 : 512,
             NodeLimits.KeyLists.DEFAULT),
         new ReadCacheOptions(
             chooseValue(random, 0, 4 << 10, 1 << 20, 1 << 20), chooseValue(random, 1, 1, 16)));
@@ -130,7 +130,7 @@ public record ClusterConfig(
             nodeLimits.outcomeRetentionNanos(),
             nodeLimits.inDoubtTimeoutNanos(),
             nodeLimits.flushIntervalNanos(),
-            nodeLimits.cutChunkBytes(),
+            nodeLimits.cutBufferBytes(),
             keyLists));
   }
 

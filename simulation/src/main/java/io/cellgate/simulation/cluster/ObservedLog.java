@@ -8,6 +8,7 @@ import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationStatus;
 import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.replication.copy.CopyService;
 import io.cellgate.simulation.check.SinglePrimary;
 import io.cellgate.simulation.runtime.Machine;
 import java.util.List;
@@ -176,6 +177,11 @@ final class ObservedLog implements ReplicatedLog {
   @Override
   public void acceptDataLoss(EntryId newestLast, long minEpoch) {
     log.acceptDataLoss(newestLast, minEpoch);
+  }
+
+  @Override
+  public CopyService getCopyService() {
+    return log.getCopyService();
   }
 
   @Override

@@ -1,5 +1,12 @@
 package io.cellgate.simulation.runtime;
 
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.file.CorruptedFileException;
+import io.cellgate.core.file.FileInfo;
+import io.cellgate.core.file.FileSink;
+import io.cellgate.core.file.FileSource;
+import io.cellgate.core.file.MemoryFiles;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
@@ -26,6 +33,9 @@ public final class SimulatedEngineFiles {
   private final List<Batch> unflushedBatches = new ArrayList<>();
   private final List<Checkpoint> storedCheckpoints = new ArrayList<>();
   private final Set<Checkpoint> corruptedCheckpoints = new HashSet<>();
+  private final MemoryFiles importSink = new ReceivedFiles();
+  private final MemoryFiles checkpointSink = new ReceivedFiles();
+  private @Nullable OpenEngine openEngine;
   private MemoryEngine durable = new MemoryEngine();
   private int openReaderCount;
   private boolean full;
@@ -43,7 +53,8 @@ public final class SimulatedEngineFiles {
     flushPrefix(process.getRandom().nextInt(unflushedBatches.size() + 1));
     openReaderCount = storedCheckpoints.size();
     hasReportedCorruption = false;
-    return new OpenEngine(process);
+    openEngine = new OpenEngine(process);
+    return openEngine;
   }
 
   /** Returns the cursors, snapshots and checkpoints that the running process has not closed. */
@@ -101,6 +112,49 @@ public final class SimulatedEngineFiles {
       durable.tryWrite(batch.writes(), batch.deletedRanges());
     }
     unflushedBatches.clear();
+  }
+
+  private final class ReceivedFiles extends MemoryFiles {
+    @Override
+    protected long getCapacityBytes() {
+      return full ? 0 : Long.MAX_VALUE;
+    }
+
+    @Override
+    protected void beginWrite() {
+      requireNonNull(openEngine).beginFileWrite();
+    }
+  }
+
+  /** The files of {@code checkpoint}, whose reads fail as its scans do. */
+  private record CheckpointFiles(Checkpoint checkpoint, FileSource files) implements FileSource {
+    @Override
+    public List<FileInfo> listFiles() {
+      return files.listFiles();
+    }
+
+    @Override
+    public byte[] readBytes(FileInfo file, long offset, int length) {
+      byte[] bytes = files.readBytes(file, offset, length);
+      bytes[0] ^= (byte) (isIntact() ? 0 : 1);
+      return bytes;
+    }
+
+    @Override
+    public void verifyFile(FileInfo file) {
+      if (!isIntact()) {
+        throw new CorruptedFileException("block checksum mismatch", null);
+      }
+    }
+
+    private boolean isIntact() {
+      try {
+        checkpoint.scan(KeyRange.ALL_KEYS, false).close();
+        return true;
+      } catch (EngineCorruptedException _) {
+        return false;
+      }
+    }
   }
 
   private final class OpenEngine implements Engine {
@@ -200,9 +254,14 @@ public final class SimulatedEngineFiles {
     }
 
     @Override
-    public Checkpoint createEmptyCheckpoint() {
+    public FileSink getCheckpointSink() {
+      return checkpointSink;
+    }
+
+    @Override
+    public Checkpoint importCheckpoint(List<FileInfo> files, KeyRange omittedKeys) {
       beginFileWrite();
-      return openCheckpoint(new MemoryEngine());
+      return openCheckpoint(MemoryEngine.decodeFiles(checkpointSink, files, omittedKeys));
     }
 
     private Checkpoint openCheckpoint(MemoryEngine state) {
@@ -222,6 +281,11 @@ public final class SimulatedEngineFiles {
         @Override
         public KeyValueReader getMemoryTier() {
           return new SimulatedMemoryTier(this, process);
+        }
+
+        @Override
+        public FileSource getFiles() {
+          return new CheckpointFiles(this, super.getFiles());
         }
 
         @Override
@@ -256,13 +320,20 @@ public final class SimulatedEngineFiles {
     }
 
     @Override
+    public FileSink getImportSink() {
+      return importSink;
+    }
+
+    @Override
     public Import startImport() {
-      MemoryEngine imported = new MemoryEngine();
       return new Import() {
+        private MemoryEngine imported = new MemoryEngine();
+
         @Override
-        public void add(List<Write> writes) {
+        public KeyValueReader loadFiles(List<FileInfo> files, KeyRange omittedKeys) {
           beginFileWrite();
-          imported.tryWrite(writes, List.of());
+          imported = MemoryEngine.decodeFiles(importSink, files, omittedKeys);
+          return imported;
         }
 
         @Override

@@ -5,19 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.file.CorruptedFileException;
+import io.cellgate.core.file.FileInfo;
+import io.cellgate.core.file.FileSink;
+import io.cellgate.core.file.FileSource;
+import io.cellgate.core.file.MemoryFiles;
 import io.cellgate.core.position.PositionClock;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.SnapshotStore;
+import io.cellgate.replication.copy.FileExport;
 import io.cellgate.simulation.runtime.InvariantViolation;
 import io.cellgate.simulation.runtime.SimulatedProcess;
-import java.util.ArrayList;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** A state machine whose state is a checksum of every entry applied. */
 final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStore {
@@ -39,6 +49,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
   private final SimulatedProcess process;
   private final LogInvariants invariants;
   private final PositionClock clock;
+  private final MemoryFiles receivedFiles;
   private ReplicatedLog log;
   private State state;
   private boolean primary;
@@ -47,7 +58,10 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
   private boolean stopped;
   private boolean applySuspended;
   private int openSourceCount;
-  private boolean sinkOpen;
+  private boolean imageLoaded;
+  private boolean corruptsImages;
+  private boolean forksImages;
+  private int corruptionReportCount;
   private long proofTime = Long.MIN_VALUE;
   private long proofIndex;
   private long missedNanos;
@@ -63,6 +77,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
     this.clock = clock;
     this.invariants = invariants;
     this.state = replica.storedState;
+    this.receivedFiles = replica.receivedFiles;
   }
 
   ReplicatedLog start(ReplicatedLog.Factory factory) {
@@ -182,97 +197,164 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
   }
 
   @Override
-  public Source openSource() {
-    State image = state;
-    ByteWriter writer = new ByteWriter();
-    image.last().writeTo(writer.writeLong(image.checksum()));
-    writer.writeNullableBytes(encodeConfiguration(image));
-    byte[] chunk = Arrays.copyOf(writer.toByteArray(), replica.shard.snapshotChunkBytes);
-    openSourceCount++;
-    return new Source() {
-      private int readCount;
-
-      @Override
-      public EntryId getLastEntry() {
-        return image.last();
-      }
-
-      @Override
-      public void readChunk(Consumer<byte[]> callback) {
-        byte[] next = readCount++ < replica.shard.snapshotChunkCount ? chunk : new byte[0];
-        if (chunkDelayNanos == 0) {
-          process.executeBlocking(() -> next, callback);
-        } else {
-          process.schedule(chunkDelayNanos, () -> callback.accept(next));
-        }
-      }
-
-      @Override
-      public void close() {
-        assertThat(--openSourceCount).isNotNegative();
-      }
-    };
+  public EventLoop getLoop() {
+    return new DiskLoop();
   }
 
   @Override
-  public Sink openSink() {
-    assertThat(sinkOpen).isFalse();
-    sinkOpen = true;
-    return new ImageSink();
+  public long getBufferBytes() {
+    return replica.shard.snapshotChunkBytes * (chunkDelayNanos == 0 ? 64L : 1);
   }
 
-  private final class ImageSink implements Sink {
-    private final List<byte[]> chunks = new ArrayList<>();
-    private boolean busy;
+  /** Besides the state, an image has files that never change, and that differ between nodes. */
+  @Override
+  public void openImage(Consumer<Optional<FileExport>> callback) {
+    MemoryFiles files = new MemoryFiles();
+    byte[] nodeId = new ByteWriter().writeString(replica.getId()).toByteArray();
+    for (int number = 0; number < replica.shard.snapshotChunkCount; number++) {
+      files.addFile("table-" + number, Arrays.copyOf(nodeId, replica.shard.snapshotChunkBytes));
+    }
+    ByteWriter writer = new ByteWriter();
+    state.last().withChecksum(state.last().checksum() + (forksImages ? 1 : 0)).writeTo(writer);
+    byte[] description = writer.toByteArray();
+    writer.writeLong(state.checksum()).writeNullableBytes(encodeConfiguration(state));
+    files.addFile("state", writer.toByteArray());
+    openSourceCount++;
+    FileSource source = corruptsImages ? new CorruptedFiles(files) : files;
+    var image = new FileExport(description, files.listFiles(), source, new ImageOwner());
+    process.executeBlocking(() -> Optional.of(image), callback);
+  }
 
-    @Override
-    public void writeChunk(byte[] chunk, Consumer<Boolean> onResult) {
-      runOperation(() -> chunks.add(chunk), () -> onResult.accept(true));
+  /** Makes the files of later images differ from their fingerprints. */
+  void corruptImages() {
+    corruptsImages = true;
+  }
+
+  /** Makes later images end at an entry of another branch of the log. */
+  void forkImages() {
+    forksImages = true;
+  }
+
+  int getCorruptionReportCount() {
+    return corruptionReportCount;
+  }
+
+  @Override
+  public FileSink getImageSink() {
+    return receivedFiles;
+  }
+
+  @Override
+  public void loadImage(
+      List<FileInfo> files, EntryId last, Consumer<Optional<LoadedImage>> callback) {
+    assertThat(imageLoaded).isFalse();
+    imageLoaded = true;
+    List<byte[]> contents = files.stream().map(receivedFiles::getContent).toList();
+    assertThat(contents).hasSize(replica.shard.snapshotChunkCount + 1);
+    ByteReader reader = new ByteReader(contents.getLast());
+    assertThat(EntryId.readFrom(reader)).isEqualTo(last);
+    long checksum = reader.readLong();
+    byte[] configuration = reader.readNullableBytes();
+    State image =
+        new State(
+            last,
+            checksum,
+            configuration == null ? null : ShardConfiguration.decode(configuration));
+    process.executeBlocking(() -> Optional.of(new Installation(image)), callback);
+  }
+
+  private final class Installation implements LoadedImage {
+    private final State image;
+
+    Installation(State image) {
+      this.image = image;
     }
 
     @Override
     public void install(Runnable onInstalled) {
-      assertThat(chunks).hasSize(replica.shard.snapshotChunkCount);
-      ByteReader reader = new ByteReader(chunks.getFirst());
-      long checksum = reader.readLong();
-      EntryId last = EntryId.readFrom(reader);
-      byte[] configuration = reader.readNullableBytes();
-      State image =
-          new State(
-              last,
-              checksum,
-              configuration == null ? null : ShardConfiguration.decode(configuration));
       assertThat(image.last().index()).isGreaterThan(state.last().index());
       installing = true;
-      runOperation(
-          () -> {
-            replica.storedState = stopped ? replica.storedState : image;
-            return null;
-          },
-          () -> {
+      process.executeBlocking(
+          () -> replica.storedState = stopped ? replica.storedState : image,
+          _ -> {
             state = image;
             invariants.checkState(state);
-            sinkOpen = false;
+            imageLoaded = false;
             onInstalled.run();
             installing = false;
           });
     }
 
-    private void runOperation(Callable<?> work, Runnable callback) {
-      assertThat(busy).isFalse();
-      busy = true;
-      process.executeBlocking(
-          work,
-          _ -> {
-            busy = false;
-            callback.run();
-          });
+    @Override
+    public void abort() {
+      imageLoaded = false;
+    }
+  }
+
+  private final class ImageOwner implements FileExport.Owner {
+    @Override
+    public boolean canKeepFiles() {
+      return true;
     }
 
     @Override
-    public void abort() {
-      assertThat(busy).isFalse();
-      sinkOpen = false;
+    public void onCorrupted(UncheckedIOException error) {
+      corruptionReportCount++;
+    }
+
+    @Override
+    public void releaseFiles() {
+      assertThat(--openSourceCount).isNotNegative();
+    }
+  }
+
+  private record CorruptedFiles(FileSource files) implements FileSource {
+    @Override
+    public List<FileInfo> listFiles() {
+      return files.listFiles();
+    }
+
+    @Override
+    public byte[] readBytes(FileInfo file, long offset, int length) {
+      return new byte[length];
+    }
+
+    @Override
+    public void verifyFile(FileInfo file) {
+      throw new CorruptedFileException(file + " is corrupted", null);
+    }
+  }
+
+  /** The process's loop, whose blocking tasks take the delay of {@link #setChunkDelay}. */
+  private final class DiskLoop implements EventLoop {
+    @Override
+    public long nanoTime() {
+      return process.nanoTime();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      process.execute(task);
+    }
+
+    @Override
+    public Cancellable schedule(long delayNanos, Runnable task) {
+      return process.schedule(delayNanos, task);
+    }
+
+    @Override
+    public <T> void executeBlocking(Callable<T> work, Consumer<T> callback) {
+      if (chunkDelayNanos == 0) {
+        process.executeBlocking(work, callback);
+      } else {
+        // A chunk is read and then written.
+        process.schedule(chunkDelayNanos / 2, () -> process.executeBlocking(work, callback));
+      }
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+      return process.getRandom();
     }
   }
 }

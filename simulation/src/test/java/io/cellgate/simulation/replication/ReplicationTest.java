@@ -177,17 +177,15 @@ final class ReplicationTest {
 
   @Test
   void slowSnapshotKeepsTheLogThatFollowsIt() {
-    ReplicationOptions slow =
-        new ReplicationOptions(
-            MILLISECONDS.toNanos(50), SECONDS.toNanos(5), 4096, 16384, 4096, 1 << 20, 4000);
-    SimulatedShard limited = new SimulatedShard(1, 40, slow).createCluster();
+    SimulatedShard limited = SimulatedShard.create();
     SimulatedReplica replica = limited.getReplica(4);
     limited.startWrites();
     limited.runFor(5000);
     replica.wipe();
     replica.start();
+    replica.stateMachine.setChunkDelay(MILLISECONDS.toNanos(400));
     assertThat(limited.waitUntil("a snapshot", () -> replica.getCounter(SNAPSHOT_COUNTER) > 0))
-        .as("milliseconds for 20,000 bytes at 4,000 a second")
+        .as("milliseconds for 20 writes of 200 ms")
         .isGreaterThan(4000);
     limited.waitUntil("verification", replica::isVerified);
     assertThat(replica.getCounter(SNAPSHOT_COUNTER)).isOne();

@@ -1,5 +1,6 @@
 package io.cellgate.simulation.replication;
 
+import io.cellgate.core.file.MemoryFiles;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.topology.ReplicaSpec;
@@ -30,6 +31,7 @@ final class SimulatedReplica {
   final double clockDrift;
   SimulatedDisk disk = new SimulatedDisk();
   State storedState = State.INITIAL;
+  MemoryFiles receivedFiles = new ReceivedFiles();
   ReplicatedLog log;
   ChecksumStateMachine stateMachine;
   PositionClock clock;
@@ -154,6 +156,7 @@ final class SimulatedReplica {
         endpoint = null;
       }
       storedState = State.INITIAL;
+      receivedFiles = new ReceivedFiles();
       replication.discardShard(0);
     }
     if (spec != null && endpoint == null) {
@@ -213,6 +216,7 @@ final class SimulatedReplica {
     kill();
     disk = backup.disk().createBackup();
     storedState = backup.storedState();
+    receivedFiles = new ReceivedFiles();
   }
 
   MachineSnapshot createMachineSnapshot() {
@@ -261,6 +265,13 @@ final class SimulatedReplica {
 
   RetentionStatus getRetentionStatus() {
     return replication.getRetentionStatus();
+  }
+
+  private final class ReceivedFiles extends MemoryFiles {
+    @Override
+    protected long getCapacityBytes() {
+      return disk.isFull() ? 0 : Long.MAX_VALUE;
+    }
   }
 
   long getCounter(String name) {

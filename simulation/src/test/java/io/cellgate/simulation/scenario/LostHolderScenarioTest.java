@@ -2,14 +2,10 @@ package io.cellgate.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.SimulatedExport;
 import io.cellgate.simulation.workload.Row;
-import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.Request;
-import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
@@ -97,33 +93,34 @@ class LostHolderScenarioTest extends Scenario {
   }
 
   @Test
-  void corruptedHolderSendsNoChunkAndReceivesTheCutAgain() {
-    startExport(replicaInA, secondInB, replicaInC);
-    replicaInC.getEngineFiles().corruptCheckpoints();
-    Reply reply =
-        callDirectly(
-            replicaInC,
-            new SnapshotRequest.ReadSnapshotChunk(SimulatedExport.SNAPSHOT_ID, false, new byte[0]));
-    assertThat(((Reply.Failed) reply).error()).hasMessageContaining("its files are corrupted");
+  void corruptedHolderSpreadsNoFileAndDropsTheCut() {
+    replicaInC.getNode().crash();
+    startExport(replicaInA, secondInB);
+    replicaInA.getEngineFiles().corruptCheckpoints();
+    addFault(secondInB.getEngineFiles().failCheckpointScans());
+    replicaInC.getNode().start();
+    simulation.waitUntilSolved(
+        () -> export.getHolders().contains(replicaInA) ? "it keeps the corrupted cut" : null);
+    assertThat(countReceivedCuts()).isZero();
 
-    runForMillis(3000);
+    heal();
     waitForHolders();
-    assertThat(countReceivedCuts()).isEqualTo(1);
+    assertThat(countReceivedCuts()).isEqualTo(2);
   }
 
   @Test
-  void ioErrorRefusesTheReadAndKeepsTheCut() {
-    startExport(replicaInA, secondInB, replicaInC);
-    Request read =
-        new SnapshotRequest.ReadSnapshotChunk(SimulatedExport.SNAPSHOT_ID, false, new byte[0]);
-    addFault(replicaInC.getEngineFiles().failCheckpointScans());
-    Reply.Failed refusal = (Reply.Failed) callDirectly(replicaInC, read);
-    assertThat(refusal.error()).hasMessageContaining("cannot read its files");
-    assertThat(refusal.error().getCode()).isEqualTo(ClusterError.OVERLOADED.getCode());
+  void ioErrorEndsTheCopyAndKeepsTheCut() {
+    replicaInC.getNode().crash();
+    startExport(replicaInA, secondInB);
+    addFault(replicaInA.getEngineFiles().failCheckpointScans());
+    addFault(secondInB.getEngineFiles().failCheckpointScans());
+    replicaInC.getNode().start();
+    runForMillis(10_000);
+    assertThat(export.getHolders()).containsExactly(replicaInA, secondInB);
 
     heal();
-    assertThat(callDirectly(replicaInC, read)).isInstanceOf(Reply.Chunk.class);
-    assertThat(countReceivedCuts()).isZero();
+    waitForHolders();
+    assertThat(countReceivedCuts()).isEqualTo(1);
   }
 
   @ParameterizedTest

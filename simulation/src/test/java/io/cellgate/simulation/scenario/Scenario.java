@@ -112,7 +112,7 @@ abstract class Scenario {
                 SECONDS.toNanos(2),
                 limits.inDoubtTimeoutNanos(),
                 SECONDS.toNanos(1),
-                1,
+                32,
                 limits.keyLists()));
   }
 

@@ -1,6 +1,5 @@
 package io.cellgate.transport.protocol;
 
-import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
@@ -31,7 +30,6 @@ public sealed interface Reply extends Message {
       case Unavailable.TAG -> new Unavailable(reader.readBoolean());
       case ResolveReports.TAG -> new ResolveReports(reader.readList(ResolveReport::readFrom));
       case Size.TAG -> new Size(reader.readVarLong());
-      case Chunk.TAG -> new Chunk(reader.readBytes(), reader.readInt());
       case SnapshotList.TAG ->
           new SnapshotList(
               reader.readBoolean(),
@@ -203,24 +201,6 @@ public sealed interface Reply extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeVarLong(byteCount);
-    }
-  }
-
-  /** Encoded keys and values of a retained snapshot, or no bytes after its last key. */
-  record Chunk(byte[] bytes, int checksum) implements Reply {
-    static final int TAG = 22;
-
-    public Chunk(byte[] bytes) {
-      this(bytes, ByteKey.computeHash(bytes));
-    }
-
-    public boolean hasValidChecksum() {
-      return checksum == ByteKey.computeHash(bytes);
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeBytes(bytes).writeInt(checksum);
     }
   }
 

@@ -32,7 +32,6 @@ import io.cellgate.transport.protocol.SnapshotRequest.ListSnapshots;
 import io.cellgate.transport.protocol.SnapshotRequest.MeasureSnapshot;
 import io.cellgate.transport.protocol.SnapshotRequest.OfferSnapshot;
 import io.cellgate.transport.protocol.SnapshotRequest.ReadSnapshot;
-import io.cellgate.transport.protocol.SnapshotRequest.ReadSnapshotChunk;
 import io.cellgate.transport.protocol.SnapshotRequest.RenewSnapshot;
 import io.cellgate.transport.protocol.SnapshotRequest.ScanChanges;
 import io.cellgate.transport.protocol.SnapshotRequest.ScanSnapshot;
@@ -63,8 +62,6 @@ public sealed interface Request extends Message
       case RenewSnapshot.TAG ->
           new RenewSnapshot(reader.readLong(), reader.readVarLong(), reader.readBoolean());
       case OfferSnapshot.TAG -> OfferSnapshot.readFields(reader);
-      case ReadSnapshotChunk.TAG ->
-          new ReadSnapshotChunk(reader.readLong(), reader.readBoolean(), reader.readBytes());
       case GetLogIndex.TAG -> new GetLogIndex(ReadOptions.readFrom(reader));
       case GetChanges.TAG ->
           new GetChanges(

@@ -104,21 +104,6 @@ public sealed interface SnapshotRequest extends Request {
     }
   }
 
-  /**
-   * Reads the keys of a durable cut from {@code startKey} on. Answered by {@link Reply.Chunk}.
-   *
-   * @param lowPriority as in {@link ScanSnapshot}
-   */
-  record ReadSnapshotChunk(long snapshotId, boolean lowPriority, byte[] startKey)
-      implements SnapshotRequest {
-    static final int TAG = 24;
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeLong(snapshotId).writeBoolean(lowPriority).writeBytes(startKey);
-    }
-  }
-
   /** Answered by {@link Reply.SnapshotList}. */
   record ListSnapshots() implements SnapshotRequest {
     static final int TAG = 22;
