@@ -1,6 +1,7 @@
 package io.cellgate.simulation.replication;
 
 import static io.cellgate.simulation.replication.SimulatedShard.SMALL_OPTIONS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
@@ -53,6 +54,7 @@ final class LogRetentionTest {
     SimulatedReplica replica = shard.getReplica(4);
     replica.wipe();
     replica.start();
+    replica.stateMachine.setChunkDelay(MILLISECONDS.toNanos(300));
     assertThat(shard.waitUntil("a copy", () -> replica.getCounter(SNAPSHOT_COUNTER) > 0))
         .isGreaterThan(20_000);
     shard.getReplica(shard.getPrimaryIndex()).kill();

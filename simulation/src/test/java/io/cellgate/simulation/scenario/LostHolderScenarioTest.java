@@ -2,10 +2,15 @@ package io.cellgate.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.SimulatedExport;
+import io.cellgate.simulation.workload.ListProgram;
 import io.cellgate.simulation.workload.Row;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
@@ -90,6 +95,38 @@ class LostHolderScenarioTest extends Scenario {
     startExport(replicaInA, replicaInC);
     waitForHolders();
     assertThat(export.getHolders()).containsExactly(firstInB, replicaInA, replicaInC);
+  }
+
+  @Test
+  void corruptedHolderSendsNoRowAndReceivesTheCutAgain() {
+    startExport(replicaInA, secondInB, replicaInC);
+    replicaInC.getEngineFiles().corruptCheckpoints();
+    Reply reply =
+        callDirectly(
+            replicaInC,
+            new SnapshotRequest.ScanSnapshot(
+                SimulatedExport.SNAPSHOT_ID, false, ListProgram.createFullScan(0, 100)));
+    assertThat(((Reply.Failed) reply).error()).hasMessageContaining("its files are corrupted");
+
+    runForMillis(3000);
+    waitForHolders();
+    assertThat(countReceivedCuts()).isEqualTo(1);
+  }
+
+  @Test
+  void ioErrorRefusesTheReadAndKeepsTheCut() {
+    startExport(replicaInA, secondInB, replicaInC);
+    Request read =
+        new SnapshotRequest.ScanSnapshot(
+            SimulatedExport.SNAPSHOT_ID, false, ListProgram.createFullScan(0, 100));
+    addFault(replicaInC.getEngineFiles().failCheckpointScans());
+    Reply.Failed refusal = (Reply.Failed) callDirectly(replicaInC, read);
+    assertThat(refusal.error()).hasMessageContaining("cannot read its files");
+    assertThat(refusal.error().getCode()).isEqualTo(ClusterError.OVERLOADED.getCode());
+
+    heal();
+    assertThat(callDirectly(replicaInC, read)).isInstanceOf(Reply.Chunk.class);
+    assertThat(countReceivedCuts()).isZero();
   }
 
   @Test
