@@ -125,7 +125,7 @@ class LostHolderScenarioTest extends Scenario {
     assertThat(refusal.error().getCode()).isEqualTo(ClusterError.OVERLOADED.getCode());
 
     heal();
-    assertThat(callDirectly(replicaInC, read)).isInstanceOf(Reply.Chunk.class);
+    assertThat(callDirectly(replicaInC, read)).isInstanceOf(Reply.Rows.class);
     assertThat(countReceivedCuts()).isZero();
   }
 
