@@ -115,10 +115,15 @@ public final class MovePlanner {
     }
   }
 
-  /** Begins with the least preferred voter, so that a repair changes no primary. */
+  /**
+   * Begins with the least preferred voter, so that a repair changes no primary. A shard waits for
+   * one overdue voter, since it survives the loss of another node meanwhile.
+   */
   private void evacuateShard(List<ReplicaSpec> voters) {
     for (ReplicaSpec voter : List.copyOf(voters).reversed()) {
-      boolean hasFailed = hasFailed(voter.nodeId());
+      boolean hasFailed =
+          hasFailed(voter.nodeId())
+              || (isLost(voter) && voters.stream().filter(this::isLost).count() > 1);
       if ((hasFailed || !isActive(voter.nodeId())) && !tryMove(voter, voter.site()) && hasFailed) {
         for (String site : config.getTopology().getSites()) {
           if (tryMove(voter, site)) {
@@ -228,6 +233,10 @@ public final class MovePlanner {
 
   private boolean isActive(String nodeId) {
     return config.getState(nodeId) == PlacementMap.State.ACTIVE;
+  }
+
+  private boolean isLost(ReplicaSpec voter) {
+    return getHealth.apply(voter.nodeId()).isOverdueOrFailed();
   }
 
   private boolean hasFailed(String nodeId) {

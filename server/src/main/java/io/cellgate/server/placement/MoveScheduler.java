@@ -87,7 +87,7 @@ final class MoveScheduler {
   }
 
   private boolean isRepair(MovePlanner.Move move) {
-    return getHealth.apply(move.outgoing().nodeId()) == NodeHealth.FAILED;
+    return getHealth.apply(move.outgoing().nodeId()).isOverdueOrFailed();
   }
 
   /** Such a move can take hours, and a shard has one at a time, so it gives way to a repair. */

@@ -9,8 +9,14 @@ public enum NodeHealth {
   /** It runs, but takes no further replica. */
   DRAINED,
   DOWN,
-  /** It has been down for {@code replace_after}. */
+  /** It has been down for {@code replace_after}, and can still catch up from the log. */
+  OVERDUE,
+  /** The controller no longer waits for it. */
   FAILED;
+
+  boolean isOverdueOrFailed() {
+    return this == OVERDUE || this == FAILED;
+  }
 
   public static NodeHealth fromReport(@Nullable PlacementReport report) {
     if (report == null) {

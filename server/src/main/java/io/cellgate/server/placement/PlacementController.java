@@ -13,9 +13,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,12 +29,19 @@ import org.slf4j.LoggerFactory;
 public final class PlacementController {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlacementController.class);
 
+  /** A node that can catch up from the log is waited for this many times {@code replace_after}. */
+  private static final int CATCH_UP_WAIT_FACTOR = 6;
+
+  private static final Duration RETENTION_CHECK_INTERVAL = Duration.ofMinutes(1);
+
   private final ClusterAdmin admin;
 
   /** Since when each process has answered no round. A new controller starts these times again. */
   private final Map<String, Long> downNanoTimes = new HashMap<>();
 
   private final Set<String> failedIds = new HashSet<>();
+  private final Set<String> overdueIds = new HashSet<>();
+  private long nextRetentionCheckNanoTime = System.nanoTime();
 
   public PlacementController(ClusterAdmin admin) {
     this.admin = admin;
@@ -47,19 +56,14 @@ public final class PlacementController {
     PlacementExchange.Round round = admin.getExchange().exchange(admin.getConfig().getProcessIds());
     Map<String, PlacementReport> reports = round.reports();
     recordDowntime(round, repairsNow);
+    checkRetention();
     if (round.isStoredByMajority()) {
       deleteRetiredReplicas(round);
       finishRemovals(round);
     }
     ClusterConfig config = admin.getConfig();
     MoveScheduler scheduler =
-        new MoveScheduler(
-            config,
-            reports,
-            id ->
-                failedIds.contains(id)
-                    ? NodeHealth.FAILED
-                    : NodeHealth.fromReport(reports.get(id)));
+        new MoveScheduler(config, reports, id -> getHealth(id, reports.get(id)));
     List<PlacementMap.Shard> proposals = scheduler.chooseProposals();
     admin.sendRequest(
         proposals.stream().map(scheduler::getPrimaryNodeId).distinct().toList(),
@@ -72,19 +76,51 @@ public final class PlacementController {
       if (round.reports().containsKey(process.id())) {
         downNanoTimes.remove(process.id());
         failedIds.remove(process.id());
+        overdueIds.remove(process.id());
         continue;
       }
       downNanoTimes.putIfAbsent(process.id(), System.nanoTime());
       Duration downtime = getDowntime(process.id());
-      if (!process.isRouter()
-          && (repairsNow || downtime.compareTo(round.sent().getSettings().replaceAfter()) >= 0)
-          && failedIds.add(process.id())) {
-        LOGGER.warn(
-            "Rebuilding the replicas of {} elsewhere; it has been down for {} s",
-            process.id(),
-            downtime.toSeconds());
+      Duration replaceAfter = round.sent().getSettings().replaceAfter();
+      if (process.isRouter() || (!repairsNow && downtime.compareTo(replaceAfter) < 0)) {
+        continue;
+      }
+      if (repairsNow
+          || round.sent().getState(process.id()) != PlacementMap.State.ACTIVE
+          || downtime.dividedBy(CATCH_UP_WAIT_FACTOR).compareTo(replaceAfter) >= 0) {
+        markFailed(process.id());
+      } else {
+        overdueIds.add(process.id());
       }
     }
+  }
+
+  /** Ends the wait for the overdue nodes that would need a copy anyway. */
+  private void checkRetention() {
+    if (failedIds.containsAll(overdueIds) || System.nanoTime() - nextRetentionCheckNanoTime < 0) {
+      return;
+    }
+    nextRetentionCheckNanoTime = System.nanoTime() + RETENTION_CHECK_INTERVAL.toNanos();
+    admin.getStatus().nodes().stream()
+        .filter(node ->
+            overdueIds.contains(node.id()) && Objects.equals(node.remainingDowntimeSeconds(), 0L))
+        .forEach(node -> markFailed(node.id()));
+  }
+
+  private void markFailed(String id) {
+    if (failedIds.add(id)) {
+      LOGGER.warn(
+          "Rebuilding the replicas of {} elsewhere; it has been down for {} s",
+          id,
+          getDowntime(id).toSeconds());
+    }
+  }
+
+  private NodeHealth getHealth(String id, @Nullable PlacementReport report) {
+    if (failedIds.contains(id)) {
+      return NodeHealth.FAILED;
+    }
+    return overdueIds.contains(id) ? NodeHealth.OVERDUE : NodeHealth.fromReport(report);
   }
 
   /**

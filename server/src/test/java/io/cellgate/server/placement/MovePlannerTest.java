@@ -90,6 +90,15 @@ class MovePlannerTest {
   }
 
   @Test
+  void overdueNodesLoseOnlyOneReplicaOfShardsThatLackTwo() {
+    healthById.put("node-c-0", NodeHealth.OVERDUE);
+    assertThat(chooseProposals()).isEmpty();
+    healthById.put("node-c-1", NodeHealth.OVERDUE);
+    runMoves();
+    assertThat(Collections.frequency(listSites(), "c")).isEqualTo(SHARD_COUNT);
+  }
+
+  @Test
   void failedNodeIsEmptiedAndGetsItsShareBack() {
     healthById.put("node-a-0", NodeHealth.FAILED);
     runMoves();
