@@ -15,13 +15,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs each line of a script on cellgate and on MySQL, and compares the rows, the OK packet and the
- * warnings. Of an error it compares the code, and the text too if the line starts with "!".
+ * warnings. Of an error it compares the code, and the text too if the line starts with "!". After
+ * "~" it ignores the OK packet and the warnings, because no ALTER TABLE of cellgate copies rows.
  */
 class ScriptComparisonIT {
   @ParameterizedTest
   @ValueSource(
       strings = {
         "definitions",
+        "alterations",
         "queries",
         "global_indexes",
         "views",
@@ -55,9 +57,12 @@ class ScriptComparisonIT {
 
   private static String observeStatement(ProtocolClient client, String line) {
     boolean comparesMessage = line.startsWith("!");
-    ProtocolClient.Response response = client.query(comparesMessage ? line.substring(1) : line);
+    ProtocolClient.Response response = client.query(line.replaceFirst("^[!~]", ""));
     if (response.errorCode() != 0) {
       return "error " + response.errorCode() + (comparesMessage ? ": " + response.message() : "");
+    }
+    if (line.startsWith("~")) {
+      return response.rows().toString();
     }
     return "%s, affected %d, id %d, info '%s', warnings %s"
         .formatted(

@@ -142,6 +142,35 @@ class NamedCutIT {
   }
 
   @Test
+  void cutKeepsItsColumns() throws Exception {
+    createCut("columns");
+    Queries.execute(
+        writer,
+        "ALTER TABLE orders DROP note, MODIFY cents DECIMAL(8, 2) NOT NULL FIRST",
+        "UPDATE orders SET cents = 1.5, buyer = 9 WHERE id = 1");
+    createCut("altered");
+    assertThat(
+            readExport("--cut columns", "SELECT id, cents, length(note) FROM orders WHERE id = 1"))
+        .containsExactly("1 100 1000");
+    assertThat(readExport("--cut altered", "SELECT * FROM orders WHERE id < 2 ORDER BY id"))
+        .containsExactly("100.00 0 0", "1.50 1 9");
+    assertThat(
+            runExport(directory.resolve("refused"), "--cut altered --since columns --tables orders")
+                .requireFailure())
+        .contains("'cents' was added or changed");
+    assertThat(
+            readExport(
+                "--cut altered --since columns --tables orders --columns id,buyer",
+                "SELECT * FROM orders"))
+        .containsExactly("1 9 update");
+    Queries.execute(writer, "SET read_cut = 'columns'");
+    assertThat(Queries.queryRows(writer, "SELECT * FROM orders WHERE id = 1"))
+        .containsExactly("1 1 100 " + "n".repeat(1000));
+    cluster.runCommand("cuts", "release", "columns").requireSuccess();
+    cluster.runCommand("cuts", "release", "altered").requireSuccess();
+  }
+
+  @Test
   void errorsNameTheirCause() throws Exception {
     Queries.execute(writer, "DELETE FROM orders WHERE id = 0");
     String token = Queries.queryRows(writer, "SELECT @@position_token").getFirst();

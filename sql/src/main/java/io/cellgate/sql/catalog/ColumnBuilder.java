@@ -12,6 +12,7 @@ import io.cellgate.sql.ast.TypeName;
 import io.cellgate.sql.schema.ColumnConversion;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
+import io.cellgate.sql.schema.PendingDefinition;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
@@ -154,6 +155,9 @@ final class ColumnBuilder {
     if (autoIncrement) {
       throw SqlError.unsupported("adding an AUTO_INCREMENT column to a table");
     }
+    if (PendingDefinition.lacksInitialValue(build())) {
+      return this;
+    }
     Object value =
         switch (defaultKind) {
           case VALUE -> defaultValue;
@@ -239,9 +243,8 @@ final class ColumnBuilder {
   }
 
   private Object getImplicitDefault() {
-    if (type.kind() == TypeKind.JSON || type.getFamily() == TypeFamily.DATETIME) {
-      throw SqlError.unsupported(
-          "adding the NOT NULL " + type.toSql() + " column '" + name + "' without a DEFAULT");
+    if (type.kind() == TypeKind.JSON) {
+      return "null";
     }
     return type.kind() == TypeKind.ENUM
         ? type.enumValues().getFirst()

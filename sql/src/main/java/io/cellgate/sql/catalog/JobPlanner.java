@@ -57,8 +57,7 @@ final class JobPlanner {
   void requireNoConflict() {
     boolean isLocked = table.definition().pending() != null;
     List<SchemaJob> otherJobs =
-        (isLocked ? table : altered)
-            .jobs().stream().filter(StatementJob::isRunning).map(StatementJob::job).toList();
+        table.jobs().stream().filter(StatementJob::isRunning).map(StatementJob::job).toList();
     boolean conflicts =
         isLocked
             ? needsJob()
@@ -132,7 +131,9 @@ final class JobPlanner {
   private boolean needsRowCheck() {
     return altered.definition().columns().stream()
         .anyMatch(column ->
-            findSource(column).filter(source -> !column.acceptsAllValuesOf(source)).isPresent());
+            findSource(column)
+                .map(source -> !column.acceptsAllValuesOf(source))
+                .orElseGet(() -> PendingDefinition.lacksInitialValue(column)));
   }
 
   private Optional<ColumnDefinition> findSource(ColumnDefinition alteredColumn) {

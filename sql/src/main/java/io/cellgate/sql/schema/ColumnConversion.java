@@ -25,12 +25,14 @@ import org.jspecify.annotations.Nullable;
  * @param sourceIndex the storage index of the column before the change
  */
 public record ColumnConversion(int sourceIndex, SqlType sourceType, SqlType targetType) {
+  private static final int MAX_ONE_BYTE_LENGTH = 255;
+
   /** Returns whether a value that fits both types has the same stored form in both. */
   public static boolean keepsStoredForm(SqlType source, SqlType target) {
     return switch (target.kind()) {
       case TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT ->
           source.getFamily() == TypeFamily.INTEGER && source.kind() != TypeKind.BIT;
-      case VARCHAR, TEXT -> isCharacterString(source);
+      case VARCHAR, TEXT -> isCharacterString(source) && !trimsTrailingSpaces(source, target);
       case VARBINARY, BLOB -> source.getFamily() == TypeFamily.BYTES;
       case BINARY -> source.equals(target);
       case ENUM ->
@@ -70,12 +72,33 @@ public record ColumnConversion(int sourceIndex, SqlType sourceType, SqlType targ
           ? target.getBitCount() >= source.getBitCount()
           : source.unsigned() && target.getBitCount() > source.getBitCount();
     }
-    int characterBytes = source.collation().getMaxCharacterBytes();
+    return holdsLongestValue(source, target)
+        && target.collation().getMaxCharacterBytes() >= source.collation().getMaxCharacterBytes();
+  }
+
+  private static boolean holdsLongestValue(SqlType source, SqlType target) {
     // The length of TEXT is in bytes, and that of CHAR and VARCHAR in characters.
-    long lengthFactor =
-        target.kind() == TypeKind.TEXT && source.kind() != TypeKind.TEXT ? characterBytes : 1;
-    return target.length() >= lengthFactor * source.length()
-        && target.collation().getMaxCharacterBytes() >= characterBytes;
+    return target.length()
+        >= (target.kind() == TypeKind.TEXT ? countBytes(source) : source.length());
+  }
+
+  private static boolean trimsTrailingSpaces(SqlType source, SqlType target) {
+    return source.kind() != TypeKind.CHAR
+        && !holdsLongestValue(source, target)
+        && !isDirectCopy(source, target);
+  }
+
+  /** MySQL copies such a VARCHAR without a conversion, and then may not cut even a space. */
+  private static boolean isDirectCopy(SqlType source, SqlType target) {
+    return source.kind() == TypeKind.VARCHAR
+        && target.kind() == TypeKind.VARCHAR
+        && source.collation() == target.collation()
+        && (countBytes(source) > MAX_ONE_BYTE_LENGTH) == (countBytes(target) > MAX_ONE_BYTE_LENGTH);
+  }
+
+  private static long countBytes(SqlType string) {
+    return (long) string.length()
+        * (string.kind() == TypeKind.TEXT ? 1 : string.collation().getMaxCharacterBytes());
   }
 
   /**
@@ -90,6 +113,9 @@ public record ColumnConversion(int sourceIndex, SqlType sourceType, SqlType targ
           || isCharacterString(source)
           || isCharacterString(target);
     }
+    if (target.kind() == TypeKind.ENUM && source.getFamily().isNumber()) {
+      return source.getFamily() == TypeFamily.INTEGER;
+    }
     if (source.getFamily().isTemporal() && target.getFamily().isTemporal()) {
       return source.kind() != TypeKind.TIME || target.kind() == TypeKind.TIME;
     }
@@ -100,6 +126,13 @@ public record ColumnConversion(int sourceIndex, SqlType sourceType, SqlType targ
 
   /** Returns what MySQL's ALTER TABLE makes of {@code value}, or throws its error. */
   static Object convertValue(SqlType source, SqlType target, Object value, String columnName) {
+    if (isDirectCopy(source, target) && ((String) value).codePoints().count() > target.length()) {
+      throw SqlError.DATA_TRUNCATED.toException("Data truncated for column '" + columnName + "'");
+    }
+    if (target.kind() == TypeKind.ENUM && value.equals(0L)) {
+      throw SqlError.unsupported(
+          "converting 0 to the empty ENUM value in column '" + columnName + "'");
+    }
     Object operand;
     if (source.kind() == TypeKind.ENUM && !target.getFamily().isStringOrBytes()) {
       operand = source.enumValues().indexOf(value) + 1L;

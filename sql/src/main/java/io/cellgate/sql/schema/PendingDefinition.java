@@ -4,8 +4,8 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.TypeFamily;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +24,24 @@ public record PendingDefinition(int jobId, List<Integer> indexIds, TableDefiniti
   public void checkRow(TableDefinition table, Row row) {
     for (ColumnDefinition column : target.columns()) {
       int source = table.findColumnById(column.getId());
+      if (source < 0 && lacksInitialValue(column)) {
+        throw SqlError.TRUNCATED_VALUE.toException(
+            "Incorrect date value: '0000-00-00' for column '%s'; give it a DEFAULT"
+                .formatted(column.name()));
+      }
       if (source >= 0 && !column.acceptsAllValuesOf(table.columns().get(source))) {
         checkValue(table.columns().get(source), column, row.getValue(source));
       }
     }
+  }
+
+  /**
+   * Returns whether only an empty table can gain {@code column}, as MySQL would store zero dates.
+   */
+  public static boolean lacksInitialValue(ColumnDefinition column) {
+    return !column.nullable()
+        && column.defaultKind() == DefaultKind.NONE
+        && column.type().getFamily() == TypeFamily.DATETIME;
   }
 
   /** Returns a view of {@code row} of {@code table} with the columns of the target. */
@@ -59,10 +73,6 @@ public record PendingDefinition(int jobId, List<Integer> indexIds, TableDefiniti
     }
     if (value == null && !column.nullable()) {
       throw SqlError.INVALID_NULL.toException("Invalid use of NULL value");
-    }
-    if (source.storageIndex() == column.storageIndex() && !Objects.deepEquals(value, converted)) {
-      throw SqlError.DATA_TRUNCATED.toException(
-          "Data truncated for column '" + column.name() + "'");
     }
   }
 

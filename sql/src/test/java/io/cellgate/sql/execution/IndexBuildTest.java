@@ -81,7 +81,7 @@ class IndexBuildTest {
             case 2 -> "DELETE FROM t " + row;
             default -> "INSERT INTO t VALUES (%d, %d, %d)".formatted(id % 8, fresh, fresh);
           };
-      runWithRetry(sql);
+      database.runWithRetry(sql);
       builderLoop.runNextTask();
     }
     assertThat(outcome).isCompleted();
@@ -160,7 +160,7 @@ class IndexBuildTest {
         database.loop.runNextTask();
       }
       try {
-        runWithRetry("INSERT INTO t VALUES (" + tenant + ", -1, 0)");
+        database.runWithRetry("INSERT INTO t VALUES (" + tenant + ", -1, 0)");
       } catch (DatabaseException e) {
         assertThat(e.getCode()).isEqualTo(1062);
         assertThat(getIndexStates()).containsExactly("i readable");
@@ -223,8 +223,8 @@ class IndexBuildTest {
     while (database.cluster.getEntries(1).size() == initialKeyCount) {
       assertThat(database.loop.runNextTask() || builderLoop.runNextTask()).isTrue();
     }
-    runWithRetry("ALTER TABLE t MODIFY state ENUM('new', 'paid', 'void')");
-    runWithRetry("UPDATE t SET state = 'void' WHERE tenant = 7 AND id = " + lastId);
+    database.runWithRetry("ALTER TABLE t MODIFY state ENUM('new', 'paid', 'void')");
+    database.runWithRetry("UPDATE t SET state = 'void' WHERE tenant = 7 AND id = " + lastId);
     assertThat(getIndexStates()).containsExactly("i write-only");
     finishDdl();
 
@@ -607,18 +607,6 @@ class IndexBuildTest {
   private void finishDdl() {
     while (!outcome.isDone()) {
       assertThat(database.loop.runNextTask() || builderLoop.runNextTask()).isTrue();
-    }
-  }
-
-  /** Plans again after a schema change, as a connection does. */
-  private void runWithRetry(String sql) {
-    try {
-      database.run(sql);
-    } catch (DatabaseException e) {
-      if (e.getCode() != 1412 && e.getCode() != 1213) {
-        throw e;
-      }
-      runWithRetry(sql);
     }
   }
 

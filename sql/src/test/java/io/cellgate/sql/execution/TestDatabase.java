@@ -89,6 +89,18 @@ final class TestDatabase implements StatementEnvironment {
     return finish(create(sql, session));
   }
 
+  /** Plans again after a schema change, as a connection does. */
+  void runWithRetry(String sql) {
+    try {
+      run(sql);
+    } catch (DatabaseException e) {
+      if (e.getCode() != 1412 && e.getCode() != 1213) {
+        throw e;
+      }
+      runWithRetry(sql);
+    }
+  }
+
   void assertFails(String sql, int expectedCode) {
     assertThatThrownBy(() -> run(sql))
         .isInstanceOfSatisfying(
