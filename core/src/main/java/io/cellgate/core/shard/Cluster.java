@@ -36,6 +36,16 @@ public interface Cluster {
   /** Returns the cut that a read-only transaction would use now, given {@code minPosition}. */
   long chooseCut(long minPosition);
 
+  /** Returns whether a reply that leaves a token at {@code position} needs {@link #holdReply}. */
+  default boolean isHoldRequired(long position) {
+    return false;
+  }
+
+  /** Runs {@code reply} once reads at {@code position} wait for no shard, or after a timeout. */
+  default void holdReply(long position, Runnable reply) {
+    reply.run();
+  }
+
   /**
    * Returns, by shard, the index of the last log entry at or below the recent cut {@code position}.
    */

@@ -175,6 +175,15 @@ public final class Responder {
   }
 
   private void finishResponse(Runnable writeLastPacket, @Nullable Runnable next) {
+    if (state.isHoldRequired()) {
+      state.loop.cluster.holdReply(
+          state.getObservedPosition(), () -> writeResponse(writeLastPacket, next));
+    } else {
+      writeResponse(writeLastPacket, next);
+    }
+  }
+
+  private void writeResponse(Runnable writeLastPacket, @Nullable Runnable next) {
     state.transaction.whenLocksReleased(() -> {
       if (!state.connection.isClosed()) {
         writeLastPacket.run();

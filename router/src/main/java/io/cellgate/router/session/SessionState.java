@@ -7,6 +7,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.StateChange;
@@ -250,6 +251,17 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     return token.getPosition();
   }
 
+  /**
+   * Returns whether this connection has seen a position at which its next replica read could wait.
+   * Strong reads and primary reads can wait in any case.
+   */
+  boolean isHoldRequired() {
+    return loop.cluster.isHoldRequired(getObservedPosition())
+        && !transaction.isOpen()
+        && !settings.readsPrimaries
+        && settings.replicaRecency != CutOptions.Recency.STRONG;
+  }
+
   /** Notes that the connection has read or written at {@code position}. */
   void raisePosition(long position) {
     token.observePosition(position);
@@ -258,6 +270,10 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   /** Applies the {@code position} of a token from the client, until the connection is reset. */
   public void requestPosition(long position) {
     token.requestPosition(position);
+  }
+
+  long getObservedPosition() {
+    return token.getObservedPosition();
   }
 
   long getRequestedPosition() {

@@ -14,6 +14,10 @@ final class SessionToken {
     return Math.max(observedPosition, requestedPosition);
   }
 
+  long getObservedPosition() {
+    return observedPosition;
+  }
+
   long getRequestedPosition() {
     return requestedPosition;
   }

@@ -101,6 +101,11 @@ final class ObservedCluster implements Cluster {
   /** Log indexes are unavailable below this position. */
   volatile long historyStartPosition;
 
+  /** Replies above this position wait in {@link #heldReplies}. */
+  volatile long closedPosition = Long.MAX_VALUE;
+
+  final Queue<Runnable> heldReplies = new ConcurrentLinkedQueue<>();
+
   private final EventLoop loop;
   private final MemoryCluster cluster;
 
@@ -178,6 +183,16 @@ final class ObservedCluster implements Cluster {
   @Override
   public long chooseCut(long minPosition) {
     return cluster.chooseCut(minPosition) + cutOffset;
+  }
+
+  @Override
+  public boolean isHoldRequired(long position) {
+    return position > closedPosition;
+  }
+
+  @Override
+  public void holdReply(long position, Runnable reply) {
+    heldReplies.add(() -> loop.execute(reply));
   }
 
   @Override

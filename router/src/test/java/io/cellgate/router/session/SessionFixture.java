@@ -54,19 +54,23 @@ abstract class SessionFixture {
   CompletableFuture<Integer> startBlockedStatement(Connection blocked, String statement) {
     int batchCount = cluster.batchCount.get();
     cluster.blocksBatches = true;
+    CompletableFuture<Integer> errorCode = startStatement(blocked, statement);
+    TestServer.waitUntil(() -> cluster.batchCount.get() > batchCount);
+    cluster.blocksBatches = false;
+    return errorCode;
+  }
+
+  /** Runs {@code statement} on another thread, and returns its future error code, or 0. */
+  static CompletableFuture<Integer> startStatement(Connection target, String statement) {
     Supplier<Integer> run =
         () -> {
           try {
-            Sql.execute(blocked, statement);
+            Sql.execute(target, statement);
             return 0;
           } catch (SQLException e) {
             return e.getErrorCode();
           }
         };
-    CompletableFuture<Integer> errorCode =
-        CompletableFuture.supplyAsync(run, Thread.ofPlatform()::start);
-    TestServer.waitUntil(() -> cluster.batchCount.get() > batchCount);
-    cluster.blocksBatches = false;
-    return errorCode;
+    return CompletableFuture.supplyAsync(run, Thread.ofPlatform()::start);
   }
 }

@@ -61,7 +61,11 @@ public final class SinglePrimary {
       expireCommits();
     }
     String earlier = primariesByTerm.put(term, nodeId);
-    if (earlier != null) {
+    // A primary that is reverted into its deferral ends it again.
+    boolean isRepeated =
+        nodeId.equals(earlier)
+            && forgottenEntries.getOrDefault(nodeId, EntryId.NONE).term() == term;
+    if (earlier != null && !isRepeated) {
       throw createViolation(
           "%s and %s were both elected in term %d".formatted(earlier, nodeId, term));
     }

@@ -101,7 +101,8 @@ final class LogInvariants {
 
   void checkElection(SimulatedReplica winner, long term, long firstIndex) {
     String earlier = primaryByTerm.put(term, winner.getId());
-    if (earlier != null) {
+    // A primary that is reverted into its deferral ends it again.
+    if (earlier != null && !(earlier.equals(winner.getId()) && winner.isBehindItsRevert())) {
       throw new InvariantViolation("OneElectionPerTerm", earlier + " already won term " + term);
     }
     for (SimulatedReplica replica : replicas) {
