@@ -37,6 +37,7 @@ final class RequestDispatcher {
   private final ReadService reads;
   private final SnapshotReads snapshotReads;
   private final EngineWriter engineWriter;
+  private final BackgroundWork backgroundWork;
   private final DeferredRequests deferredRequests;
   private final Supplier<@Nullable PrimaryTerm> primaryTerm;
 
@@ -59,6 +60,7 @@ final class RequestDispatcher {
     this.reads = reads;
     this.snapshotReads = snapshotReads;
     this.engineWriter = engineWriter;
+    this.backgroundWork = new BackgroundWork(node, context.log().getBackgroundThrottle());
     this.deferredRequests = deferredRequests;
     this.primaryTerm = primaryTerm;
   }
@@ -98,6 +100,7 @@ final class RequestDispatcher {
       }
       context.clock().observe(envelope.position());
       Call call = new Call(connection, requestId, context.clock(), releaseMemory);
+      backgroundWork.recordRequest(decoded);
       switch (decoded) {
         case CutRequest request -> reads.submit(call, request);
         case SnapshotRequest request ->
@@ -107,6 +110,7 @@ final class RequestDispatcher {
         case ReplicaRequest.GetClock _ ->
             call.reply(
                 reads.isReadable() ? new Reply.CurrentClock() : new Reply.Unavailable(false));
+        case ReplicaRequest.AcquireJobPermit permit -> backgroundWork.grantPermit(call, permit);
         case ReplicaRequest.RetainHistory retain -> engineWriter.retainHistory(retain.snapshot());
         case ReplicaRequest.Committed committed ->
             context.state().recordCommit(committed.commitId(), committed.commitPosition());

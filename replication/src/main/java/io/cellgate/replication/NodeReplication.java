@@ -140,8 +140,7 @@ public final class NodeReplication {
         new HealthMonitor(
             loop,
             routes,
-            log::getWriteNanos,
-            log::listCommitIndexes,
+            log,
             () -> raftLogsByShard.values().forEach(RaftLog::requestPoll),
             environment.counters());
     retention =

@@ -16,6 +16,7 @@ import io.cellgate.replication.consensus.PeerTable;
 import io.cellgate.replication.consensus.RaftMessage;
 import io.cellgate.replication.copy.CopyService;
 import io.cellgate.replication.copy.SnapshotOffer;
+import io.cellgate.replication.health.BackgroundThrottle;
 import io.cellgate.replication.health.BulkPacer;
 import io.cellgate.replication.health.HealthMonitor;
 import io.cellgate.replication.health.HealthReport;
@@ -382,6 +383,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public CopyService getCopyService() {
     return copies;
+  }
+
+  @Override
+  public BackgroundThrottle getBackgroundThrottle() {
+    return health.getThrottle();
   }
 
   @Override

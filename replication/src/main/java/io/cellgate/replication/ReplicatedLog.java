@@ -2,6 +2,7 @@ package io.cellgate.replication;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.copy.CopyService;
+import io.cellgate.replication.health.BackgroundThrottle;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +113,8 @@ public interface ReplicatedLog {
    * @param minEpoch the lowest {@link RecoveryEpoch} that the recovery may start
    */
   void acceptDataLoss(EntryId newestLast, long minEpoch);
+
+  BackgroundThrottle getBackgroundThrottle();
 
   ReplicationStatus getStatus();
 

@@ -12,7 +12,6 @@ package io.cellgate.replication;
  * @param cachedBytes the node's newest entries that stay in memory; up to 8 times this until they
  *     are read
  * @param messageBytes the entries of one message end once they reach this size
- * @param catchUpBytesPerSecond the rate at which a primary sends old entries and snapshots
  */
 public record ReplicationOptions(
     long idleIntervalNanos,
@@ -21,7 +20,6 @@ public record ReplicationOptions(
     long retainedBytes,
     long cachedBytes,
     int messageBytes,
-    long catchUpBytesPerSecond,
     LogRetention retention) {
   /** The defaults for one replica per node. */
   public static final ReplicationOptions DEFAULT = createDefault(1);
@@ -33,8 +31,7 @@ public record ReplicationOptions(
       int segmentBytes,
       long retainedBytes,
       long cachedBytes,
-      int messageBytes,
-      long catchUpBytesPerSecond) {
+      int messageBytes) {
     this(
         idleIntervalNanos,
         failbackDelayNanos,
@@ -42,7 +39,6 @@ public record ReplicationOptions(
         retainedBytes,
         cachedBytes,
         messageBytes,
-        catchUpBytesPerSecond,
         LogRetention.RUNNING_NODES);
   }
 
@@ -56,7 +52,6 @@ public record ReplicationOptions(
         Math.min(512 << 20, (128 << 20) + extraCount * (4 << 20)),
         Math.min(16 << 20, (4 << 20) + extraCount * (256 << 10)),
         256 << 10,
-        16 << 20,
         LogRetention.create(LogRetention.DEFAULT_DISK_PERCENT));
   }
 
@@ -68,7 +63,6 @@ public record ReplicationOptions(
         retainedBytes,
         cachedBytes,
         messageBytes,
-        catchUpBytesPerSecond,
         newRetention);
   }
 }

@@ -72,8 +72,7 @@ public final class SeedRun {
         chosenNodesPerSite == ONE_REPLICA_PER_NODE ? SHARD_COUNTS : SHARD_COUNTS_ON_SHARED_NODES;
     ClusterConfig config =
         ClusterConfig.draw(random, chooseValue(shardCount, shardCounts, random), chosenNodesPerSite)
-            .withDrawnKeyLists(new SplittableRandom(Long.reverseBytes(seed)))
-            .withDrawnRetention(new SplittableRandom(~seed));
+            .withDrawnKeyLists(new SplittableRandom(Long.reverseBytes(seed)));
     scheduler.trace(config.toString());
     simulation = new Simulation(config, scheduler, random.split());
     double missRate = CACHE_MISS_RATES[layoutRandom.nextInt(CACHE_MISS_RATES.length)];

@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.shard.BackgroundProgram;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
@@ -91,8 +92,16 @@ public final class ProgramRunner {
 
   /** Returns the program of {@code work}, or null if it cannot be split. */
   public @Nullable SplittableProgram findSplittable(ShardRequest work) {
+    return findProgram(work) instanceof SplittableProgram program ? program : null;
+  }
+
+  public boolean isBackground(ShardRequest work) {
+    return findProgram(work) instanceof BackgroundProgram;
+  }
+
+  private @Nullable ShardProgram findProgram(ShardRequest work) {
     try {
-      return getProgram(work.program()) instanceof SplittableProgram program ? program : null;
+      return getProgram(work.program());
     } catch (RuntimeException _) {
       // Running it reports the error.
       return null;

@@ -49,7 +49,6 @@ final class FollowerProgress {
   private final EntryLog log;
   private final EntryReader reader;
   private final ByteWindow inFlight = new ByteWindow();
-  private final RateLimiter catchUpLimiter;
   private final BulkPacer pacer;
   private final int bulkMessageBytes;
   private @Nullable Acknowledgement acknowledgement;
@@ -74,9 +73,6 @@ final class FollowerProgress {
   /** Whether the last two batches were close, so that another is likely to carry a commit index. */
   private boolean busy;
 
-  /** Whether {@code nextBatchTime} is this follower's turn to read the disk. */
-  private boolean readReserved;
-
   private long roundTripNanos;
 
   private long notifiedCommitIndex;
@@ -91,7 +87,7 @@ final class FollowerProgress {
   private @Nullable SnapshotTransfer snapshot;
   private long nextSnapshotTime = Long.MIN_VALUE;
 
-  FollowerProgress(LocalReplica replica, int index, ReplicationOptions options, long now) {
+  FollowerProgress(LocalReplica replica, int index, ReplicationOptions options) {
     this.replica = replica;
     this.log = replica.log;
     this.reader = log.createReader();
@@ -99,7 +95,6 @@ final class FollowerProgress {
     this.nextIndex = log.getLast().index() + 1;
     this.termStartsIndex = nextIndex;
     this.lastSent = log.getLast();
-    this.catchUpLimiter = new RateLimiter(options.catchUpBytesPerSecond(), now);
     this.bulkMessageBytes = Math.min(options.messageBytes(), BulkPacer.MAX_MESSAGE_BYTES);
     this.pacer = replica.host.getPacer(index);
   }
@@ -176,17 +171,14 @@ final class FollowerProgress {
   /** Exempts new entries from the catch-up rate, so that catch-up ends at any write rate. */
   void creditNewEntry(LogEntry entry, long now) {
     if (now < responsiveUntil && !needsSnapshot() && isFarBehind()) {
-      pacer.recordSend(-entry.getMemoryBytes(), now);
-    }
-    if (!log.isInMemory(nextIndex)) {
-      catchUpLimiter.consume(-entry.getMemoryBytes());
+      pacer.recordEntries(-1, -entry.getMemoryBytes(), now);
     }
   }
 
   /**
    * Sends the entries, commit index and heartbeat that are due.
    *
-   * @param throttled whether committed entries from disk are subject to the catch-up rate
+   * @param throttled whether a snapshot and old entries yield to other traffic
    */
   void sendDue(long conditionalCommitIndex, boolean throttled, long now) {
     if (snapshot != null && snapshot.isFinished()) {
@@ -201,19 +193,12 @@ final class FollowerProgress {
     boolean batchDue = now >= nextBatchTime;
     long sentBytes = 0;
     while (batchDue && sentBytes < FULL_BATCH_BYTES && nextIndex <= dueIndex && canSendEntries()) {
-      boolean limited =
-          throttled && !log.isInMemory(nextIndex) && nextIndex <= replica.getCommitted().index();
-      if (limited && !catchUpLimiter.hasCapacity(now)) {
-        break;
-      }
       boolean paced = throttled && isFarBehind();
       if (paced && waitForPacer(now)) {
         break;
       }
       if (!reader.hasEntry(nextIndex)) {
-        if (!reader.isReading() && tryStartRead(limited, now)) {
-          reader.startRead(nextIndex);
-        }
+        reader.startRead(nextIndex);
         break;
       }
       lastSent = requireNonNullElse(reader.findPreviousId(nextIndex), lastSent);
@@ -221,11 +206,7 @@ final class FollowerProgress {
           reader.takeEntries(nextIndex, paced ? bulkMessageBytes : log.getMessageBytes());
       long bytes = entries.stream().mapToLong(LogEntry::getMemoryBytes).sum();
       if (paced) {
-        pacer.recordSend(bytes, now);
-      }
-      if (limited) {
-        catchUpLimiter.consume(bytes);
-        log.recordThrottledRead(bytes);
+        pacer.recordEntries(entries.size(), bytes, now);
       }
       sentBytes += bytes;
       inFlight.add(entries.getLast().index(), bytes);
@@ -250,21 +231,11 @@ final class FollowerProgress {
 
   /** Returns whether the next batch must wait for the link, and then schedules it. */
   private boolean waitForPacer(long now) {
-    long waitNanos = pacer.getWaitNanos(now);
+    long waitNanos = pacer.getEntryWaitNanos(now);
     if (waitNanos > 0) {
       nextBatchTime = now + waitNanos;
     }
     return waitNanos > 0;
-  }
-
-  /** Returns whether the disk may be read now. Otherwise the next batch waits for its turn. */
-  private boolean tryStartRead(boolean throttled, long now) {
-    long readTime = readReserved ? now : log.reserveRead(throttled, now);
-    readReserved = readTime > now;
-    if (readReserved) {
-      nextBatchTime = readTime;
-    }
-    return !readReserved;
   }
 
   /** A commit index waits briefly for a batch to carry it, since alone it costs a wake-up. */

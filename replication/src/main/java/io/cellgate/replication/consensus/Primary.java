@@ -102,17 +102,17 @@ final class Primary {
     this.matchIndexes = new Quorum(membership);
     this.leaseTimes = new Quorum(membership);
     this.successorPolicy = new SuccessorPolicy(replica, followers, options, victory.transferred());
-    this.batchSchedule = updateFollowers(now);
+    this.batchSchedule = updateFollowers();
     this.quorumDeadline = now + QUORUM_TIMEOUT_NANOS;
     this.commitStallTime = now + COMMIT_STALL_NANOS;
     this.forkArbiter = new ForkArbiter(replica, append(EMPTY_PAYLOAD, now).getId());
   }
 
   /** Adds a stream to each new member, and returns the schedule for the present voters. */
-  private BatchSchedule updateFollowers(long now) {
+  private BatchSchedule updateFollowers() {
     for (int member : membership.members) {
       if (member != replica.index && findFollower(member) == null) {
-        followers.add(new FollowerProgress(replica, member, options, now));
+        followers.add(new FollowerProgress(replica, member, options));
       }
     }
     followers.sort(Comparator.comparingInt(follower -> membership.getRank(follower.index)));
@@ -159,7 +159,7 @@ final class Primary {
     membership = replica.getMembership();
     matchIndexes.setMembership(membership);
     leaseTimes.setMembership(membership);
-    batchSchedule = updateFollowers(now);
+    batchSchedule = updateFollowers();
     removalGraceEnd = now + REMOVAL_GRACE_NANOS;
   }
 

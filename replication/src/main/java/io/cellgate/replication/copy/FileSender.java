@@ -173,14 +173,15 @@ final class FileSender implements CopyChannel {
     long waitNanos = 0;
     for (int count = 0; count < CHUNKS_PER_TASK && !unsentChunks.isEmpty(); count++) {
       long now = loop.nanoTime();
+      long pacedNanos = urgent ? pacer.getLinkWaitNanos(now) : pacer.getWaitNanos(now);
       // All copies to a node share one connection, which closes if too much is queued.
-      waitNanos = connection.isWritable() ? pacer.getWaitNanos(now) : FULL_QUEUE_DELAY_NANOS;
+      waitNanos = connection.isWritable() ? pacedNanos : FULL_QUEUE_DELAY_NANOS;
       if (waitNanos > 0) {
         break;
       }
       Chunk chunk = unsentChunks.removeFirst();
       connection.send(chunk);
-      pacer.recordSend(chunk.bytes().length, now);
+      pacer.recordFileChunk(chunk.bytes().length, urgent, now);
       sentBytes.add(chunk.bytes().length);
       lastActivityTime = now;
     }

@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Paces a node's snapshots and old entries to one peer node. The rate rises until the link's round
- * trip does, and then falls, so that heartbeats and new entries find short queues. See
- * journal/slow-hosts.md.
+ * trip does, and then falls, so that heartbeats and new entries find short queues. It also keeps to
+ * the share of the {@link BackgroundThrottle}. See journal/slow-hosts.md.
  */
 public final class BulkPacer {
   /** A message of this size occupies a link of 20 Mbit/s for 26 ms. */
@@ -24,6 +24,15 @@ public final class BulkPacer {
   /** The time for which the least round trip, the last congestion and an unused rate are kept. */
   private static final long WINDOW_NANOS = SECONDS.toNanos(5);
 
+  /** What the receiver spends on a byte of a file, and on an entry and each of its bytes. */
+  private static final long FILE_BYTE_COST_NANOS = 1;
+
+  private static final long ENTRY_COST_NANOS = 5000;
+  private static final long ENTRY_BYTE_COST_NANOS = 5;
+
+  private final BackgroundThrottle throttle;
+  private long nextThrottledTime;
+  private boolean peerBacklogged;
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private long nextSendTime;
   private long lastSendTime;
@@ -34,7 +43,9 @@ public final class BulkPacer {
   private long previousMinRoundTripNanos = Long.MAX_VALUE;
   private long previousQueueNanos;
 
-  public BulkPacer(long now) {
+  public BulkPacer(BackgroundThrottle throttle, long now) {
+    this.throttle = throttle;
+    nextThrottledTime = now;
     nextSendTime = now;
     lastSendTime = now;
     slowGrowthEnd = now;
@@ -43,13 +54,50 @@ public final class BulkPacer {
 
   /** Returns how long a sender that has data must wait before it asks again, or 0. */
   public long getWaitNanos(long now) {
+    long waitNanos = getLinkWaitNanos(now);
+    if (nextThrottledTime <= now) {
+      return waitNanos;
+    }
+    throttle.recordWait();
+    return Math.max(waitNanos, Math.max(nextThrottledTime - now, BURST_NANOS / 2));
+  }
+
+  /** Like {@link #getWaitNanos}, for data that commits wait for, which yields to no request. */
+  public long getLinkWaitNanos(long now) {
     long waitNanos = nextSendTime - now;
     limited |= waitNanos > 0;
     return waitNanos > 0 ? Math.max(waitNanos, BURST_NANOS / 2) : 0;
   }
 
-  /** Counts {@code bytes} as sent. A negative value returns them. */
-  public void recordSend(long bytes, long now) {
+  /**
+   * Like {@link #getWaitNanos}, but also waits while the peer stores too many unapplied entries.
+   */
+  public long getEntryWaitNanos(long now) {
+    return peerBacklogged ? HealthMonitor.INTERVAL_NANOS : getWaitNanos(now);
+  }
+
+  void setPeerBacklogged(boolean backlogged) {
+    peerBacklogged = backlogged;
+  }
+
+  /** Counts {@code bytes} as sent. If {@code urgent}, they count only against the link. */
+  public void recordFileChunk(long bytes, boolean urgent, long now) {
+    recordCost(urgent ? 0 : bytes * FILE_BYTE_COST_NANOS, now);
+    recordLinkSend(bytes, now);
+  }
+
+  /** Counts {@code entryCount} entries of {@code bytes} as sent. Negative values return them. */
+  public void recordEntries(int entryCount, long bytes, long now) {
+    recordCost(entryCount * ENTRY_COST_NANOS + bytes * ENTRY_BYTE_COST_NANOS, now);
+    recordLinkSend(bytes, now);
+  }
+
+  private void recordCost(long costNanos, long now) {
+    nextThrottledTime =
+        Math.max(nextThrottledTime, now - BURST_NANOS) + throttle.computeDurationNanos(costNanos);
+  }
+
+  private void recordLinkSend(long bytes, long now) {
     if (bytes > 0) {
       lastSendTime = now;
     }

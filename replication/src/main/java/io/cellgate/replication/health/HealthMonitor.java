@@ -5,14 +5,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.replication.log.SharedLog;
 import io.cellgate.replication.peer.NodeRoutes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,8 +25,8 @@ public final class HealthMonitor {
 
   private final EventLoop loop;
   private final NodeRoutes routes;
-  private final LongSupplier syncNanos;
-  private final Supplier<Map<Integer, Long>> storedIndexes;
+  private final SharedLog log;
+  private final BackgroundThrottle throttle;
   private final long incarnation;
   private final LongAdder slowCount;
   private final Map<String, PeerNode> peersById = new LinkedHashMap<>();
@@ -48,12 +47,7 @@ public final class HealthMonitor {
    * @param onSilentSite runs when {@link PeerSite#isSilent} has become true
    */
   public HealthMonitor(
-      EventLoop loop,
-      NodeRoutes routes,
-      LongSupplier syncNanos,
-      Supplier<Map<Integer, Long>> storedIndexes,
-      Runnable onSilentSite,
-      Counters counters) {
+      EventLoop loop, NodeRoutes routes, SharedLog log, Runnable onSilentSite, Counters counters) {
     LongAdder silenceCount = counters.getCounter("replication_silent_site_detections_total");
     this.onSilence =
         () -> {
@@ -62,8 +56,8 @@ public final class HealthMonitor {
         };
     this.loop = loop;
     this.routes = routes;
-    this.syncNanos = syncNanos;
-    this.storedIndexes = storedIndexes;
+    this.log = log;
+    this.throttle = new BackgroundThrottle(loop, counters);
     this.incarnation = loop.getRandom().nextLong();
     this.slowCount = counters.getCounter("replication_slow_host_detections_total");
     this.detector = new SlowHostDetector(loop.nanoTime());
@@ -75,7 +69,7 @@ public final class HealthMonitor {
   }
 
   public PeerNode getPeer(String nodeId) {
-    return peersById.computeIfAbsent(nodeId, _ -> new PeerNode(loop.nanoTime()));
+    return peersById.computeIfAbsent(nodeId, _ -> new PeerNode(throttle, loop.nanoTime()));
   }
 
   /** Returns the site {@code name}, and records that it has the peer node {@code nodeId}. */
@@ -84,6 +78,10 @@ public final class HealthMonitor {
         sitesByName.computeIfAbsent(name, _ -> new PeerSite(name, loop, routes, jitter, onSilence));
     site.addNode(nodeId, getPeer(nodeId));
     return site;
+  }
+
+  public BackgroundThrottle getThrottle() {
+    return throttle;
   }
 
   public boolean isSlow() {
@@ -110,7 +108,7 @@ public final class HealthMonitor {
     loopDelay.addSample(now - dueTime);
     jitter.decayPeak();
     jitter.addSample(now - dueTime);
-    diskDelay.addSample(syncNanos.getAsLong());
+    diskDelay.addSample(log.getWriteNanos());
     long maxSampleNanos = Math.max(loopDelay.pollMaxSampleNanos(), diskDelay.pollMaxSampleNanos());
     List<HealthReport> reports = new ArrayList<>();
     List<Long> excessNanos = new ArrayList<>();
@@ -143,8 +141,10 @@ public final class HealthMonitor {
     } else if (wasSlow && !isSlow()) {
       LOGGER.info("This node is no longer slow");
     }
-    Map<Integer, Long> indexes = storedIndexes.get();
-    routes.sendToAll(nodeId -> createReport(getPeer(nodeId), delayNanos, indexes, now));
+    throttle.updateShare(log.getWriteNanos(), reports.stream().anyMatch(HealthReport::congested));
+    boolean backlogged = log.isBacklogged();
+    Map<Integer, Long> indexes = log.listCommitIndexes();
+    routes.sendToAll(nodeId -> createReport(getPeer(nodeId), delayNanos, backlogged, indexes, now));
     start();
   }
 
@@ -161,7 +161,7 @@ public final class HealthMonitor {
   }
 
   private HealthReport createReport(
-      PeerNode peer, long delayNanos, Map<Integer, Long> indexes, long now) {
+      PeerNode peer, long delayNanos, boolean backlogged, Map<Integer, Long> indexes, long now) {
     return new HealthReport(
         incarnation,
         now,
@@ -170,6 +170,8 @@ public final class HealthMonitor {
         loopDelay.getNanos(),
         peer.getBaseRoundTripNanos(),
         isSlow(),
+        throttle.isCongested(),
+        backlogged,
         indexes);
   }
 }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param delayNanos what the sender's disk, event loop and network add to a commit
  * @param loopDelayNanos how late the sender's event loop runs
  * @param baseRoundTripNanos the least round trip that the sender has seen between the two nodes
+ * @param congested see {@link BackgroundThrottle#isCongested}
+ * @param backlogged whether the sender has so many unapplied entries that its catch-up must pause
  * @param storedIndexes by shard, the last committed entry on the sender's disk
  */
 public record HealthReport(
@@ -25,6 +27,8 @@ public record HealthReport(
     long loopDelayNanos,
     long baseRoundTripNanos,
     boolean slow,
+    boolean congested,
+    boolean backlogged,
     Map<Integer, Long> storedIndexes)
     implements Message {
   /** Names the recipient's last report, which arrived {@code holdNanos} before this one left. */
@@ -37,7 +41,7 @@ public record HealthReport(
       writer.writeLong(echo.incarnation()).writeLong(echo.sendTime()).writeLong(echo.holdNanos());
     }
     writer.writeVarLong(delayNanos).writeVarLong(loopDelayNanos).writeVarLong(baseRoundTripNanos);
-    writer.writeBoolean(slow);
+    writer.writeBoolean(slow).writeBoolean(congested).writeBoolean(backlogged);
     writer.writeVarInt(storedIndexes.size());
     storedIndexes.forEach((shard, index) -> writer.writeVarInt(shard).writeVarLong(index));
   }
@@ -52,6 +56,8 @@ public record HealthReport(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
+        reader.readBoolean(),
+        reader.readBoolean(),
         reader.readBoolean(),
         readStoredIndexes(reader));
   }

@@ -40,8 +40,8 @@ public final class PeerNode {
   private long flapHoldEnd;
   private boolean flapping;
 
-  PeerNode(long now) {
-    pacer = new BulkPacer(now);
+  PeerNode(BackgroundThrottle throttle, long now) {
+    pacer = new BulkPacer(throttle, now);
     echoedSendTime = now;
     reportTime = now;
     flapWindowEnd = now;
@@ -101,6 +101,7 @@ public final class PeerNode {
       flapWindowEnd = now;
     }
     report = received;
+    pacer.setPeerBacklogged(received.backlogged());
     reportTime = now;
     HealthReport.Echo echo = received.echo();
     if (echo == null || echo.incarnation() != incarnation) {

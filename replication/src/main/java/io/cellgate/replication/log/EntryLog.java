@@ -287,18 +287,6 @@ public final class EntryLog {
   }
 
   /**
-   * Returns when a follower's {@link EntryReader} may next read the disk, which the node shares.
-   */
-  public long reserveRead(boolean throttled, long now) {
-    return store.readScheduler.reserveRead(throttled, now);
-  }
-
-  /** Counts a throttled read of {@code bytes} toward the node's catch-up rate. */
-  public void recordThrottledRead(long bytes) {
-    store.readScheduler.recordThrottledRead(bytes);
-  }
-
-  /**
    * Returns one message of entries from {@code firstIndex}, which is above the base. It can wait
    * for the disk.
    */

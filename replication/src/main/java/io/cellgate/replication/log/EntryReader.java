@@ -30,10 +30,6 @@ public final class EntryReader {
     this.blockBytes = blockBytes;
   }
 
-  public boolean isReading() {
-    return reading;
-  }
-
   /**
    * Returns whether the entry {@code index} is in the log's cache or in this reader's block, and if
    * it is archived, whether {@link #findPreviousId} has its predecessor.

@@ -63,7 +63,6 @@ public final class LogStore {
   final int shard;
   final DurableLog durable = new DurableLog();
   final EntryCache cache;
-  final ReadScheduler readScheduler;
   private final SegmentFiles files;
   private final BackgroundReads backgroundReads;
   private final LogWriter writer;
@@ -87,7 +86,6 @@ public final class LogStore {
       LogPurger purger,
       LogArchive archive,
       EntryCache cache,
-      ReadScheduler readScheduler,
       BackgroundReads backgroundReads) {
     this.backgroundReads = backgroundReads;
     this.shard = shard;
@@ -96,7 +94,6 @@ public final class LogStore {
     this.purger = purger;
     this.archive = archive;
     this.cache = cache;
-    this.readScheduler = readScheduler;
   }
 
   Recovered getRecovered() {

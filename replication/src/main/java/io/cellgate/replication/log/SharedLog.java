@@ -15,6 +15,9 @@ import java.util.function.LongConsumer;
 
 /** The write-ahead log of all replicas of a node. Belongs to the event loop. */
 public final class SharedLog {
+  /** Well above what engines that keep up leave unflushed. A start reads all of it. */
+  private static final long MAX_UNFLUSHED_BYTES = 1 << 30;
+
   private final Disk disk;
   private final long clusterId;
   private final SegmentFiles files;
@@ -25,7 +28,6 @@ public final class SharedLog {
   private final Map<Integer, LogStore> storesByShard = new LinkedHashMap<>();
   private final EntryCache cache;
   private final BackgroundReads backgroundReads;
-  private final ReadScheduler readScheduler = new ReadScheduler();
   private long minAddress;
   private boolean acceptsOtherShards;
 
@@ -66,8 +68,7 @@ public final class SharedLog {
 
   private LogStore addStore(int shard) {
     cache.addReplica();
-    LogStore store =
-        new LogStore(shard, files, writer, purger, archive, cache, readScheduler, backgroundReads);
+    LogStore store = new LogStore(shard, files, writer, purger, archive, cache, backgroundReads);
     storesByShard.put(shard, store);
     return store;
   }
@@ -188,6 +189,15 @@ public final class SharedLog {
     Map<Integer, Long> indexes = LinkedHashMap.newLinkedHashMap(storesByShard.size());
     storesByShard.forEach((shard, store) -> indexes.put(shard, store.getDurableCommitIndex()));
     return indexes;
+  }
+
+  /** Returns whether the engines are so far behind the log that a catch-up must wait for them. */
+  public boolean isBacklogged() {
+    long liveBytes = 0;
+    for (LogStore store : storesByShard.values()) {
+      liveBytes += store.durable.extents.getLiveBytes();
+    }
+    return liveBytes > MAX_UNFLUSHED_BYTES;
   }
 
   public LogArchive getArchive() {

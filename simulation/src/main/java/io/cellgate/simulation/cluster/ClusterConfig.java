@@ -3,6 +3,7 @@ package io.cellgate.simulation.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.node.NodeLimits;
+import io.cellgate.replication.LogRetention;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.simulation.runtime.NetworkOptions;
 import java.util.random.RandomGenerator;
@@ -69,7 +70,11 @@ public record ClusterConfig(
             shortLog ? 0 : chooseValue(random, 0, 16 << 10, 128 << 20),
             chooseValue(random, 1 << 10, 16 << 10, 4 << 20),
             chooseValue(random, 256, 1 << 20),
-            chooseValue(random, 256 << 10, 16 << 20)),
+            chooseValue(
+                random,
+                LogRetention.RUNNING_NODES,
+                LogRetention.RUNNING_NODES,
+                ReplicationOptions.DEFAULT.retention())),
         new NodeLimits(
             shortLog ? chooseMillis(random, 300, 1000) : chooseMillis(random, 2000, 7000, 7000),
             chooseMillis(random, 1000, 60_000),
@@ -98,13 +103,6 @@ public record ClusterConfig(
         newReplication,
         newNodeLimits,
         readCache);
-  }
-
-  /** In a third of the draws, a node that was down catches up from its peers' log archives. */
-  public ClusterConfig withDrawnRetention(RandomGenerator random) {
-    return random.nextInt(3) == 0
-        ? withLimits(replication.withRetention(ReplicationOptions.DEFAULT.retention()), nodeLimits)
-        : this;
   }
 
   /** Draws limits that ordinary transactions exceed, so that the routers' fallbacks run. */

@@ -9,6 +9,7 @@ import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationStatus;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.copy.CopyService;
+import io.cellgate.replication.health.BackgroundThrottle;
 import io.cellgate.simulation.check.SinglePrimary;
 import io.cellgate.simulation.runtime.Machine;
 import java.util.List;
@@ -182,6 +183,11 @@ final class ObservedLog implements ReplicatedLog {
   @Override
   public CopyService getCopyService() {
     return log.getCopyService();
+  }
+
+  @Override
+  public BackgroundThrottle getBackgroundThrottle() {
+    return log.getBackgroundThrottle();
   }
 
   @Override

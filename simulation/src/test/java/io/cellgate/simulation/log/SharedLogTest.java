@@ -14,7 +14,6 @@ import io.cellgate.replication.log.EntryLog;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -210,19 +209,6 @@ final class SharedLogTest {
     node.restart();
     assertThat(node.listStoredShards()).containsExactly(0);
     node.assertEntries(0, 1, 1, 10);
-  }
-
-  @Test
-  void followersOfAllReplicasTakeTurnsToReadOldEntries() {
-    List<Long> times =
-        IntStream.range(0, 400)
-            .mapToObj(turn -> node.getLog(turn % 2).reserveRead(/* throttled= */ true, 0))
-            .toList();
-    assertThat(times).isSorted().filteredOn(time -> time <= 0).hasSize(5);
-    assertThat(node.getLog(0).reserveRead(/* throttled= */ false, 0)).isNotPositive();
-    node.getLog(0).recordThrottledRead(64 << 20);
-    assertThat(node.getLog(1).reserveRead(/* throttled= */ true, 0))
-        .isGreaterThan(MILLISECONDS.toNanos(1000));
   }
 
   @Test

@@ -51,7 +51,7 @@ final class SimulatedLog {
     random = new SplittableRandom(seed);
     machine = new Machine("node", "a", 0, scheduler, random.split());
     shards = IntStream.range(0, shardCount).boxed().toList();
-    options = new ReplicationOptions(1, 1, segmentBytes, retainedBytes, 500, 1 << 20, 1);
+    options = new ReplicationOptions(1, 1, segmentBytes, retainedBytes, 500, 1 << 20);
   }
 
   static LogEntry createEntry(int shard, long term, long index) {

@@ -98,8 +98,7 @@ final class LogRetentionTest {
             64 << 10,
             1 << 20,
             4096,
-            1 << 20,
-            16 << 20);
+            1 << 20);
     SimulatedShard shard = new SimulatedShard(1, 40, options).createCluster();
     SimulatedReplica primary = shard.getReplica(0);
     primary.disk.setCapacityBytes(4 << 20);

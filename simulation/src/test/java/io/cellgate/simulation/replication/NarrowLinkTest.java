@@ -50,7 +50,6 @@ final class NarrowLinkTest {
         64 << 10,
         128 << 10,
         defaults.cachedBytes(),
-        defaults.messageBytes(),
-        defaults.catchUpBytesPerSecond());
+        defaults.messageBytes());
   }
 }

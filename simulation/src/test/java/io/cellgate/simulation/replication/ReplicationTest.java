@@ -54,8 +54,7 @@ final class ReplicationTest {
   @Test
   void requestedClosedPositionAndProofArriveBeforeTheIdleInterval() {
     ReplicationOptions rarelyIdle =
-        new ReplicationOptions(
-            SECONDS.toNanos(2), SECONDS.toNanos(5), 4096, 16384, 4096, 1 << 20, 1 << 20);
+        new ReplicationOptions(SECONDS.toNanos(2), SECONDS.toNanos(5), 4096, 16384, 4096, 1 << 20);
     SimulatedShard quiet = new SimulatedShard(1, 40, rarelyIdle).createCluster();
     SimulatedReplica follower = quiet.getReplica(4);
     long position = follower.clock.getPosition();
@@ -120,50 +119,6 @@ final class ReplicationTest {
     SimulatedReplica replica = restartAfterOutage(500);
     shard.waitUntilHealthy();
     assertThat(replica.getCounter(SNAPSHOT_COUNTER)).isZero();
-  }
-
-  /**
-   * Returns the milliseconds in which a follower receives the last 400 of its entries from disk.
-   */
-  private static long measureCatchUpMillis(int entryCount, int entryBytes, long bytesPerSecond) {
-    ReplicationOptions options =
-        new ReplicationOptions(
-            MILLISECONDS.toNanos(50),
-            SECONDS.toNanos(5),
-            1 << 20,
-            128 << 20,
-            4096,
-            4000,
-            bytesPerSecond);
-    SimulatedShard paced = new SimulatedShard(1, 2, options).createCluster();
-    SimulatedReplica follower = paced.getReplica(4);
-    follower.kill();
-    paced.runFor(1000);
-    for (int count = 0; count < entryCount; count++) {
-      paced.write(paced.getReplica(0), entryBytes);
-      paced.runFor(10);
-    }
-    paced.runFor(3000);
-    follower.start();
-    long firstIndex = paced.writes.get(entryCount - 400).index();
-    paced.waitUntil("an entry", () -> follower.log.getLastAppended().index() >= firstIndex);
-    long lastIndex = paced.writes.getLast().index();
-    return paced.waitUntil("catch-up", () -> follower.log.getLastAppended().index() >= lastIndex);
-  }
-
-  @Test
-  void catchUpFromDiskKeepsToTheFollowersRate() {
-    assertThat(measureCatchUpMillis(400, 1000, 100_000))
-        .as("milliseconds for 400 kB at 100 kB a second")
-        .isBetween(3500L, 5000L);
-  }
-
-  @Test
-  void catchUpFromDiskKeepsToTheNodesRate() {
-    // The first 60 MiB pass while the link's pacer raises its rate.
-    assertThat(measureCatchUpMillis(2400, 32 << 10, 1L << 32))
-        .as("milliseconds for 12.5 MiB at the node's 64 MiB a second")
-        .isBetween(180L, 300L);
   }
 
   @Test

@@ -32,7 +32,7 @@ final class SimulatedShard {
   /** Tiny sizes, so that seconds of traffic rotate segments, read the disk and need snapshots. */
   static final ReplicationOptions SMALL_OPTIONS =
       new ReplicationOptions(
-          MILLISECONDS.toNanos(50), SECONDS.toNanos(5), 4096, 16384, 4096, 1 << 20, 256 << 10);
+          MILLISECONDS.toNanos(50), SECONDS.toNanos(5), 4096, 16384, 4096, 1 << 20);
 
   private static final long CONDITION_TIMEOUT_NANOS = SECONDS.toNanos(60);
 

@@ -17,7 +17,7 @@ final class StateTransferLimitsTest {
     // The image of 20,000 bytes takes 50 s at this rate.
     ReplicationOptions slow =
         new ReplicationOptions(
-            MILLISECONDS.toNanos(50), SECONDS.toNanos(5), 4096, 16384, 4096, 1 << 20, 400);
+            MILLISECONDS.toNanos(50), SECONDS.toNanos(5), 4096, 16384, 4096, 1 << 20);
     assertThat(measureOutageMillis(new SimulatedShard(1, 40, slow).createCluster(), 0))
         .isLessThan(5000);
   }

@@ -99,8 +99,7 @@ abstract class Scenario {
                 1 << 10,
                 0,
                 log.cachedBytes(),
-                messageBytes,
-                log.catchUpBytesPerSecond()),
+                messageBytes),
             new NodeLimits(
                 limits.historyNanos(),
                 limits.maxPinnedHistoryNanos(),

@@ -1,5 +1,6 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.core.shard.BackgroundProgram;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 
@@ -10,13 +11,13 @@ public final class CatalogPrograms {
     READ(CatalogReader::readEntries),
     WRITE(CatalogChange::applyChange),
     RESERVE_IDS(IdCounter::reserveRange),
-    SCAN_KEYS(BackfillPrograms::scanKeys),
-    WRITE_INDEX_ENTRIES(BackfillPrograms::writeEntries),
+    SCAN_KEYS((BackgroundProgram) BackfillPrograms::scanKeys),
+    WRITE_INDEX_ENTRIES((BackgroundProgram) BackfillPrograms::writeEntries),
     RAISE_ID_FENCE(IdCounter::raiseFence),
     READ_ID_COUNTER(IdCounter::readCounter),
     SCAN_MAX_ID(MaxIdScan::scanPage),
     READ_ACCOUNT(AccountReader::readAccount),
-    WRITE_GLOBAL_ENTRIES(BackfillPrograms::writeGlobalEntries),
+    WRITE_GLOBAL_ENTRIES((BackgroundProgram) BackfillPrograms::writeGlobalEntries),
     READ_CHECKPOINT(JobCheckpoint::readCheckpoint),
     READ_DATA_LOSS(CatalogRepair::readDataLoss),
     ACKNOWLEDGE_DATA_LOSS(CatalogRepair::acknowledgeDataLoss),

@@ -4,7 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import java.util.List;
 
-/** A request that any replica handles at once, without waiting for a cut. */
+/** A request that any replica handles without waiting for a cut. */
 public sealed interface ReplicaRequest extends Request {
   /**
    * Asks the node of any replica what changed in several of its shards. Answered at once, by {@link
@@ -61,6 +61,16 @@ public sealed interface ReplicaRequest extends Request {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG);
+    }
+  }
+
+  /** Answered by {@link Reply.Reserved} once a schema job may spend {@code costNanos} there. */
+  record AcquireJobPermit(long costNanos) implements ReplicaRequest {
+    static final int TAG = 91;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeVarLong(costNanos);
     }
   }
 

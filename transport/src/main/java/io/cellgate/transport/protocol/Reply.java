@@ -277,7 +277,7 @@ public sealed interface Reply extends Message {
     }
   }
 
-  /** See {@link PrimaryRequest.ReserveRow}. */
+  /** See {@link PrimaryRequest.ReserveRow} and {@link ReplicaRequest.AcquireJobPermit}. */
   record Reserved() implements Reply {
     static final int TAG = 16;
 

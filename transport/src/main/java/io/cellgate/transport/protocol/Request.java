@@ -23,6 +23,7 @@ import io.cellgate.transport.protocol.PrimaryRequest.Resolve;
 import io.cellgate.transport.protocol.PrimaryRequest.Rollback;
 import io.cellgate.transport.protocol.PrimaryRequest.SealVote;
 import io.cellgate.transport.protocol.PrimaryRequest.UnlockRanges;
+import io.cellgate.transport.protocol.ReplicaRequest.AcquireJobPermit;
 import io.cellgate.transport.protocol.ReplicaRequest.Committed;
 import io.cellgate.transport.protocol.ReplicaRequest.GetChanges;
 import io.cellgate.transport.protocol.ReplicaRequest.GetClock;
@@ -71,6 +72,7 @@ public sealed interface Request extends Message
       case GetOutcome.TAG ->
           new GetOutcome(ReadOptions.readFrom(reader), TransactionId.readFrom(reader));
       case GetLastPosition.TAG -> new GetLastPosition();
+      case AcquireJobPermit.TAG -> new AcquireJobPermit(reader.readVarLong());
       case GetClock.TAG -> new GetClock();
       case InDoubt.TAG -> InDoubt.readFields(reader);
       case Committed.TAG -> new Committed(TransactionId.readFrom(reader), reader.readLong());
