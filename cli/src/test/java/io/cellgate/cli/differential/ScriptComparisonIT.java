@@ -24,6 +24,7 @@ class ScriptComparisonIT {
       strings = {
         "definitions",
         "alterations",
+        "framework_functions",
         "queries",
         "global_indexes",
         "views",

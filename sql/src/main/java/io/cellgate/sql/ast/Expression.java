@@ -163,6 +163,15 @@ public sealed interface Expression
     MAX,
     GROUP_CONCAT,
     JSON_ARRAYAGG,
-    JSON_OBJECTAGG
+    JSON_OBJECTAGG,
+    BIT_XOR,
+    VAR_POP,
+    VAR_SAMP,
+    STDDEV_POP,
+    STDDEV_SAMP;
+
+    public boolean isStatistical() {
+      return compareTo(VAR_POP) >= 0;
+    }
   }
 }

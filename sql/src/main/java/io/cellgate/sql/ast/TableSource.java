@@ -31,6 +31,23 @@ public sealed interface TableSource {
   record Derived(Select select, String alias, List<String> columnNames, boolean lateral)
       implements TableSource {}
 
+  record JsonTable(Expression document, String path, List<JsonColumn> columns, String alias)
+      implements TableSource {}
+
+  /** A column of JSON_TABLE. {@code type} is null for FOR ORDINALITY. */
+  record JsonColumn(
+      String name,
+      @Nullable TypeName type,
+      boolean testsExistence,
+      String path,
+      JsonFallback onEmpty,
+      JsonFallback onError) {}
+
+  /** ERROR, DEFAULT {@code json} or NULL, before ON EMPTY or ON ERROR. */
+  record JsonFallback(boolean isError, @Nullable String json) {
+    public static final JsonFallback NULL = new JsonFallback(false, null);
+  }
+
   /** Only a UNION has more than two operands. */
   record SetOperation(SetOperator operator, boolean all, List<Select> operands)
       implements TableSource {}

@@ -15,6 +15,7 @@ import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -39,6 +40,9 @@ public final class Accumulator {
   /** The sum, minimum or maximum so far. Sums are exact, so shard order does not change them. */
   private @Nullable Object combined;
 
+  /** Only for a variance or standard deviation. */
+  private BigDecimal squareSum = BigDecimal.ZERO;
+
   Accumulator(Aggregate aggregate) {
     this.aggregate = aggregate;
     Concatenation concatenation = aggregate.concatenation();
@@ -49,7 +53,11 @@ public final class Accumulator {
 
   public void add(Row row, @Nullable Object[] parameters) {
     if (valueList == null) {
-      addValue(aggregate.argument().evaluate(row, parameters), 1);
+      Object value = aggregate.argument().evaluate(row, parameters);
+      addValue(value, 1);
+      if (value != null && aggregate.function().isStatistical()) {
+        squareSum = squareSum.add(toExactNumber(value).pow(2));
+      }
     } else {
       valueList.add(row, parameters);
     }
@@ -67,6 +75,9 @@ public final class Accumulator {
   }
 
   public void writeState(ByteWriter writer) {
+    if (aggregate.function().isStatistical()) {
+      Values.write(writer, squareSum);
+    }
     if (valueList != null) {
       valueList.writeState(writer);
     } else if (distinctValues == null) {
@@ -81,6 +92,9 @@ public final class Accumulator {
     if (valueList != null) {
       valueList.mergeState(reader);
       return;
+    }
+    if (aggregate.function().isStatistical()) {
+      squareSum = squareSum.add((BigDecimal) requireNonNull(Values.read(reader)));
     }
     long valueCount = reader.readVarLong();
     if (distinctValues == null) {
@@ -107,6 +121,8 @@ public final class Accumulator {
         switch (aggregate.function()) {
           case COUNT -> count;
           case MIN, MAX -> combined;
+          case BIT_XOR -> Numbers.fromUnsignedBits(combined == null ? 0 : (Long) combined);
+          case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> getDispersion();
           case GROUP_CONCAT, JSON_ARRAYAGG, JSON_OBJECTAGG -> requireNonNull(valueList).getResult();
           case SUM, AVG -> combined == null ? null : getSumOrAverage((BigDecimal) combined);
         };
@@ -142,7 +158,8 @@ public final class Accumulator {
     combined =
         switch (aggregate.function()) {
           case COUNT, GROUP_CONCAT, JSON_ARRAYAGG, JSON_OBJECTAGG -> count;
-          case SUM, AVG -> {
+          case BIT_XOR -> ((Number) value).longValue() ^ (combined == null ? 0 : (Long) combined);
+          case SUM, AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> {
             BigDecimal number = toExactNumber(value);
             yield combined == null ? number : number.add((BigDecimal) combined);
           }
@@ -168,6 +185,30 @@ public final class Accumulator {
           "DOUBLE value is out of range in " + aggregate.function());
     }
     return result;
+  }
+
+  private @Nullable Object getDispersion() {
+    AggregateFunction function = aggregate.function();
+    long degreesOfFreedom =
+        function == AggregateFunction.VAR_SAMP || function == AggregateFunction.STDDEV_SAMP
+            ? count - 1
+            : count;
+    if (combined == null || degreesOfFreedom == 0) {
+      return null;
+    }
+    BigDecimal rowCount = BigDecimal.valueOf(count);
+    double variance =
+        squareSum
+            .multiply(rowCount)
+            .subtract(((BigDecimal) combined).pow(2))
+            .divide(rowCount.multiply(BigDecimal.valueOf(degreesOfFreedom)), MathContext.DECIMAL128)
+            .doubleValue();
+    if (Double.isInfinite(variance)) {
+      throw SqlError.RESULT_OUT_OF_RANGE.toException("DOUBLE value is out of range in " + function);
+    }
+    return function == AggregateFunction.VAR_POP || function == AggregateFunction.VAR_SAMP
+        ? variance
+        : Math.sqrt(variance);
   }
 
   private int compareValues(Object left, Object right) {

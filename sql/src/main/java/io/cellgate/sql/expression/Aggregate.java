@@ -45,7 +45,12 @@ public record Aggregate(
     Expression syntax = node.argument() == null ? Literal.ofLong(1) : node.argument();
     BoundExpression argument =
         switch (node.function()) {
-          case SUM, AVG -> argumentBinder.bindNumber(syntax);
+          case SUM, AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
+              argumentBinder.bindNumber(syntax);
+          case BIT_XOR ->
+              argumentBinder.bind(
+                  new Expression.Binary(
+                      Expression.BinaryOperator.BIT_XOR, syntax, Literal.ofLong(0)));
           default -> argumentBinder.bind(syntax);
         };
     boolean isExtreme =
@@ -92,6 +97,8 @@ public record Aggregate(
             + (function == AggregateFunction.AVG ? Arithmetic.DIVISION_SCALE_INCREMENT : 0);
     return switch (function) {
       case COUNT -> COUNT_TYPE;
+      case BIT_XOR -> SqlType.UNSIGNED_BIGINT;
+      case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> SqlType.DOUBLE;
       case GROUP_CONCAT ->
           type.getFamily() == TypeFamily.BYTES
               ? SqlType.of(TypeKind.BLOB, GROUP_CONCAT_LENGTH, 0)

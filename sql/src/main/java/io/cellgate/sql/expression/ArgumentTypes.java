@@ -35,6 +35,7 @@ final class ArgumentTypes {
       case "LEFT", "RIGHT", "REPEAT", "LPAD", "RPAD", "SHA2" ->
           index == 1 ? SqlType.BIGINT : SqlType.STRING;
       case "LOCATE", "SUBSTRING_INDEX" -> index == 2 ? SqlType.BIGINT : SqlType.STRING;
+      case "WEEK", "YEARWEEK" -> index == 0 ? DATETIME : SqlType.BIGINT;
       case "FROM_UNIXTIME" -> index == 0 ? DECIMAL : SqlType.STRING;
       case "DATE_FORMAT", "CONVERT_TZ" -> index == 0 ? DATETIME : SqlType.STRING;
       case "DATE",

@@ -29,6 +29,8 @@ public final class Binder {
   /** How many names were resolved to a computed item of the select list. */
   private int aliasCount;
 
+  private boolean hasVolatileCall;
+
   public Binder(Scope scope) {
     this.scope = scope;
     inference = scope.getParameterInference();
@@ -49,6 +51,10 @@ public final class Binder {
       aliasCount++;
     }
     BoundExpression bound = resolved != null ? resolved : bindSyntax(node);
+    hasVolatileCall |= bound instanceof Call call && call.operator().isVolatile();
+    if (hasVolatileCall) {
+      VolatileFunctions.requireSingleUse(List.of(bound));
+    }
     if (node instanceof Literal
         && bound instanceof Constant constant
         && MalformedText.isMarkedIn(scope.getConnectionCollation())) {
@@ -85,6 +91,9 @@ public final class Binder {
     BoundExpression value = bindWithActualType(node, columnType);
     SqlType type = value.type();
     TypeFamily columnFamily = columnType.getFamily();
+    if (columnType.kind() == TypeKind.JSON && JsonFunctions.canHaveDecimals(value)) {
+      return Call.of(Operator.JSON_DOCUMENT, type, value);
+    }
     if (columnFamily == TypeFamily.BYTES && MalformedText.isMalformed(value)) {
       return coercions.convert(value, SqlType.BYTES);
     }
@@ -271,6 +280,12 @@ public final class Binder {
     results.add(bind(caseNode.otherwise() == null ? Literal.NULL : caseNode.otherwise()));
     if (caseNode.operand() != null) {
       conditions.addFirst(bind(caseNode.operand()));
+      if (JsonComparison.isJson(conditions.getFirst())
+          && conditions.stream().skip(1).allMatch(ComparisonBinder::isString)) {
+        // Unlike a comparison operator, CASE compares the text of the document.
+        conditions.set(
+            0, Call.of(Operator.CONVERT, SqlType.ofString(Collation.BIN), conditions.getFirst()));
+      }
       conditions =
           comparisons.bindEqualities(conditions).stream()
               .map(comparisons::countRepetition)
@@ -326,6 +341,9 @@ public final class Binder {
                 Operator.CAST,
                 type,
                 keepsDateBranches ? Coercions.convertDateChoice(value, type) : value);
+    if (operand.type().kind() == TypeKind.JSON && type.getFamily().isNumber()) {
+      return conversion.apply(operand);
+    }
     Coercions.checkConvertible(operand.type(), type);
     if (type.getFamily() == TypeFamily.FLOATING_POINT) {
       Coercions.checkNoTimeParameter(operand);
@@ -335,7 +353,10 @@ public final class Binder {
     } else if (type.kind() == TypeKind.JSON
         && operand.type().getFamily() != TypeFamily.STRING
         && operand.type().kind() != TypeKind.NULL) {
-      throw SqlError.unsupported("CAST of " + operand.type().kind() + " to JSON");
+      if (!operand.type().getFamily().isNumber()) {
+        throw SqlError.unsupported("CAST of " + operand.type().kind() + " to JSON");
+      }
+      operand = JsonConstructionBinder.convertToJson(node, operand);
     } else if (type.kind() == TypeKind.BIGINT && yieldsUnixTime(operand)) {
       operand = truncateUnixTime(operand);
     } else if (castsEachBranch(operand.type(), type)

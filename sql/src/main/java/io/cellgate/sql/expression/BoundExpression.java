@@ -10,8 +10,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A typed, immutable expression over the slots of a row and a statement's parameters. Evaluation
- * depends on nothing else, so a router and a node compute the same value.
+ * A typed, immutable expression over the slots of a row and a statement's parameters. Except for
+ * {@link VolatileFunctions}, evaluation depends on nothing else, so a router and a node compute the
+ * same value.
  */
 public sealed interface BoundExpression permits ColumnSlot, ParameterSlot, Constant, Call {
   SqlType type();
@@ -29,6 +30,7 @@ public sealed interface BoundExpression permits ColumnSlot, ParameterSlot, Const
   /** Returns whether the value is the same for every row of one execution. */
   default boolean isConstant() {
     return !(this instanceof ColumnSlot)
+        && !(this instanceof Call call && call.operator().isVolatile())
         && getOperands().stream().allMatch(BoundExpression::isConstant);
   }
 

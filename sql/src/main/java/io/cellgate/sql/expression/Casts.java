@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Assignment;
+import io.cellgate.sql.type.JsonText;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.Temporals;
@@ -26,7 +27,9 @@ final class Casts {
       return castToInteger(call, values[0]);
     }
     if (target.kind() == TypeKind.JSON) {
-      return JsonFunctions.normalizeArgument((String) values[0]);
+      return JsonFunctions.canHaveDecimals(call)
+          ? values[0]
+          : JsonFunctions.normalizeArgument((String) values[0]);
     }
     Object value = Conversions.convert(call, values);
     if (value == null) {
@@ -63,6 +66,11 @@ final class Casts {
   private static Object castToInteger(Call call, Object value) {
     SqlType source = call.getOperandType(0);
     boolean isUnsigned = call.type().unsigned();
+    if (source.kind() == TypeKind.JSON) {
+      Object number = JsonFunctions.toNumber(JsonText.parse((String) value), TypeFamily.INTEGER);
+      long bits = Conversions.toBits(number, !(number instanceof Double));
+      return isUnsigned ? Numbers.fromUnsignedBits(bits) : (Object) bits;
+    }
     BigDecimal integer = Numbers.roundToInteger(Conversions.truncateText(value));
     if (value instanceof String || value instanceof byte[]) {
       Conversions.checkNumericText(TypeFamily.INTEGER, SqlType.STRING, value);

@@ -253,6 +253,9 @@ final class Coercions {
     if (isHexadecimal(operand)) {
       return Call.of(Operator.CAST, SqlType.UNSIGNED_BIGINT, unwrapHexadecimal(operand));
     }
+    if (type.kind() == TypeKind.JSON) {
+      return Call.of(Operator.CONVERT, SqlType.DOUBLE, operand);
+    }
     if (type.getFamily().isTemporal()) {
       return convert(operand, type.scale() == 0 ? SqlType.BIGINT : SqlType.ofDecimal(type.scale()));
     }
@@ -261,6 +264,9 @@ final class Coercions {
 
   /** Returns {@code operand} as a number that is only tested for zero and NULL. */
   BoundExpression convertCondition(BoundExpression operand) {
+    if (operand.type().kind() == TypeKind.JSON) {
+      throw SqlError.unsupported("a JSON value as a condition; compare it");
+    }
     // The truth value does not depend on how many digits of the date MySQL reads.
     return hasDateBranch(operand, DATE_CHOICES) || isDateArithmeticOnText(operand)
         ? Call.of(Operator.CONVERT, SqlType.DOUBLE, operand)

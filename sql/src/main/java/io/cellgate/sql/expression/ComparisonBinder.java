@@ -335,7 +335,7 @@ final class ComparisonBinder {
         .toList();
   }
 
-  private static boolean isString(BoundExpression operand) {
+  static boolean isString(BoundExpression operand) {
     return operand.type().getFamily().isStringOrBytes() && operand.type().kind() != TypeKind.JSON;
   }
 

@@ -24,13 +24,13 @@ public final class ConstantFolding {
     if (expression instanceof ParameterSlot parameter) {
       return new Constant(parameters[parameter.slot()], parameter.type());
     }
-    if (!(expression instanceof Call call)) {
+    if (!(expression instanceof Call call) || call.operator().isVolatile()) {
       return expression;
     }
     List<BoundExpression> operands =
         call.operands().stream().map(operand -> fold(operand, parameters)).toList();
     Call folded = new Call(call.operator(), call.type(), operands);
-    if (areConstants(operands)) {
+    if (areConstants(operands) && call.operator() != Operator.JSON_DOCUMENT) {
       return evaluateConstant(folded, parameters);
     }
     return call.operator() == Operator.IN && areConstants(operands.subList(1, operands.size()))

@@ -28,6 +28,8 @@ final class Conversions {
     Object value = values[0];
     if (source.kind() == TypeKind.ENUM && target.getFamily().isNumber()) {
       value = source.enumValues().indexOf(value) + 1L;
+    } else if (source.kind() == TypeKind.JSON && target.getFamily().isNumber()) {
+      value = JsonFunctions.toNumber(JsonText.parse((String) value), target.getFamily());
     } else if (target.getFamily().isNumber()) {
       checkNumericText(target.getFamily(), source, value);
     }

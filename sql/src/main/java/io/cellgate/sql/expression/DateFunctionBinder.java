@@ -39,12 +39,17 @@ final class DateFunctionBinder {
       case "DATE" -> bindConversion(arguments.getOnly(), SqlType.DATE);
       case "TIME" -> bindTime(arguments.getOnly());
       case "DAYOFMONTH" -> bindField("DAY", arguments.getOnly());
-      case "WEEK" -> {
-        if (arguments.requireCount(1, 2).values().size() == 2) {
-          throw SqlError.unsupported("WEEK with a mode; WEEKOFYEAR is mode 3");
-        }
-        yield bindField(name, arguments.getOnly());
-      }
+      case "WEEK" ->
+          arguments.values().size() == 1
+              ? bindField(name, arguments.getOnly())
+              : bindWeek(arguments);
+      case "YEARWEEK" -> bindWeek(arguments);
+      case "STR_TO_DATE" -> bindParsing(arguments.requireCount(2).get(0), arguments.get(1));
+      case "TIME_TO_SEC" ->
+          Call.of(
+              Operator.TIME_TO_SEC,
+              SqlType.BIGINT,
+              coercions.convert(arguments.getOnly(), Coercions.PRECISE_TIME));
       case "MONTHNAME" -> bindFormat(arguments.getOnly(), Constant.of("%M"));
       case "DAYNAME" -> bindFormat(arguments.getOnly(), Constant.of("%W"));
       case "EXTRACT" -> bindExtract(arguments.requireCount(2));
@@ -98,6 +103,29 @@ final class DateFunctionBinder {
             : field;
       }
     };
+  }
+
+  private Call bindWeek(Arguments arguments) {
+    BoundExpression mode = coercions.toLong(arguments.requireCount(1, 2).getOrDefault(1, 0L));
+    return Call.of(
+        Operator.valueOf(arguments.functionName()),
+        SqlType.BIGINT,
+        coercions.convert(arguments.get(0), SqlType.DATE),
+        Call.of(Operator.COALESCE, SqlType.BIGINT, mode, Constant.of(0L)));
+  }
+
+  private Call bindParsing(BoundExpression text, BoundExpression format) {
+    SqlType type = Coercions.PRECISE_DATETIME;
+    if (format.isConstant() && !containsVariable.test(format)) {
+      Object value =
+          ArithmeticBinder.isLiteral(format) ? ArithmeticBinder.evaluateConstant(format) : null;
+      if (value == null) {
+        throw SqlError.unsupported(
+            "STR_TO_DATE with a constant format other than a string literal");
+      }
+      type = DateParser.getResultType(TextFormat.toText(value));
+    }
+    return Call.of(Operator.STR_TO_DATE, type, coercions.toText(text), coercions.toText(format));
   }
 
   private Call bindNow(Arguments arguments) {

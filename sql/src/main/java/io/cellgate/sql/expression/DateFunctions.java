@@ -96,6 +96,21 @@ final class DateFunctions {
     return ((LocalDate) values[0]).with(TemporalAdjusters.lastDayOfMonth());
   }
 
+  /** WEEK or YEARWEEK of a date and one of MySQL's eight modes. */
+  static Object getWeek(Call call, Object[] values) {
+    LocalDate date = (LocalDate) values[0];
+    long mode = (Long) values[1];
+    boolean startsOnMonday = (mode & 1) != 0;
+    WeekFields weeks =
+        WeekFields.of(
+            startsOnMonday ? DayOfWeek.MONDAY : DayOfWeek.SUNDAY,
+            startsOnMonday == ((mode & 4) != 0) ? 7 : 4);
+    if (call.operator() == Operator.YEARWEEK) {
+      return 100L * date.get(weeks.weekBasedYear()) + date.get(weeks.weekOfWeekBasedYear());
+    }
+    return (long) date.get((mode & 2) == 0 ? weeks.weekOfYear() : weeks.weekOfWeekBasedYear());
+  }
+
   static Object toUnixTime(Call call, Object[] values) {
     Object dateTime = Conversions.convertToTemporal(Coercions.PRECISE_DATETIME, values[0]);
     long micros = dateTime == null ? 0 : Temporals.toMicros(dateTime);

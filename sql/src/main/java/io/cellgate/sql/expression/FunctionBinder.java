@@ -83,11 +83,21 @@ final class FunctionBinder {
       case "MD5" -> bindDigest("MD5", arguments.getOnly());
       case "SHA", "SHA1" -> bindDigest("SHA-1", arguments.getOnly());
       case "SHA2" -> bindSha2(arguments.requireCount(2));
+      case "CRC32" ->
+          Call.of(Operator.CRC32, SqlType.UNSIGNED_BIGINT, toBytes(arguments.getOnly()));
+      case "REGEXP_LIKE" -> bindRegularExpression(arguments.requireCount(2, 3), 2);
+      case "REGEXP_SUBSTR" -> bindRegularExpression(arguments.requireCount(2, 5), 2);
+      case "REGEXP_REPLACE" -> bindRegularExpression(arguments.requireCount(3, 6), 3);
+      case "RAND" -> bindVolatile(SqlType.DOUBLE, arguments.requireCount(0, 1));
+      case "UUID" -> bindVolatile(SqlType.STRING, arguments.requireCount(0));
       case "HEX" -> bindHex(arguments.getOnly());
       case "UNHEX" -> Call.of(Operator.UNHEX, SqlType.BYTES, toBytes(arguments.getOnly()));
 
       case "JSON_EXTRACT" -> bindJson(SqlType.JSON, arguments.requireCount(2, UNLIMITED));
       case "JSON_LENGTH" -> bindJson(SqlType.BIGINT, arguments.requireCount(1, 2));
+      case "JSON_CONTAINS" -> bindJson(SqlType.BIGINT, arguments.requireCount(2, 3));
+      case "JSON_CONTAINS_PATH" -> bindJson(SqlType.BIGINT, arguments.requireCount(3, UNLIMITED));
+      case "JSON_KEYS" -> bindJson(SqlType.JSON, arguments.requireCount(1, 2));
       case "JSON_VALID" -> bindJson(SqlType.TRUTH_VALUE, arguments.requireCount(1));
       case "JSON_UNQUOTE" -> bindJson(SqlType.ofString(Collation.BIN), arguments.requireCount(1));
 
@@ -266,13 +276,36 @@ final class FunctionBinder {
     return Call.of(Operator.HEX, SqlType.STRING, family.isNumber() ? argument : toBytes(argument));
   }
 
-  private Call bindJson(SqlType type, Arguments arguments) {
-    TypeFamily family = arguments.get(0).type().getFamily();
-    if (arguments.values().size() > 2
-        || arguments.get(0).type().kind() == TypeKind.ENUM
-        || (family != TypeFamily.STRING && family != TypeFamily.NULL)) {
+  private static Call bindVolatile(SqlType type, Arguments arguments) {
+    if (!arguments.values().isEmpty()) {
       throw SqlError.unsupported(
-          arguments.functionName() + " with several paths, or on a value that is not text");
+          "RAND with a seed, whose values depend on the order of a scan; use CRC32(CONCAT(seed, id))");
+    }
+    return VolatileFunctions.createCall(Operator.valueOf(arguments.functionName()), type);
+  }
+
+  private Call bindRegularExpression(Arguments arguments, int stringCount) {
+    Operator operator = Operator.valueOf(arguments.functionName());
+    List<BoundExpression> strings = arguments.values().subList(0, stringCount);
+    if (strings.stream().anyMatch(value -> value.type().getFamily() == TypeFamily.BYTES)
+        || (operator != Operator.REGEXP_LIKE && arguments.values().size() > stringCount)) {
+      throw SqlError.unsupported(operator + " of a binary string, or with a position");
+    }
+    SqlType type = SqlType.ofString(CollationResolution.resolve(strings.subList(0, 2)));
+    List<BoundExpression> operands = new ArrayList<>(coercions.convertAll(strings, type));
+    operands.add(2, coercions.toText(arguments.getOrDefault(stringCount, "")));
+    return new Call(
+        operator, operator == Operator.REGEXP_LIKE ? SqlType.TRUTH_VALUE : type, operands);
+  }
+
+  private Call bindJson(SqlType type, Arguments arguments) {
+    int documentCount = arguments.functionName().equals("JSON_CONTAINS") ? 2 : 1;
+    for (BoundExpression document : arguments.values().subList(0, documentCount)) {
+      TypeFamily family = document.type().getFamily();
+      if (document.type().kind() == TypeKind.ENUM
+          || (family != TypeFamily.STRING && family != TypeFamily.NULL)) {
+        throw SqlError.unsupported(arguments.functionName() + " on a value that is not text");
+      }
     }
     return new Call(
         Operator.valueOf(arguments.functionName()),

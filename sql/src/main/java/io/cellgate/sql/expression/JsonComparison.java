@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
-import com.fasterxml.jackson.databind.node.JsonNodeType;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.type.JsonOrder;
 import io.cellgate.sql.type.JsonText;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.SqlType;
@@ -17,15 +17,6 @@ import java.util.stream.Stream;
 
 /** Compares JSON values with each other, and with strings and numbers as JSON scalars. */
 final class JsonComparison {
-  private static final List<JsonNodeType> TYPE_ORDER =
-      List.of(
-          JsonNodeType.NULL,
-          JsonNodeType.NUMBER,
-          JsonNodeType.STRING,
-          JsonNodeType.OBJECT,
-          JsonNodeType.ARRAY,
-          JsonNodeType.BOOLEAN);
-
   private JsonComparison() {}
 
   static boolean isJson(BoundExpression operand) {
@@ -95,9 +86,10 @@ final class JsonComparison {
     return DecimalNode.valueOf(Numbers.toDecimal(value));
   }
 
-  private static int compareNodes(JsonNode left, JsonNode right) {
+  static int compareNodes(JsonNode left, JsonNode right) {
     if (left.getNodeType() != right.getNodeType()) {
-      return TYPE_ORDER.indexOf(left.getNodeType()) - TYPE_ORDER.indexOf(right.getNodeType());
+      return JsonOrder.TYPE_ORDER.indexOf(left.getNodeType())
+          - JsonOrder.TYPE_ORDER.indexOf(right.getNodeType());
     }
     return switch (left.getNodeType()) {
       case NUMBER -> left.decimalValue().compareTo(right.decimalValue());

@@ -33,9 +33,9 @@ final class JsonConstruction {
     SqlType type = call.getOperandType(0);
     Object value = values[0];
     return switch (type.getFamily()) {
-      case INTEGER -> TextFormat.formatString(type, value);
+      case INTEGER, DECIMAL -> TextFormat.toText(value);
       case FLOATING_POINT -> JsonText.format(DoubleNode.valueOf(Numbers.toDouble(value)));
-      case DECIMAL -> requireExactNumber(TextFormat.formatString(type, value));
+
       case DATETIME, TIME ->
           JsonText.format(
               TextNode.valueOf(
@@ -80,7 +80,7 @@ final class JsonConstruction {
       if (text == null) {
         return null;
       }
-      JsonNode document = JsonFunctions.parseArgument((String) text);
+      JsonNode document = JsonFunctions.parseOperand(call, 0, text);
       long addedLength = 0;
       for (int index = 1; index < call.operands().size(); index += 2) {
         Object path = call.evaluateOperand(index, row, parameters);
@@ -103,7 +103,7 @@ final class JsonConstruction {
   }
 
   static Object removeValues(Call call, Object[] values) {
-    JsonNode document = JsonFunctions.parseArgument((String) values[0]);
+    JsonNode document = JsonFunctions.parseOperand(call, 0, values[0]);
     for (int index = 1; index < values.length; index++) {
       List<JsonPath.Step> steps = parsePath(values[index]);
       if (steps.isEmpty()) {
@@ -158,7 +158,7 @@ final class JsonConstruction {
   }
 
   private static List<JsonPath.Step> parsePath(Object path) {
-    List<JsonPath.Step> steps = JsonPath.parse((String) path).steps();
+    List<JsonPath.Step> steps = JsonPath.parseWithoutWildcard((String) path).steps();
     checkDepth(steps.size());
     return steps;
   }
@@ -172,7 +172,7 @@ final class JsonConstruction {
   /** Builds no tree. The elements of {@code text} are valid, so only its depth can be invalid. */
   private static String normalizeContainer(String text) {
     try {
-      return JsonText.normalize(text);
+      return JsonText.normalize(text, true);
     } catch (DatabaseException e) {
       throw e.hasCode(SqlError.INVALID_JSON) ? createDepthError() : e;
     }
@@ -198,16 +198,5 @@ final class JsonConstruction {
     if (depth > MAX_DEPTH) {
       throw createDepthError();
     }
-  }
-
-  /** MySQL keeps a DECIMAL's digits in a document, where cellgate has only integers and DOUBLEs. */
-  private static String requireExactNumber(String text) {
-    if (!JsonText.normalize(text).equals(text)) {
-      throw SqlError.unsupported(
-          "the DECIMAL "
-              + text
-              + " in a JSON document, which would lose digits; CAST it to DOUBLE or CHAR");
-    }
-    return text;
   }
 }

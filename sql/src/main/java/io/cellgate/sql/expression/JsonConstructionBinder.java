@@ -18,7 +18,8 @@ final class JsonConstructionBinder {
   private static final Set<String> FUNCTIONS =
       Set.of("JSON_ARRAY", "JSON_OBJECT", "JSON_SET", "JSON_INSERT", "JSON_REPLACE", "JSON_REMOVE");
   private static final Set<String> PREDICATES =
-      Set.of("ISNULL", "EXISTS", "JSON_VALID", "REGEXP_LIKE");
+      Set.of(
+          "ISNULL", "EXISTS", "JSON_VALID", "JSON_CONTAINS", "JSON_CONTAINS_PATH", "REGEXP_LIKE");
 
   private final Binder binder;
   private final Coercions coercions;
@@ -79,7 +80,11 @@ final class JsonConstructionBinder {
   }
 
   private BoundExpression bindValue(Expression node) {
-    BoundExpression value = binder.bindWithActualType(node, SqlType.STRING);
+    return convertToJson(node, binder.bindWithActualType(node, SqlType.STRING));
+  }
+
+  /** Returns {@code value}, which {@code node} is bound to, as a JSON value. */
+  static BoundExpression convertToJson(Expression node, BoundExpression value) {
     if (!isCondition(node)) {
       return convertToJson(value);
     }

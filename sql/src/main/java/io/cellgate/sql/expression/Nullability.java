@@ -53,7 +53,8 @@ public final class Nullability {
           !(cast.isLiteral() || NUMERIC_CASTS.contains(cast.type().name()))
               || isNullable(cast.operand());
       case Expression.Aggregate aggregate ->
-          aggregate.function() != Expression.AggregateFunction.COUNT;
+          aggregate.function() != Expression.AggregateFunction.COUNT
+              && aggregate.function() != Expression.AggregateFunction.BIT_XOR;
       case Expression.ListAggregate aggregate ->
           aggregate.function() != Expression.AggregateFunction.COUNT;
       case Expression.Exists _ -> false;
@@ -77,6 +78,7 @@ public final class Nullability {
     return switch (name) {
       case "ISNULL",
           "FIELD",
+          "RAND",
           "NOW",
           "CURRENT_TIMESTAMP",
           "LOCALTIME",
@@ -114,6 +116,8 @@ public final class Nullability {
           "FIND_IN_SET",
           "STRCMP",
           "ASCII",
+          "CRC32",
+          "REGEXP_LIKE",
           "UNIX_TIMESTAMP" ->
           hasNullable(arguments);
       default -> true;

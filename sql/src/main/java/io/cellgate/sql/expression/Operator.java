@@ -6,12 +6,15 @@ import static io.cellgate.sql.expression.Evaluator.propagateNull;
 import static io.cellgate.sql.expression.StringFunctions.acceptBytes;
 
 import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.type.JsonText;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.Temporals;
 import io.cellgate.sql.type.TextFormat;
 import io.cellgate.sql.type.Values;
 import java.math.RoundingMode;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Every operation of a bound expression, with its implementation. Names go over the wire. */
@@ -145,6 +148,7 @@ public enum Operator {
   /** The name of a MessageDigest algorithm, then the bytes. */
   DIGEST(propagateNull(StringFunctions::computeDigest)),
   HEX(propagateNull(StringFunctions::formatHex)),
+  CRC32(propagateNull(StringFunctions::computeChecksum)),
   UNHEX(propagateNull(StringFunctions::parseHex)),
 
   /** The name of a {@link DateField}, then the date or time. */
@@ -156,6 +160,11 @@ public enum Operator {
   DATEDIFF(evaluateAllOperands(DateFunctions::getDifference)),
   TIMEDIFF(propagateNull(DateFunctions::getTimeDifference)),
   TRUNCATE_TIME(propagateNull(DateFunctions::truncateTime)),
+  WEEK(propagateNull(DateFunctions::getWeek)),
+  YEARWEEK(propagateNull(DateFunctions::getWeek)),
+  STR_TO_DATE(propagateNull(DateParser::parseDate)),
+  TIME_TO_SEC(
+      propagateNull((_, values) -> Temporals.toMicros(values[0]) / Temporals.MICROS_PER_SECOND)),
   LAST_DAY(propagateNull(DateFunctions::getLastDay)),
   DATE_FORMAT(propagateNull(DateFunctions::formatDate)),
   UNIX_TIMESTAMP(propagateNull(DateFunctions::toUnixTime)),
@@ -174,6 +183,20 @@ public enum Operator {
   JSON_UNQUOTE(propagateNull(JsonFunctions::unquote)),
   JSON_LENGTH(propagateNull(JsonFunctions::getLength)),
   JSON_VALID(propagateNull(JsonFunctions::isValid)),
+  JSON_CONTAINS(propagateNull(JsonFunctions::contains)),
+  JSON_CONTAINS_PATH(propagateNull(JsonFunctions::containsPath)),
+  JSON_KEYS(propagateNull(JsonFunctions::listKeys)),
+  /** Its operand as the value of an assignment to a JSON column. */
+  JSON_DOCUMENT(propagateNull((_, values) -> new JsonText.Document((String) values[0]))),
+
+  REGEXP_LIKE(propagateNull(RegularExpressions::matchPattern)),
+  REGEXP_SUBSTR(propagateNull(RegularExpressions::getSubstring)),
+  REGEXP_REPLACE(propagateNull(RegularExpressions::replaceMatches)),
+
+  RAND((_, _, _) -> ThreadLocalRandom.current().nextDouble()),
+  UUID((_, _, _) -> VolatileFunctions.generateUuid()),
+  /** Its first operand. The others only tell the planner which tables it must read before. */
+  FIRST_OPERAND((call, row, parameters) -> call.evaluateOperand(0, row, parameters)),
 
   /** The integer that an index lookup seeks. See {@link IntegerKeys#convertParameter}. */
   INTEGER_KEY(propagateNull(IntegerKeys::computeKey));
@@ -182,6 +205,15 @@ public enum Operator {
 
   Operator(Evaluator evaluator) {
     this.evaluator = evaluator;
+  }
+
+  /** Returns whether {@code functionName} is one of the {@link VolatileFunctions}. */
+  public static boolean isVolatile(String functionName) {
+    return functionName.equals(RAND.name()) || functionName.equals(UUID.name());
+  }
+
+  boolean isVolatile() {
+    return this == RAND || this == UUID;
   }
 
   @Nullable Object evaluate(Call call, Row row, @Nullable Object[] parameters) {

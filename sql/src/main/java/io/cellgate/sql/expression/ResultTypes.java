@@ -16,6 +16,7 @@ public final class ResultTypes {
   private static final int COMPUTED_DOUBLE_LENGTH = 23;
   private static final int INTEGER_HEX_LENGTH = 16;
   private static final int DATE_TEXT_LENGTH = 29;
+  private static final int UUID_LENGTH = 36;
 
   private ResultTypes() {}
 
@@ -141,6 +142,7 @@ public final class ResultTypes {
           LTRIM,
           RTRIM,
           SUBSTRING_INDEX,
+          REGEXP_SUBSTR,
           JSON_UNQUOTE,
           MALFORMED_TEXT,
           PLAIN_TEXT ->
@@ -166,6 +168,7 @@ public final class ResultTypes {
       case HEX -> first.type().getFamily().isNumber() ? INTEGER_HEX_LENGTH : 2 * getLength(first);
       case UNHEX -> (getLength(first) + 1) / 2;
       case DIGEST -> getDigestLength(String.valueOf(((Constant) first).value()));
+      case UUID -> UUID_LENGTH;
       case DATE_ADD -> DATE_TEXT_LENGTH;
       case DATE_FORMAT -> getFormattedLength(operands.get(1));
       default -> UNKNOWN_LENGTH;

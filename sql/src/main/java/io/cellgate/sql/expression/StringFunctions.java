@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** Functions that build strings. Positions count characters from 1, or bytes in binary strings. */
@@ -179,5 +180,11 @@ final class StringFunctions {
 
   private static Object encodeResult(Call call, String text) {
     return call.type().getFamily() == TypeFamily.BYTES ? text.getBytes(ISO_8859_1) : text;
+  }
+
+  static Object computeChecksum(Call call, Object[] values) {
+    CRC32 checksum = new CRC32();
+    checksum.update((byte[]) values[0]);
+    return checksum.getValue();
   }
 }

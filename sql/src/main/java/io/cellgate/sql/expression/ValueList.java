@@ -102,7 +102,7 @@ final class ValueList {
     String text = new String(result.getBuffer(), 0, result.getSize(), UTF_8);
     return switch (aggregate.function()) {
       case JSON_ARRAYAGG -> "[" + text + "]";
-      case JSON_OBJECTAGG -> JsonText.normalize("{" + text + "}");
+      case JSON_OBJECTAGG -> JsonText.normalize("{" + text + "}", true);
       default -> text;
     };
   }

@@ -117,6 +117,10 @@ final class FromParser {
   }
 
   private TableSource parseTableFactor() {
+    if (tokens.accept("JSON_TABLE", "(")) {
+      return new JsonTableParser(tokens)
+          .parseTable(queries.getExpressionParser().parseExpression());
+    }
     boolean isLateral = tokens.accept("LATERAL");
     if (isLateral || queries.isAtSubquery()) {
       Select select = queries.parseSubquery();

@@ -24,6 +24,8 @@ final class LiteralSelector {
     "ROUND",
     "TRUNCATE",
     "SHA2",
+    "JSON_TABLE",
+    "STR_TO_DATE",
     "UNIX_TIMESTAMP",
     "NOW",
     "SYSDATE",

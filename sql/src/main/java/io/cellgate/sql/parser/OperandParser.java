@@ -198,6 +198,14 @@ final class OperandParser {
           "AVG",
           "MIN",
           "MAX",
+          "BIT_XOR",
+          "VARIANCE",
+          "VAR_POP",
+          "VAR_SAMP",
+          "STD",
+          "STDDEV",
+          "STDDEV_POP",
+          "STDDEV_SAMP",
           "GROUP_CONCAT",
           "JSON_ARRAYAGG",
           "JSON_OBJECTAGG",
@@ -257,12 +265,18 @@ final class OperandParser {
         yield new Expression.ListAggregate(
             AggregateFunction.valueOf(name), false, arguments, List.of(), "");
       }
+      case "VARIANCE" -> parseAggregate(AggregateFunction.VAR_POP);
+      case "STD", "STDDEV" -> parseAggregate(AggregateFunction.STDDEV_POP);
       default -> parseAggregate(AggregateFunction.valueOf(name));
     };
   }
 
   private Expression parseAggregate(AggregateFunction function) {
-    boolean distinct = !tokens.accept("ALL") && tokens.accept("DISTINCT");
+    boolean distinct =
+        !tokens.accept("ALL")
+            && !function.isStatistical()
+            && function != AggregateFunction.BIT_XOR
+            && tokens.accept("DISTINCT");
     if (function == AggregateFunction.COUNT && !distinct && tokens.accept("*")) {
       return new Expression.Aggregate(function, false, null);
     }

@@ -2,13 +2,18 @@ package io.cellgate.sql.plan;
 
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.operator.PlanNode;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A query whose names are resolved: the logical plan of a SELECT. */
 sealed interface BoundQuery
-    permits QueryBlock, BoundQuery.SetOperation, BoundQuery.Recursive, BoundQuery.WorkTable {
+    permits QueryBlock,
+        BoundQuery.SetOperation,
+        BoundQuery.Recursive,
+        BoundQuery.WorkTable,
+        BoundQuery.TableFunction {
   List<BoundExpression> outputs();
 
   List<ResultColumn> columns();
@@ -30,6 +35,11 @@ sealed interface BoundQuery
       List<BoundExpression> outputs,
       List<ResultColumn> columns,
       BitSet outerSlots)
+      implements BoundQuery {}
+
+  /** A table whose rows {@code node} computes into {@code outputs}, which are slots. */
+  record TableFunction(
+      PlanNode node, List<BoundExpression> outputs, List<ResultColumn> columns, BitSet outerSlots)
       implements BoundQuery {}
 
   /** A recursive common table expression. Its {@code steps} read {@code workTable}. */

@@ -3,6 +3,7 @@ package io.cellgate.sql.plan;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.Operator;
+import io.cellgate.sql.expression.VolatileFunctions;
 import io.cellgate.sql.program.KeyCondition;
 import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param isKnown whether an expression can be evaluated before the column's table is read
  */
 record ColumnPredicates(int slot, Predicate<BoundExpression> isKnown) {
+  ColumnPredicates {
+    isKnown = isKnown.and(value -> !VolatileFunctions.isVolatile(value));
+  }
+
   /** Returns values such that {@code condition} holds exactly if the column has one, or null. */
   @Nullable List<BoundExpression> findValues(BoundExpression condition) {
     if (!(condition instanceof Call call)) {

@@ -12,7 +12,10 @@ import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.View;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.expression.Operator;
+import io.cellgate.sql.expression.VolatileFunctions;
 import io.cellgate.sql.program.GuardedTable;
 import io.cellgate.sql.schema.IndexDefinition;
 import java.util.ArrayList;
@@ -93,6 +96,14 @@ final class FromBinder {
             bindTableQuery(null, () -> QueryBinder.bindQuery(derived.select(), nested));
         yield addQuery(derived.alias(), "", derived.columnNames(), query, target, isOuterJoined);
       }
+      case TableSource.JsonTable table ->
+          addQuery(
+              table.alias(),
+              "",
+              List.of(),
+              JsonTableBinder.bindTable(table, NameScope.ofTables(namedTables), context),
+              target,
+              isOuterJoined);
       case TableSource.SetOperation operation ->
           addQuery(
               "",
@@ -109,6 +120,7 @@ final class FromBinder {
     String alias = table.alias() == null ? table.name().name() : table.alias();
     QueryContext.CommonTable commonTable = context.findCommonTable(table.name());
     if (commonTable != null) {
+      int earlierCallCount = context.binder().getVolatileCallCount();
       BoundQuery query =
           bindTableQuery(
               null,
@@ -121,6 +133,10 @@ final class FromBinder {
                           () ->
                               new CommonTableBinder(commonTable, context.depth())
                                   .bindReference(isOuterJoined)));
+      if (context.binder().getVolatileCallCount() > earlierCallCount
+          && !slots.addVolatileCommonTable(commonTable.definition().select())) {
+        throw SqlError.unsupported("two references to a common table that calls RAND or UUID");
+      }
       return addQuery(
           alias, "", commonTable.definition().columnNames(), query, target, isOuterJoined);
     }
@@ -373,8 +389,30 @@ final class FromBinder {
   private void addCondition(Expression condition, NameResolver resolver, JoinGroup target) {
     conjunctCount -= target.filters.size();
     target.addFilter(context.binder().bindCondition(condition, resolver));
+    if (context.binder().getVolatileCallCount() > 0) {
+      target.filters.replaceAll(filter -> deferIfVolatile(filter, target));
+    }
     conjunctCount += target.filters.size();
     checkConjunctCount(conjunctCount);
+  }
+
+  /**
+   * Makes a condition with RAND or UUID depend on every table, so that each joined row evaluates
+   * it.
+   */
+  private static BoundExpression deferIfVolatile(BoundExpression filter, JoinGroup target) {
+    if (!VolatileFunctions.isVolatile(filter)) {
+      return filter;
+    }
+    List<BoundExpression> operands = new ArrayList<>(List.of(filter));
+    target
+        .getTables()
+        .forEach(table ->
+            table.getColumns().stream()
+                .limit(1)
+                .map(BoundColumn::toExpression)
+                .forEach(operands::add));
+    return new Call(Operator.FIRST_OPERAND, filter.type(), operands);
   }
 
   static void checkConjunctCount(int conjunctCount) {

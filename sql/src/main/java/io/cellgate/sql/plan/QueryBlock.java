@@ -8,10 +8,10 @@ import io.cellgate.sql.expression.Aggregate;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.expression.VolatileFunctions;
 import io.cellgate.sql.operator.Rollup;
 import io.cellgate.sql.program.SortKey;
-import io.cellgate.sql.type.SqlType;
-import io.cellgate.sql.type.TypeKind;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -114,6 +114,9 @@ final class QueryBlock implements BoundQuery {
               selectList.getOutputs(), boundKeys.stream().map(SortKey::expression).toList());
     }
     checkComparedValues(context.binder().requiresFullGroupBy());
+    if (context.binder().getVolatileCallCount() > 0) {
+      checkVolatileCalls();
+    }
     limit = context.binder().bindRowCount(select.limit());
     offset = context.binder().bindRowCount(select.offset());
   }
@@ -183,6 +186,7 @@ final class QueryBlock implements BoundQuery {
   /** Returns whether this only filters and projects a join, as a merged view does. */
   boolean isMergeable() {
     return isMergeableInMySql()
+        && group.filters.stream().noneMatch(VolatileFunctions::isVolatile)
         && sortKeys.isEmpty()
         && outputs.stream().allMatch(output -> slots.findSubqueries(output).isEmpty());
   }
@@ -194,6 +198,7 @@ final class QueryBlock implements BoundQuery {
         && windows.isEmpty()
         && !distinct
         && limit == null
+        && outputs.stream().noneMatch(VolatileFunctions::isVolatile)
         && outputs.stream()
             .flatMap(output -> slots.findSubqueries(output).stream())
             .noneMatch(BoundSubquery::isCorrelated);
@@ -227,36 +232,23 @@ final class QueryBlock implements BoundQuery {
     return Stream.concat(Stream.ofNullable(limit), Stream.ofNullable(offset)).toList();
   }
 
-  /** JSON is stored as text, whose order and equality are not those of JSON values. */
-  static void requireComparable(SqlType type) {
-    if (type.kind() == TypeKind.JSON) {
-      throw SqlError.unsupported(
-          "ORDER BY, GROUP BY and DISTINCT on JSON values; use ->> or CAST(... AS CHAR)");
-    }
-  }
-
   private void checkComparedValues(boolean requiresFullGroupBy) {
-    groupKeys.forEach(key -> requireComparable(key.type()));
-    sortKeys.forEach(key -> requireComparable(key.expression().type()));
     if (distinct) {
-      outputs.stream()
-          .filter(output -> output.type().kind() == TypeKind.JSON && !selectsPrimaryKeyOf(output))
-          .forEach(output -> requireComparable(output.type()));
       sortKeys.forEach(key -> requireComputableFromOutputs(key.expression(), requiresFullGroupBy));
     }
   }
 
-  /**
-   * If so, rows with equal outputs have {@code output} from one stored row, so its text is equal
-   * too.
-   */
-  private boolean selectsPrimaryKeyOf(BoundExpression output) {
-    BoundColumn column = slots.findColumn(output);
-    return column != null
-        && column.table().isStored()
-        && column.table().getDefinition().getPrimaryKey().columns().stream()
-            .allMatch(
-                index -> outputs.contains(new BoundColumn(column.table(), index).toExpression()));
+  /** An alias repeats its expression, and DISTINCT evaluates each output for its key too. */
+  private void checkVolatileCalls() {
+    List<BoundExpression> evaluated = new ArrayList<>(outputs);
+    evaluated.addAll(distinct ? outputs : List.of());
+    evaluated.addAll(getSortExpressions());
+    evaluated.addAll(Stream.ofNullable(having).toList());
+    VolatileFunctions.requireSingleUse(evaluated);
+    if (Stream.concat(groupKeys.stream(), getWindowExpressions().stream())
+        .anyMatch(VolatileFunctions::isVolatile)) {
+      throw VolatileFunctions.createRefusal("in GROUP BY or a window function");
+    }
   }
 
   private void requireComputableFromOutputs(

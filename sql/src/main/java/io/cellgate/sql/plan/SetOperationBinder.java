@@ -96,9 +96,7 @@ final class SetOperationBinder {
       List<BoundQuery> boundOperands,
       List<SqlType> types,
       SlotTable slots) {
-    if (comparesRows(operator, all)) {
-      types.forEach(QueryBlock::requireComparable);
-    }
+
     List<BoundQuery> operands =
         boundOperands.stream()
             .map(operand ->

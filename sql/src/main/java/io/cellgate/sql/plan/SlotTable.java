@@ -3,6 +3,7 @@ package io.cellgate.sql.plan;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
@@ -46,6 +47,7 @@ final class SlotTable {
   private final Set<String> openViews = new HashSet<>();
   private final List<SubqueryTable> subqueryTables = new ArrayList<>();
   private final Set<BoundExpression> mergedColumns = new HashSet<>();
+  private final Set<Select> volatileCommonTables = new HashSet<>();
   private int slotCount;
   private int tableCount;
   private int constantRowCount;
@@ -107,6 +109,11 @@ final class SlotTable {
   /** Returns null unless {@code expression} is a column of a table. */
   @Nullable BoundColumn findColumn(BoundExpression expression) {
     return expression instanceof ColumnSlot column ? columns.get(column.slot()) : null;
+  }
+
+  /** Returns false if {@code definition}, which calls RAND or UUID, is already read elsewhere. */
+  boolean addVolatileCommonTable(Select definition) {
+    return volatileCommonTables.add(definition);
   }
 
   void addMergedColumns(List<BoundExpression> values) {

@@ -13,6 +13,7 @@ import io.cellgate.sql.catalog.TableStatistics;
 import io.cellgate.sql.catalog.View;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.expression.ParameterInference;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.expression.Scope;
@@ -39,6 +40,7 @@ final class StatementBinder {
   private final PlanExpansion expansion = new PlanExpansion();
   private boolean cacheable = true;
   private int variableCount;
+  private int volatileCallCount;
   private boolean readsViews;
   private Collation literalCollation;
   private @Nullable List<String> resolvedNames;
@@ -89,6 +91,11 @@ final class StatementBinder {
    */
   void recordColumnOrder(List<ResultColumn> columns) {
     recordResolution(() -> columns.stream().map(ResultColumn::name).toList().toString());
+  }
+
+  /** Returns how many calls of RAND and UUID have been bound so far. */
+  int getVolatileCallCount() {
+    return volatileCallCount;
   }
 
   PlanExpansion getExpansion() {
@@ -196,6 +203,9 @@ final class StatementBinder {
           @Override
           public @Nullable BoundExpression resolve(Expression node) {
             expansion.countNode(node);
+            if (node instanceof Expression.Call call && Operator.isVolatile(call.name())) {
+              volatileCallCount++;
+            }
             BoundExpression resolved = resolver.resolve(node);
             return resolved == null ? resolveInAnyClause(node) : resolved;
           }

@@ -9,6 +9,7 @@ import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.expression.Operator;
+import io.cellgate.sql.expression.VolatileFunctions;
 import io.cellgate.sql.operator.Subquery;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeKind;
@@ -134,7 +135,13 @@ final class SubqueryBinder {
   }
 
   private BoundQuery bindQuery(Select select) {
-    return QueryBinder.bindQuery(select, context);
+    int earlierCallCount = context.binder().getVolatileCallCount();
+    BoundQuery query = QueryBinder.bindQuery(select, context);
+    if (context.binder().getVolatileCallCount() > earlierCallCount) {
+      // MySQL runs such a subquery again for each row.
+      throw VolatileFunctions.createRefusal("in a subquery");
+    }
+    return query;
   }
 
   private BoundExpression addSubquery(

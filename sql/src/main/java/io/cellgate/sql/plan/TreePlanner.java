@@ -145,6 +145,9 @@ final class TreePlanner {
           new BlockPlanner(block, values, new BitSet(), null, this).planBlock();
       case BoundQuery.SetOperation operation -> planSetOperation(operation);
       case BoundQuery.Recursive recursive -> planRecursion(recursive);
+      case BoundQuery.TableFunction function ->
+          new PlannedRows(
+              function.node(), slots.findSlots(function.outputs()), WORK_TABLE_ROW_COUNT);
       case BoundQuery.WorkTable table -> {
         int[] outputSlots = Expressions.getSlots(table.outputs());
         yield new PlannedRows(

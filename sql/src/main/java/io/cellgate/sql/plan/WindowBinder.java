@@ -170,7 +170,7 @@ final class WindowBinder {
           "A window's ORDER BY or PARTITION BY uses a position, which is not supported; use an expression.");
     }
     BoundExpression key = binder.bind(node, resolver);
-    QueryBlock.requireComparable(key.type());
+
     return new SortKey(key, descending);
   }
 

@@ -2,6 +2,7 @@ package io.cellgate.sql.schema;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.type.JsonOrder;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
@@ -83,6 +84,8 @@ public final class Keys {
       case STRING -> {
         if (type.kind() == TypeKind.ENUM) {
           appendInteger(writer, type.enumValues().indexOf(value));
+        } else if (type.kind() == TypeKind.JSON) {
+          JsonOrder.appendKey(writer, (String) value);
         } else {
           type.collation().appendKey(writer.writeByte(STRING_MARKER), (String) value);
         }

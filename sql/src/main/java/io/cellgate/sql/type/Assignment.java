@@ -223,6 +223,9 @@ public final class Assignment {
   }
 
   private static String convertToJson(Object value, String columnName) {
+    if (value instanceof JsonText.Document document) {
+      return JsonText.normalize(document.text(), true);
+    }
     if (value instanceof byte[] || value instanceof HexadecimalValue) {
       throw SqlError.BINARY_JSON.toException(
           "Cannot create a JSON value from a string with CHARACTER SET 'binary'.");

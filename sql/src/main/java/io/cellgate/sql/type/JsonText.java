@@ -1,7 +1,6 @@
 package io.cellgate.sql.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
@@ -13,6 +12,11 @@ import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TreeTraversingParser;
 import io.cellgate.core.codec.FloatingPointText;
 import io.cellgate.sql.SqlError;
 import java.io.IOException;
@@ -23,7 +27,11 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** JSON values are strings in MySQL's normal form: sorted unique keys and fixed spacing. */
+/**
+ * JSON values are strings in MySQL's normal form: sorted unique keys and fixed spacing. Text that
+ * is parsed has only integers and DOUBLEs. A DECIMAL that a function has put into a document keeps
+ * its digits, and is recognized by not being the text of a DOUBLE.
+ */
 public final class JsonText {
   private static final int MAX_DEPTH = 100;
 
@@ -45,22 +53,35 @@ public final class JsonText {
     T readValue(JsonParser parser) throws IOException;
   }
 
+  /** A JSON value on its way to {@link Assignment#convert}, which then keeps its decimals. */
+  public record Document(String text) {}
+
   private JsonText() {}
 
   /** Returns the normal form of one document without building its tree, or throws error 3140. */
   public static String normalize(String text) {
-    ValueBudget.chargeReads(text, 1);
-    return readDocument(STREAM_MAPPER, text, JsonText::formatValue);
+    return normalize(text, false);
   }
 
-  /** Parses one document, or throws error 3140. */
+  /** With {@code keepsDecimals}, {@code text} is made of JSON values, and not written by a user. */
+  public static String normalize(String text, boolean keepsDecimals) {
+    ValueBudget.chargeReads(text, 1);
+    return readDocument(STREAM_MAPPER, text, parser -> formatValue(parser, keepsDecimals));
+  }
+
+  /** Parses a JSON value. */
   public static JsonNode parse(String text) {
+    return parse(text, true);
+  }
+
+  /** Parses one document, or throws error 3140. See {@link #normalize(String, boolean)}. */
+  public static JsonNode parse(String text, boolean keepsDecimals) {
     return readDocument(
         TREE_MAPPER,
         text,
         parser -> {
           try {
-            return requireNonNull(TREE_MAPPER.readValue(parser, JsonNode.class));
+            return readNode(parser, keepsDecimals);
           } finally {
             checkLimit(
                 parser.currentTokenCount(), MAX_TREE_TOKENS, "tokens in a function or comparison");
@@ -72,7 +93,7 @@ public final class JsonText {
   public static String format(JsonNode node) {
     try (JsonParser parser = node.traverse()) {
       parser.nextToken();
-      return formatValue(parser);
+      return formatValue(parser, true);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -117,32 +138,82 @@ public final class JsonText {
     }
   }
 
-  private static String formatValue(JsonParser parser) throws IOException {
-    return appendValue(new StringBuilder(), parser, 0).toString();
+  private static JsonNode readNode(JsonParser parser, boolean keepsDecimals) throws IOException {
+    JsonNodeFactory nodes = JsonNodeFactory.instance;
+    return switch (parser.currentToken()) {
+      case START_ARRAY -> {
+        ArrayNode array = nodes.arrayNode();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          array.add(readNode(parser, keepsDecimals));
+        }
+        yield array;
+      }
+      case START_OBJECT -> {
+        ObjectNode object = nodes.objectNode();
+        for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+          parser.nextToken();
+          object.set(key, readNode(parser, keepsDecimals));
+        }
+        yield object;
+      }
+      case VALUE_STRING -> nodes.textNode(parser.getText());
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
+        if (!isDouble(parser)) {
+          yield parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+              ? nodes.numberNode(parser.getBigIntegerValue())
+              : nodes.numberNode(parser.getLongValue());
+        }
+        yield keepsDecimals && isDecimal(parser)
+            ? DecimalNode.valueOf(parser.getDecimalValue())
+            : nodes.numberNode(parser.getDoubleValue());
+      }
+      case VALUE_NULL -> nodes.nullNode();
+      default -> nodes.booleanNode(parser.getBooleanValue());
+    };
+  }
+
+  private static boolean isDecimal(JsonParser parser) throws IOException {
+    if (parser instanceof TreeTraversingParser) {
+      return parser.getNumberType() == JsonParser.NumberType.BIG_DECIMAL;
+    }
+    String text = parser.getText();
+    return text.indexOf('e') < 0
+        && text.indexOf('E') < 0
+        && !text.equals(formatDouble(Double.parseDouble(text)));
+  }
+
+  private static String formatValue(JsonParser parser, boolean keepsDecimals) throws IOException {
+    return appendValue(new StringBuilder(), parser, 0, keepsDecimals).toString();
   }
 
   /** {@code openMemberCount} is that of the objects around the value. */
   private static StringBuilder appendValue(
-      StringBuilder output, JsonParser parser, int openMemberCount) throws IOException {
+      StringBuilder output, JsonParser parser, int openMemberCount, boolean keepsDecimals)
+      throws IOException {
     return switch (parser.currentToken()) {
       case START_ARRAY -> {
         output.append('[');
         for (String separator = ""; parser.nextToken() != JsonToken.END_ARRAY; separator = ", ") {
-          appendValue(output.append(separator), parser, openMemberCount);
+          appendValue(output.append(separator), parser, openMemberCount, keepsDecimals);
         }
         yield output.append(']');
       }
-      case START_OBJECT -> appendObject(output, parser, openMemberCount);
+      case START_OBJECT -> appendObject(output, parser, openMemberCount, keepsDecimals);
       case VALUE_STRING -> output.append(quoteString(parser.getText()));
       case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
           output.append(
-              isDouble(parser) ? formatDouble(parser.getDoubleValue()) : parser.getNumberValue());
+              !isDouble(parser)
+                  ? parser.getNumberValue()
+                  : keepsDecimals && isDecimal(parser)
+                      ? parser.getDecimalValue().toPlainString()
+                      : formatDouble(parser.getDoubleValue()));
       default -> output.append(parser.getText());
     };
   }
 
   private static StringBuilder appendObject(
-      StringBuilder output, JsonParser parser, int openMemberCount) throws IOException {
+      StringBuilder output, JsonParser parser, int openMemberCount, boolean keepsDecimals)
+      throws IOException {
     Map<byte[], String> members = new TreeMap<>(KEY_ORDER);
     while (parser.nextToken() != JsonToken.END_OBJECT) {
       String key = parser.currentName();
@@ -150,7 +221,8 @@ public final class JsonText {
       checkLimit(memberCount, MAX_OPEN_MEMBERS, "members in an object and the objects around it");
       parser.nextToken();
       StringBuilder member = new StringBuilder(quoteString(key)).append(": ");
-      members.put(key.getBytes(UTF_8), appendValue(member, parser, memberCount).toString());
+      members.put(
+          key.getBytes(UTF_8), appendValue(member, parser, memberCount, keepsDecimals).toString());
     }
     return output.append('{').append(String.join(", ", members.values())).append('}');
   }

@@ -19,6 +19,9 @@ public final class Values {
     if (left == null || right == null) {
       return Boolean.compare(left != null, right != null);
     }
+    if (type.kind() == TypeKind.JSON) {
+      return JsonOrder.compare((String) left, (String) right);
+    }
     return type.kind() == TypeKind.ENUM
         ? Integer.compare(type.enumValues().indexOf(left), type.enumValues().indexOf(right))
         : compareOperands(type, left, right);
