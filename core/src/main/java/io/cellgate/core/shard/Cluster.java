@@ -33,6 +33,14 @@ public interface Cluster {
   /** Begins a transaction on primaries. Sends nothing yet. */
   Transaction beginTransaction(TransactionOptions options);
 
+  /**
+   * Runs {@code onGranted} once the primary of {@code shard} can spare {@code costNanos} for a
+   * schema job, or cannot be asked.
+   */
+  default void acquireJobPermit(int shard, long costNanos, Runnable onGranted) {
+    onGranted.run();
+  }
+
   /** Returns the cut that a read-only transaction would use now, given {@code minPosition}. */
   long chooseCut(long minPosition);
 

@@ -26,6 +26,7 @@ final class DdlOperation {
   private final Cluster cluster;
   private final EventLoop loop;
   private final Set<Transaction> openTransactions = new LinkedHashSet<>();
+  private final Set<Runnable> permitWaiters = new LinkedHashSet<>();
   private boolean cancelled;
 
   DdlOperation(Cluster cluster, EventLoop loop) {
@@ -56,10 +57,27 @@ final class DdlOperation {
         .start();
   }
 
+  /** See {@link Cluster#acquireJobPermit}. Cancellation ends the wait. */
+  void acquireJobPermit(int shard, long costNanos, Runnable onGranted) {
+    permitWaiters.add(onGranted);
+    if (cancelled) {
+      resumeWaiter(onGranted);
+    } else {
+      cluster.acquireJobPermit(shard, costNanos, () -> resumeWaiter(onGranted));
+    }
+  }
+
+  private void resumeWaiter(Runnable waiter) {
+    if (permitWaiters.remove(waiter)) {
+      waiter.run();
+    }
+  }
+
   /** Makes every running and later transaction fail with INTERRUPTED, unless it has committed. */
   void cancel() {
     cancelled = true;
     List.copyOf(openTransactions).forEach(Transaction::close);
+    List.copyOf(permitWaiters).forEach(this::resumeWaiter);
   }
 
   private final class Attempts<T> {

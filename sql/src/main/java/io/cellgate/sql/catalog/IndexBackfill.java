@@ -22,6 +22,14 @@ import org.jspecify.annotations.Nullable;
 final class IndexBackfill {
   private static final int ROWS_PER_TRANSACTION = 256;
 
+  /** What all replicas together spend on a row that is listed, and on one that is indexed. */
+  private static final long SCAN_COST_NANOS = 4000;
+
+  private static final long WRITE_COST_NANOS = 50_000;
+
+  /** Fewer rows need no permit, so that a small table does not queue behind a large one. */
+  private static final int MIN_THROTTLED_ROWS = 16;
+
   /**
    * A batch that queued for one row would block the writers of all the rows that it has locked. It
    * gives up after this and is split, down to single rows, which queue like any writer.
@@ -148,14 +156,35 @@ final class IndexBackfill {
               scanStart,
               new JobCheckpoint(keys.isEmpty() ? scanStart : keys.getFirst(), rowCount));
       rowCount += keys.size();
+      runWithPermit(keys.size(), SCAN_COST_NANOS, () -> listKeys(scan));
+      if (job.locksRows()) {
+        splitKeys(keys, ROWS_PER_TRANSACTION)
+            .forEach(batch ->
+                runWithPermit(batch.size(), WRITE_COST_NANOS, () -> indexParts(List.of(batch))));
+      }
+      finishStep();
+    }
+
+    private void runWithPermit(int stepRowCount, long rowCostNanos, Runnable step) {
+      if (stepRowCount < MIN_THROTTLED_ROWS) {
+        step.run();
+        return;
+      }
+      pendingCount++;
+      operation.acquireJobPermit(
+          shard,
+          stepRowCount * rowCostNanos,
+          () -> {
+            step.run();
+            finishStep();
+          });
+    }
+
+    private void listKeys(ShardRequest scan) {
       runProgram(
           (transaction, attempt) -> Sessions.executeAndCommit(transaction, scan, attempt),
           output -> nextKeys = BackfillPrograms.decodeKeys(output),
           null);
-      if (job.locksRows()) {
-        splitKeys(keys, ROWS_PER_TRANSACTION).forEach(batch -> indexParts(List.of(batch)));
-      }
-      finishStep();
     }
 
     /**

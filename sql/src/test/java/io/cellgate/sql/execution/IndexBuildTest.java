@@ -22,6 +22,7 @@ import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.testing.TestLoop;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -87,6 +88,28 @@ class IndexBuildTest {
     assertThat(outcome).isCompleted();
     assertThat(writeCount).isGreaterThan(3);
     assertThat(getIndexStates()).containsExactly("i readable");
+    database.assertStorageIsConsistent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForPermitsUntilItIsCancelled(boolean isCancelled) {
+    List<Runnable> permits = new ArrayList<>();
+    database.cluster.jobPermitHandler = permits::add;
+    Cancellable statement = startDdl("CREATE INDEX i ON t (code)");
+    while (database.loop.runNextTask() || builderLoop.runNextTask()) {
+      assertThat(outcome).isNotDone();
+    }
+    assertThat(permits).as("a scan and four batches on each shard").hasSize(10);
+
+    database.cluster.jobPermitHandler = Runnable::run;
+    if (isCancelled) {
+      statement.cancel();
+    } else {
+      permits.forEach(Runnable::run);
+    }
+    finishDdl();
+    assertThat(outcome.isCompletedExceptionally()).isEqualTo(isCancelled);
     database.assertStorageIsConsistent();
   }
 

@@ -39,6 +39,8 @@ public final class MemoryCluster implements Cluster {
   /** The size of all pages that sessions have reported to a meter. */
   public long meteredBytes;
 
+  public Consumer<Runnable> jobPermitHandler = Runnable::run;
+
   public MemoryCluster(int shardCount, ShardProgram.Decoder decoder) {
     this(shardCount, decoder, Runnable::run);
   }
@@ -90,6 +92,11 @@ public final class MemoryCluster implements Cluster {
 
   public void raiseRecoveryEpoch(int shard) {
     shards.get(shard).recoveryEpoch++;
+  }
+
+  @Override
+  public void acquireJobPermit(int shard, long costNanos, Runnable onGranted) {
+    jobPermitHandler.accept(onGranted);
   }
 
   @Override
