@@ -2,9 +2,11 @@ package io.cellgate.sql.expression;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +31,9 @@ public record Concatenation(
       List<BoundExpression> values, List<Boolean> descending) {
     List<BoundExpression> operands = new ArrayList<>();
     for (int index = 0; index < values.size(); index++) {
+      if (values.get(index).type().kind() == TypeKind.JSON) {
+        throw SqlError.unsupported("ORDER BY and DISTINCT on JSON values in an aggregate");
+      }
       operands.add(values.get(index));
       operands.add(Constant.of(Values.fromBoolean(descending.get(index))));
     }

@@ -6,6 +6,7 @@ import static io.cellgate.sql.expression.Evaluator.propagateNull;
 import static io.cellgate.sql.expression.StringFunctions.acceptBytes;
 
 import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.type.JsonOrder;
 import io.cellgate.sql.type.JsonText;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
@@ -185,6 +186,7 @@ public enum Operator {
   JSON_VALID(propagateNull(JsonFunctions::isValid)),
   JSON_CONTAINS(propagateNull(JsonFunctions::contains)),
   JSON_CONTAINS_PATH(propagateNull(JsonFunctions::containsPath)),
+  JSON_SORT_KEY(propagateNull((_, values) -> JsonOrder.createSortKey((String) values[0]))),
   JSON_KEYS(propagateNull(JsonFunctions::listKeys)),
   /** Its operand as the value of an assignment to a JSON column. */
   JSON_DOCUMENT(propagateNull((_, values) -> new JsonText.Document((String) values[0]))),

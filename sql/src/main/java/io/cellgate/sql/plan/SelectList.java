@@ -104,7 +104,7 @@ final class SelectList {
         item.expression() instanceof Column name
             ? findOutput(name, clause)
             : findOutputAt(item.expression(), clause);
-    return new SortKey(
+    return SortKey.ofOrderItem(
         output == null
             ? binder.bind(
                 item.expression(), createResolver(findColumnOrOutput(clause), clause, true))

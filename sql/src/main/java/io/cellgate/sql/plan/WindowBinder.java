@@ -17,6 +17,7 @@ import io.cellgate.sql.operator.WindowFunction;
 import io.cellgate.sql.program.SortKey;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
+import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -170,7 +171,9 @@ final class WindowBinder {
           "A window's ORDER BY or PARTITION BY uses a position, which is not supported; use an expression.");
     }
     BoundExpression key = binder.bind(node, resolver);
-
+    if (key.type().kind() == TypeKind.JSON) {
+      throw SqlError.unsupported("a JSON value as a key of a window; use ->>");
+    }
     return new SortKey(key, descending);
   }
 

@@ -3,8 +3,12 @@ package io.cellgate.sql.program;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Call;
+import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeKind;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -36,5 +40,14 @@ public record SortKey(BoundExpression expression, boolean descending) {
 
   static SortKey readFrom(ByteReader reader) {
     return new SortKey(BoundExpression.readFrom(reader), reader.readBoolean());
+  }
+
+  /** Returns the key for an item of ORDER BY. */
+  public static SortKey ofOrderItem(BoundExpression value, boolean descending) {
+    return new SortKey(
+        value.type().kind() == TypeKind.JSON
+            ? Call.of(Operator.JSON_SORT_KEY, SqlType.BYTES, value)
+            : value,
+        descending);
   }
 }

@@ -8,8 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The order of JSON values in ORDER BY, GROUP BY and DISTINCT. MySQL sorts arrays and objects only
- * by their size; their contents break the ties here, so that only equal values have equal keys.
+ * Keys of JSON values, which are equal only for equal values. They are in MySQL's order, which
+ * compares arrays and objects only by their size.
  */
 public final class JsonOrder {
   public static final List<JsonNodeType> TYPE_ORDER =
@@ -27,6 +27,17 @@ public final class JsonOrder {
   public static ByteWriter appendKey(ByteWriter writer, String json) {
     appendNode(writer, JsonText.parse(json));
     return writer;
+  }
+
+  /**
+   * Returns a key for ORDER BY, in which containers of one size are ties that later keys decide.
+   */
+  public static byte[] createSortKey(String json) {
+    JsonNode node = JsonText.parse(json);
+    ByteWriter key = new ByteWriter();
+    appendNode(key, node);
+    return Arrays.copyOf(
+        key.getBuffer(), node.isContainerNode() ? 1 + Integer.BYTES : key.getSize());
   }
 
   static int compare(String left, String right) {
