@@ -1,5 +1,6 @@
 package io.cellgate.replication.copy;
 
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.file.FileSink;
 import io.cellgate.core.runtime.Counters;
@@ -31,6 +32,8 @@ public final class CopyService {
      * Returns the pacer of the link to {@code replicaId}, or null if the shard has no such peer.
      */
     @Nullable BulkPacer findPacer(String replicaId);
+
+    List<ReplicaSpec> getVoters();
 
     EntryId getCommitted();
 

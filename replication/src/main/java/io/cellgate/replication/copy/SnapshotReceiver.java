@@ -157,6 +157,12 @@ final class SnapshotReceiver implements NodeCopies.Request {
   private List<String> rankSources(Offer offer) {
     List<ReplicaSpec> ranked = new ArrayList<>(offer.sources());
     Collections.rotate(ranked.subList(0, ranked.size() - 1), spec.shard());
+    if (offer.slack() >= 0) {
+      // A voter that has paused for a moment is missing from the offer.
+      host.getVoters().stream()
+          .filter(voter -> voter.site().equals(spec.site()) && !voter.equals(spec))
+          .forEach(ranked::add);
+    }
     ranked.sort(Comparator.comparing(source -> !source.site().equals(spec.site())));
     return ranked.stream().map(ReplicaSpec::id).toList();
   }
