@@ -1,6 +1,6 @@
 # N49: The state transfer of large rows restarts without end
 
-Verdict: fixed. Test: `StateTransferLimitsTest.transfersToOneNodeQueueOneLargeChunkAtATime`
+Verdict: fixed. Test: `ReplicaCopyTest.senderStaysWithinTheBufferOfASlowReceiver`
 
 Found by a model tester of recovery. Two shards with rows of 16 MB sent 3,200 MB over a link of 10 MB/s, and rebuilt neither replica.
 
@@ -11,3 +11,5 @@ The receiver's queue had the same bound: 8 transfers of 8 chunks of 20 MiB.
 then read at once. The reproduction now sends the 448 MB once, in 53 s.
 
 **Cost.** A large row waits for the acknowledgement of the one before it.
+
+Replicas are now [copied as files](../copying-replicas.md), in chunks of 60 KiB whatever the rows. The copies to one node share 32 MiB of credit.

@@ -1,6 +1,6 @@
 # X-nodes: A state transfer that fails in its last flush keeps its files
 
-Verdict: fixed. Test: `StateTransferTest.transferWhoseLastFlushFailsIsAborted`, `StateTransferTest.transferThatFilledTheDiskIsRepeatedOnlyWithMoreFreeSpace`
+Verdict: fixed. Test: `StateTransferTest.importThatIsCorruptedOrFillsTheDiskIsAbortedAndKeepsTheReplica`, `ReplicaCopyTest.copyThatMeetsAFullDiskFreesItsFilesAndWaitsForSpace`
 
 A lead of a model tester: on a full disk, a transfer kept 62 MB of files and retried its flush every second. It also kept its import permit, for which the node's other replicas wait.
 

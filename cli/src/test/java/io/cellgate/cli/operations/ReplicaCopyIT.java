@@ -45,11 +45,15 @@ class ReplicaCopyIT {
   @Test
   void emptiedReplicaCopiesTheFilesOfItsNeighborAndResumesAfterBothRestart() throws Exception {
     try (TestCluster cluster = TestCluster.start(1)) {
-      List<Path> firstSegments = listSegments(cluster);
+      List<Path> firstSegments = listLogFiles(cluster, ".log");
       insertRows(cluster, 0, ROW_COUNT - 10);
       EngineFlush.flushAllEngines(cluster);
+      // Otherwise the logs learn of the flush only a minute later.
+      cluster.kill(cluster.getConfig().getReplicas(0).stream().map(ReplicaSpec::id).toArray(String[]::new));
+      cluster.startStopped();
+      cluster.waitUntilServing();
       insertRows(cluster, ROW_COUNT - 10, ROW_COUNT);
-      Waiting.waitUntil("the logs are purged", () -> firstSegments.stream().allMatch(Files::notExists));
+      Waiting.waitUntil("the logs are purged", () -> firstSegments.stream().allMatch(Files::notExists) && listLogFiles(cluster, ".archive").isEmpty());
       setSourceDelay(cluster, "20ms");
       cluster.wipe(RECEIVER_ID);
       cluster.startStopped();
@@ -81,12 +85,12 @@ class ReplicaCopyIT {
     }
   }
 
-  private static List<Path> listSegments(TestCluster cluster) throws IOException {
+  private static List<Path> listLogFiles(TestCluster cluster, String suffix) throws IOException {
     List<Path> paths = new ArrayList<>();
     for (ReplicaSpec replica : cluster.getConfig().getReplicas(0)) {
       paths.addAll(listPaths(cluster.getProcessDirectory(replica.id()).resolve("state/log")));
     }
-    return paths.stream().filter(path -> path.toString().endsWith(".log")).toList();
+    return paths.stream().filter(path -> path.toString().endsWith(suffix)).toList();
   }
 
   /** Counts the synced bytes of the tables that no compaction of the source has replaced. */
