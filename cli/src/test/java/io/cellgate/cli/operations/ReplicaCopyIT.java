@@ -1,29 +1,28 @@
 package io.cellgate.cli.operations;
 
-import io.cellgate.core.topology.ReplicaSpec;
-import java.util.ArrayList;
-import static java.util.Objects.requireNonNullElse;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.io.IOException;
-import java.util.List;
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Queries.queryRows;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.EngineFlush;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.copy.CopyStatus;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,21 +48,28 @@ class ReplicaCopyIT {
       insertRows(cluster, 0, ROW_COUNT - 10);
       EngineFlush.flushAllEngines(cluster);
       // Otherwise the logs learn of the flush only a minute later.
-      cluster.kill(cluster.getConfig().getReplicas(0).stream().map(ReplicaSpec::id).toArray(String[]::new));
+      cluster.kill(
+          cluster.getConfig().getReplicas(0).stream().map(ReplicaSpec::id).toArray(String[]::new));
       cluster.startStopped();
       cluster.waitUntilServing();
       insertRows(cluster, ROW_COUNT - 10, ROW_COUNT);
-      Waiting.waitUntil("the logs are purged", () -> firstSegments.stream().allMatch(Files::notExists) && listLogFiles(cluster, ".archive").isEmpty());
+      Waiting.waitUntil(
+          "the logs are purged",
+          () ->
+              firstSegments.stream().allMatch(Files::notExists)
+                  && listLogFiles(cluster, ".archive").isEmpty());
       setSourceDelay(cluster, "20ms");
       cluster.wipe(RECEIVER_ID);
       cluster.startStopped();
-      Waiting.waitUntil("a part is copied", () -> getCopy(cluster).copiedBytes() > INTERRUPTED_BYTES);
+      Waiting.waitUntil(
+          "a part is copied", () -> getCopy(cluster).copiedBytes() > INTERRUPTED_BYTES);
       setSourceDelay(cluster, "200ms");
       assertThat(cluster.runCommand("cluster", "status").output())
           .containsPattern("copied \\d+ of \\d+ MB from " + SOURCE_ID + " at .* about \\d+ s left");
 
       cluster.kill(RECEIVER_ID, SOURCE_ID);
-      List<Path> receivedFiles = listPaths(cluster.getEngineDirectory(RECEIVER_ID).resolve("received-state"));
+      List<Path> receivedFiles =
+          listPaths(cluster.getEngineDirectory(RECEIVER_ID).resolve("received-state"));
       cluster.getLauncher().startProcesses(List.of(getNodeId(cluster, SOURCE_ID)));
       cluster.waitUntilServing();
       setSourceDelay(cluster, "200ms");
@@ -79,7 +85,8 @@ class ReplicaCopyIT {
       var receiver = cluster.getStatus().getNode(getNodeId(cluster, RECEIVER_ID));
       assertThat(requireNonNull(receiver.process()).counters())
           .containsEntry("replication_snapshots_installed_total", 1L)
-          .containsEntry("replication_snapshot_received_bytes_total", resumed.totalBytes() - reusableBytes);
+          .containsEntry(
+              "replication_snapshot_received_bytes_total", resumed.totalBytes() - reusableBytes);
       cluster.kill(SOURCE_ID);
       assertReceiverServesAllRows(cluster);
     }
@@ -94,7 +101,8 @@ class ReplicaCopyIT {
   }
 
   /** Counts the synced bytes of the tables that no compaction of the source has replaced. */
-  private static long sumReusableBytes(TestCluster cluster, List<Path> receivedFiles) throws IOException {
+  private static long sumReusableBytes(TestCluster cluster, List<Path> receivedFiles)
+      throws IOException {
     Path image = listPaths(cluster.getEngineDirectory(SOURCE_ID).resolve("checkpoints")).getFirst();
     long byteCount = 0;
     for (Path file : receivedFiles) {
@@ -103,7 +111,6 @@ class ReplicaCopyIT {
         byteCount += Long.parseLong(requireNonNullElse(name.group("synced"), name.group("size")));
       }
     }
-    System.out.println("REUSED " + byteCount);
     return byteCount;
   }
 
@@ -123,7 +130,8 @@ class ReplicaCopyIT {
   }
 
   private static CopyStatus getCopy(TestCluster cluster) {
-    return requireNonNull(requireNonNull(cluster.getStatus().getReplica(RECEIVER_ID).state()).copy());
+    return requireNonNull(
+        requireNonNull(cluster.getStatus().getReplica(RECEIVER_ID).state()).copy());
   }
 
   private static void insertRows(TestCluster cluster, int firstId, int endId) throws SQLException {

@@ -1,10 +1,10 @@
 package io.cellgate.replication.copy;
 
-import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.file.FileSink;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.ReplicationEnvironment;
 import io.cellgate.replication.SnapshotStore;
