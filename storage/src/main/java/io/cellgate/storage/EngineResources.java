@@ -15,29 +15,19 @@ import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 
 /**
- * The caches and threads that all engines of a node share, and each engine's part of the node's
- * write buffers and file descriptors. See journal/engine-per-replica.md.
+ * The caches and threads that all engines of a node share. See journal/engine-per-replica.md and
+ * journal/engine-sizes.md.
  */
 public final class EngineResources implements AutoCloseable {
-  /** Each shard of the cache has a lock, for which a hit on the event loop must seldom wait. */
-  private static final long MIN_CACHE_SHARD_BYTES = 16 << 20;
-
-  private static final int MAX_CACHE_SHARD_BITS = 6;
   private static final double CACHE_INDEX_RATIO = 0.5;
   private static final long CHECKPOINT_CACHE_BYTES = 8 << 20;
-  private static final long MIN_WRITE_BUFFER_BYTES = 1 << 20;
-  private static final long MAX_WRITE_BUFFER_BYTES = 64 << 20;
 
-  /** For flushes, and as many again for compactions. */
-  private static final int MAX_BACKGROUND_THREADS = 4;
-
+  private final EngineSizes sizes;
   private final Cache cache;
 
   /** Separate, so that no checkpoint evicts the blocks of point reads. */
   private final Cache checkpointCache;
 
-  private final long writeBufferBytes;
-  private final int maxOpenFiles;
   private final OpenCheckpoints openCheckpoints;
   private final DiskDelay diskDelay;
 
@@ -54,8 +44,7 @@ public final class EngineResources implements AutoCloseable {
   /**
    * Creates the resources for {@code engineCount} engines.
    *
-   * @param cacheBytes the block cache's size. One write buffer of each engine takes at most half as
-   *     much in all, but at least 1 MiB each; an engine has up to three while it flushes
+   * @param cacheBytes the block cache's size, from which that of the write buffers follows
    */
   public EngineResources(long cacheBytes, int engineCount) {
     this(cacheBytes, engineCount, DiskDelay.NONE);
@@ -72,30 +61,15 @@ public final class EngineResources implements AutoCloseable {
   private EngineResources(
       long cacheBytes, int engineCount, DiskDelay diskDelay, long descriptorLimit) {
     this.diskDelay = diskDelay;
-    if (cacheBytes <= 0 || engineCount <= 0) {
-      throw new IllegalArgumentException(
-          "cacheBytes and engineCount must be positive, but are %d and %d"
-              .formatted(cacheBytes, engineCount));
-    }
+    this.sizes =
+        new EngineSizes(
+            cacheBytes, engineCount, Runtime.getRuntime().availableProcessors(), descriptorLimit);
     RocksDB.loadLibrary();
-    int shardBits =
-        Math.clamp(
-            63 - Long.numberOfLeadingZeros(cacheBytes / MIN_CACHE_SHARD_BYTES),
-            1,
-            MAX_CACHE_SHARD_BITS);
-    this.cache = new LRUCache(cacheBytes, shardBits, false, CACHE_INDEX_RATIO);
+    this.cache = new LRUCache(cacheBytes, sizes.getCacheShardBits(), false, CACHE_INDEX_RATIO);
     this.checkpointCache = new LRUCache(CHECKPOINT_CACHE_BYTES * Math.min(engineCount, 4), 0);
-    this.writeBufferBytes =
-        Math.clamp(
-            cacheBytes / Math.max(4, 2L * engineCount),
-            MIN_WRITE_BUFFER_BYTES,
-            MAX_WRITE_BUFFER_BYTES);
-    // The other half is left for sockets, checkpoints and the log.
-    this.maxOpenFiles = Math.clamp(descriptorLimit / 2 / engineCount, 1, 1 << 20);
-    this.openCheckpoints = new OpenCheckpoints(descriptorLimit / 4);
-    int threadCount = Math.min(engineCount, MAX_BACKGROUND_THREADS);
-    Env.getDefault().incBackgroundThreadsIfNeeded(threadCount, Priority.HIGH);
-    Env.getDefault().incBackgroundThreadsIfNeeded(threadCount, Priority.LOW);
+    this.openCheckpoints = new OpenCheckpoints(sizes.getCheckpointDescriptors());
+    Env.getDefault().incBackgroundThreadsIfNeeded(sizes.getFlushThreadCount(), Priority.HIGH);
+    Env.getDefault().incBackgroundThreadsIfNeeded(sizes.getCompactionThreadCount(), Priority.LOW);
   }
 
   private static long getDescriptorLimit() {
@@ -105,12 +79,17 @@ public final class EngineResources implements AutoCloseable {
   }
 
   Options createEngineOptions() {
-    return RocksOptions.create(cache, writeBufferBytes, maxOpenFiles).setCreateIfMissing(true);
+    return RocksOptions.create(cache, sizes.getWriteBufferBytes(), sizes.getDescriptorsPerEngine())
+        .setCreateIfMissing(true);
   }
 
   Options createCheckpointOptions() {
     return RocksOptions.create(
-            checkpointCache, MIN_WRITE_BUFFER_BYTES, OpenCheckpoints.DESCRIPTORS_PER_CHECKPOINT)
+            checkpointCache,
+            EngineSizes.MIN_WRITE_BUFFER_BYTES,
+            OpenCheckpoints.DESCRIPTORS_PER_CHECKPOINT)
+        // Otherwise the old MANIFEST is deleted after the open, while its files are listed.
+        .setAvoidUnnecessaryBlockingIO(false)
         .setDisableAutoCompactions(true);
   }
 
@@ -122,8 +101,8 @@ public final class EngineResources implements AutoCloseable {
     return diskDelay;
   }
 
-  long getWriteBufferBytes() {
-    return writeBufferBytes;
+  EngineSizes getSizes() {
+    return sizes;
   }
 
   Executor getDisposalExecutor() {

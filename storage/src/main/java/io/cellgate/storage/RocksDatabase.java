@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Holder;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
 final class RocksDatabase implements TieredReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksDatabase.class);
 
+  /** RocksDB's default, which it derives only at an open. A lower limit ends tables early. */
+  private static final int TABLES_PER_COMPACTION = 25;
+
   /** Only the scans of a generation fill the cache, and a complete checkpoint is read-only. */
   enum Mode {
     GENERATION,
@@ -54,6 +58,7 @@ final class RocksDatabase implements TieredReader {
   private final DiskDelay diskDelay;
   private final RocksReader reader;
   private volatile boolean obsolete;
+  private long tableBytes = EngineSizes.MIN_TABLE_BYTES;
 
   /** Opens the database with one reference, and takes ownership of {@code options}. */
   RocksDatabase(
@@ -172,6 +177,24 @@ final class RocksDatabase implements TieredReader {
     return database.getLiveFilesMetaData().size();
   }
 
+  /** Sets the size of new tables, so that all can stay open. It blocks. */
+  synchronized void resizeTables(EngineSizes sizes) {
+    try {
+      long newTableBytes =
+          sizes.computeTableBytes(database.getLongProperty("rocksdb.live-sst-files-size"));
+      if (newTableBytes != tableBytes) {
+        database.setOptions(
+            MutableColumnFamilyOptions.builder()
+                .setTargetFileSizeBase(newTableBytes)
+                .setMaxCompactionBytes(TABLES_PER_COMPACTION * newTableBytes)
+                .build());
+        tableBytes = newTableBytes;
+      }
+    } catch (RocksDBException e) {
+      LOGGER.warn("Cannot change the size of the tables in {}: {}", path, e.getMessage());
+    }
+  }
+
   long estimateBytes(KeyRange range) {
     try (Slice start = new Slice(range.start());
         Slice end = new Slice(range.end())) {
@@ -242,9 +265,11 @@ final class RocksDatabase implements TieredReader {
     }
   }
 
+  /** Does not wait for compaction. If that is behind, {@link #tryWrite} refuses later batches. */
   void flush() {
     diskDelay.delayOperation();
-    try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+    try (FlushOptions flushOptions =
+        new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
       database.flush(flushOptions);
     } catch (RocksDBException e) {
       throw translate(e);

@@ -102,13 +102,16 @@ public final class RocksEngine implements Engine {
   }
 
   private RocksDatabase openGeneration(long generation, Options options) {
-    return new RocksDatabase(
-        directory.getGenerationPath(generation),
-        options,
-        this::executeDisposal,
-        handles,
-        resources.getDiskDelay(),
-        RocksDatabase.Mode.GENERATION);
+    RocksDatabase database =
+        new RocksDatabase(
+            directory.getGenerationPath(generation),
+            options,
+            this::executeDisposal,
+            handles,
+            resources.getDiskDelay(),
+            RocksDatabase.Mode.GENERATION);
+    database.resizeTables(resources.getSizes());
+    return database;
   }
 
   private void executeDisposal(Runnable task) {
@@ -172,6 +175,7 @@ public final class RocksEngine implements Engine {
     RocksDatabase database = retainActive();
     try {
       database.flush();
+      database.resizeTables(resources.getSizes());
     } finally {
       database.release();
     }

@@ -17,6 +17,12 @@ final class RocksOptions {
 
   private static final int BLOOM_BITS_PER_KEY = 10;
 
+  /** The default follows the library's version, and replicas of two releases exchange tables. */
+  private static final int TABLE_FORMAT_VERSION = 7;
+
+  /** Entries between restart points are delta-encoded, which makes an index under half as large. */
+  private static final int INDEX_RESTART_INTERVAL = 8;
+
   /** A file is compacted if half of any this many consecutive entries are tombstones. */
   private static final int DELETION_WINDOW_ENTRIES = 8192;
 
@@ -29,6 +35,8 @@ final class RocksOptions {
       // Partitioned indexes and filters live in the cache, so memory does not grow with the data.
       options.setTableFormatConfig(
           new BlockBasedTableConfig()
+              .setFormatVersion(TABLE_FORMAT_VERSION)
+              .setIndexBlockRestartInterval(INDEX_RESTART_INTERVAL)
               .setBlockCache(cache)
               .setFilterPolicy(filter)
               .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash)
@@ -56,7 +64,8 @@ final class RocksOptions {
         .setMaxOpenFiles(maxOpenFiles)
         // Each of the default 64 shards would keep at least one table open.
         .setTableCacheNumshardbits(0)
-        .setMaxBackgroundJobs(2)
+        // One flush and two compactions, so that level 0 does not wait for a long compaction.
+        .setMaxBackgroundJobs(3)
         .setMaxFileOpeningThreads(1)
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0)
@@ -68,6 +77,7 @@ final class RocksOptions {
         .setAllowFAllocate(false)
         // Incremental write-back keeps a flush from delaying the replication log's fsync.
         .setBytesPerSync(1 << 20)
+        .setStrictBytesPerSync(true)
         // Closing a cursor on the event loop must not delete files.
         .setAvoidUnnecessaryBlockingIO(true)
         // The replication log holds whatever is not flushed.

@@ -31,15 +31,21 @@ public final class RowCache {
       this.prefix = prefix;
     }
 
-    /** Returns the value of {@code key}, from {@code source} if it is not cached. */
-    byte @Nullable [] get(byte[] key, KeyValueReader source) {
+    /**
+     * Returns the value of {@code key}, from {@code source} if it is not cached.
+     *
+     * @param admitsKey whether such a value is then cached
+     */
+    byte @Nullable [] get(byte[] key, KeyValueReader source, boolean admitsKey) {
       byte[] cacheKey = toCacheKey(key);
       ByteReader cached = cache.find(cacheKey);
       if (cached != null) {
         return cached.readNullableBytes();
       }
       byte[] value = source.get(key);
-      put(cacheKey, value);
+      if (admitsKey) {
+        put(cacheKey, value);
+      }
       return value;
     }
 

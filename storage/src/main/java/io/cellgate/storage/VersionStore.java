@@ -92,6 +92,9 @@ public final class VersionStore {
   /** The engine's state as the running request can read it without the disk. */
   private KeyValueReader storedRows;
 
+  /** The part of {@link #storedRows} that the running request has read from the disk. */
+  private @Nullable LoadedRows loadedRows;
+
   private RowCache.Partition cachedRows;
   private long floorPosition;
   private long floorIndex;
@@ -151,8 +154,8 @@ public final class VersionStore {
     return stagedCount == versions.size();
   }
 
-  /** Returns the current value of a key of {@link Change#metadata}. */
-  public byte @Nullable [] getMetadata(byte[] key) {
+  /** Returns the value of a key of {@link Change#metadata}, or null if it is not in memory. */
+  public byte @Nullable [] findRecentMetadata(byte[] key) {
     for (Change change : changes.reversed()) {
       for (Write write : change.metadata().reversed()) {
         if (Arrays.equals(write.key(), key)) {
@@ -160,7 +163,7 @@ public final class VersionStore {
         }
       }
     }
-    return engine.get(key);
+    return null;
   }
 
   /** Returns the versions of {@code key} that are still in memory. */
@@ -205,7 +208,12 @@ public final class VersionStore {
 
   private byte @Nullable [] readValue(byte[] key, long position, KeyValueReader stored) {
     Version version = findVersion(key, position);
-    return version == null ? cachedRows.get(key, stored) : version.write().value();
+    if (version != null) {
+      return version.write().value();
+    }
+    // A row from the disk is cached only if it is read again while its block is in memory, so that
+    // rows that are read once evict none that are read often.
+    return cachedRows.get(key, stored, loadedRows == null || !loadedRows.hasPointRead(key));
   }
 
   private @Nullable Version findVersion(byte[] key, long position) {
@@ -227,6 +235,7 @@ public final class VersionStore {
     if (evictions == null) {
       return false;
     }
+    loadedRows = rows;
     storedRows = rows.createReader(memoryTier);
     for (SortedWrites writes : evictions) {
       storedRows = new OverlayReader(storedRows, writes);
@@ -235,6 +244,7 @@ public final class VersionStore {
   }
 
   public void dropLoadedRows() {
+    loadedRows = null;
     storedRows = memoryTier;
   }
 

@@ -31,6 +31,28 @@ class VersionStoreTest {
   private final Random random = new Random(1);
   private final Deque<LoadedRows> loads = new ArrayDeque<>();
 
+  @Test
+  void rowsFromTheDiskEvictNoCachedRow() {
+    RowCache cache = new RowCache(1 << 10);
+    Engine hotEngine = new MemoryEngine();
+    hotEngine.tryWrite(List.of(new Write(toBytes(0), toBytes(7))), List.of());
+    VersionStore hotStore = new VersionStore(hotEngine, 0, 0, cache);
+    assertThat(hotStore.get(toBytes(0), 0)).isEqualTo(toBytes(7));
+    // From now on, only the cache can answer with the row.
+    hotEngine.tryWrite(List.of(new Write(toBytes(0), null)), List.of());
+
+    VersionStore coldStore = new VersionStore(createEngine(1), 0, 0, cache);
+    for (int key = 0; key < 120; key++) {
+      LoadedRows rows = coldStore.createLoadedRows();
+      rows.load(new CacheMissException.Get(toBytes(key)));
+      assertThat(coldStore.useLoadedRows(rows)).isTrue();
+      assertThat(coldStore.get(toBytes(key), 0)).isNull();
+      coldStore.dropLoadedRows();
+    }
+
+    assertThat(hotStore.get(toBytes(0), 0)).isEqualTo(toBytes(7));
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {0, 0.2, 1})
   void matchesFullCopiesOfEveryPosition(double missRate) {

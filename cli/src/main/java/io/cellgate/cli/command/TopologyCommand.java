@@ -1,6 +1,7 @@
 package io.cellgate.cli.command;
 
 import io.cellgate.server.CommandException;
+import io.cellgate.server.config.CacheSize;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.ClusterSettings;
 import io.cellgate.server.config.Hosts;
@@ -135,12 +136,7 @@ final class TopologyCommand {
               .createPlacement(routerHostsBySite, this);
       ClusterSettings settings =
           ClusterSettings.create(
-              dataDirectory,
-              !noTls,
-              allowFaults,
-              Duration.ZERO,
-              placement.computeDefaultCacheMebibytes(),
-              0);
+              dataDirectory, !noTls, allowFaults, Duration.ZERO, CacheSize.AUTOMATIC, 0);
       ClusterConfig config = new ClusterConfig(file, settings, placement);
       for (Path path : List.of(config.getFile(), config.getSecrets().directory())) {
         if (Files.exists(path)) {

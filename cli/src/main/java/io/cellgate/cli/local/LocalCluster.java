@@ -168,7 +168,7 @@ public final class LocalCluster {
             true,
             Objects.requireNonNullElse(options.linkRoundTrip(), DEFAULT_LINK_ROUND_TRIP),
             Math.clamp(
-                (memoryBytes >> 20) / 8 / nodeCount, 4, placement.computeDefaultCacheMebibytes()),
+                (memoryBytes >> 20) / 8 / nodeCount, 4, placement.computeLocalCacheMebibytes()),
             Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4));
     return new ClusterConfig(
         dataDirectory.resolve(ClusterConfig.LOCAL_FILE_NAME),

@@ -71,7 +71,7 @@ final class BatchRun {
     this.term = term;
     this.transaction = transaction;
     this.validator = new ReadValidator(context, term.getCommits(), transaction);
-    this.loader = new RowLoader(context);
+    this.loader = RowLoader.createForTransaction(context);
     this.call = call;
     this.request = request;
     this.arrivalNanoTime = context.loop().nanoTime();

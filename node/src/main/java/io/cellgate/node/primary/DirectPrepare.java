@@ -45,7 +45,7 @@ final class DirectPrepare {
     this.commits = term.getCommits();
     this.locks = term.getLocks();
     this.requestMemory = requestMemory;
-    this.loader = new RowLoader(context);
+    this.loader = RowLoader.createForTransaction(context);
     this.call = call;
     this.request = request;
     this.transaction =

@@ -218,7 +218,7 @@ public final class SnapshotReads {
     Runnable releaseView = cuts.retainView(cut);
     ReplicaScope scope = context.loop();
     scope.readDisk(
-        scope.getBudgets().bulkReads(),
+        scope.getBudgets().readLoads().bulk(),
         MAX_PAGE_WAIT_NANOS,
         () -> tryRead(() -> programs.run(work, view)),
         reply -> {

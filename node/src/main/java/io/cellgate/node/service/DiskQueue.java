@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 
 /**
  * Runs a node's disk reads on a bounded number of threads, and refuses those that would wait too
@@ -19,8 +20,8 @@ import java.util.concurrent.atomic.LongAdder;
 public final class DiskQueue {
   static final int MIN_THREADS = 2;
 
-  /** A slower read halves the threads, so that the log's syncs do not queue behind many reads. */
-  static final long SLOW_READ_NANOS = MILLISECONDS.toNanos(20);
+  /** The latency of a task that is one read, for which its whole time counts. */
+  static final long UNMEASURED = Long.MAX_VALUE;
 
   static final long TICK_NANOS = MILLISECONDS.toNanos(5);
 
@@ -32,14 +33,25 @@ public final class DiskQueue {
   /** For this long after a timeout, a backlog refuses new reads with such a timeout at once. */
   private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(200);
 
-  /** {@code work} runs off the loop and returns its continuation. */
-  private record Task(Callable<Runnable> work, Runnable onRefused, long maxWaitNanos, long tick) {}
+  /**
+   * A queued read.
+   *
+   * @param work runs off the loop and returns its continuation
+   * @param latencyNanos then returns the time of its slowest disk read, or {@link #UNMEASURED}
+   */
+  private record Task(
+      Callable<Runnable> work,
+      LongSupplier latencyNanos,
+      Runnable onRefused,
+      long maxWaitNanos,
+      long tick) {}
 
   private record BatchResult(List<Runnable> continuations, long elapsedNanos) {}
 
   private final EventLoop loop;
   private final int maxThreads;
   private final int capacity;
+  private final long slowReadNanos;
   private final Deque<Task> tasks = new ArrayDeque<>();
   private final LongAdder reads;
   private final LongAdder readNanos;
@@ -56,7 +68,12 @@ public final class DiskQueue {
   private long overloadEndNanoTime;
   private long expiredWaitNanos;
 
-  public DiskQueue(EventLoop loop, int maxThreads, int capacity, Counters counters) {
+  /**
+   * A read that takes over {@code slowReadNanos} halves the threads, so that the log's syncs do not
+   * queue behind many reads.
+   */
+  DiskQueue(EventLoop loop, int maxThreads, int capacity, long slowReadNanos, Counters counters) {
+    this.slowReadNanos = slowReadNanos;
     this.loop = loop;
     this.maxThreads = maxThreads;
     this.threadLimit = maxThreads;
@@ -70,7 +87,8 @@ public final class DiskQueue {
    * Runs {@code work} off the loop and then its result on the loop, or else {@code onRefused} if it
    * cannot start within {@code maxWaitNanos}. Neither runs within this call.
    */
-  void submit(Callable<Runnable> work, long maxWaitNanos, Runnable onRefused) {
+  void submit(
+      Callable<Runnable> work, LongSupplier latencyNanos, long maxWaitNanos, Runnable onRefused) {
     boolean isOverloaded =
         maxWaitNanos <= expiredWaitNanos
             && threadCount >= threadLimit
@@ -81,7 +99,7 @@ public final class DiskQueue {
       loop.execute(onRefused);
       return;
     }
-    tasks.addLast(new Task(work, onRefused, maxWaitNanos, tickCount));
+    tasks.addLast(new Task(work, latencyNanos, onRefused, maxWaitNanos, tickCount));
     if (!dispatchScheduled) {
       dispatchScheduled = true;
       loop.execute(() -> {
@@ -130,9 +148,10 @@ public final class DiskQueue {
     readNanos.add(result.elapsedNanos());
     long sampleNanos = result.elapsedNanos() / readCount;
     meanReadNanos += (Math.min(sampleNanos, BATCH_NANOS) - meanReadNanos) / 8;
+    long latencyNanos = Math.min(sampleNanos, batch.get(readCount - 1).latencyNanos().getAsLong());
     threadLimit =
         Math.clamp(
-            sampleNanos > SLOW_READ_NANOS ? threadLimit / 2 : threadLimit + 1,
+            latencyNanos > slowReadNanos ? threadLimit / 2 : threadLimit + 1,
             MIN_THREADS,
             maxThreads);
     threadCount--;

@@ -24,8 +24,8 @@ import io.cellgate.replication.consensus.RateLimiter;
  * @param unflushedLog applied entries that a restart would replay; above it, engines are flushed
  * @param blockingTasks threads for the replicas' disk work. The log's writer is not among them, so
  *     that it never waits for one
- * @param pointReads reads of single keys that miss memory
- * @param bulkReads other reads that miss memory, apart so that they delay no point read
+ * @param readLoads what reads at a cut miss in memory
+ * @param transactionLoads what read-write transactions miss, apart so that no read delays them
  * @param commandEncodings large commands that are being encoded, whose copies are in no budget
  * @param commandDecodings the same for those that are being decoded
  * @param stateImports replicas that receive their shard's whole state
@@ -53,8 +53,8 @@ public record NodeBudgets(
     MemoryBudget unflushedLog,
     BulkTransactions bulkTransactions,
     ConcurrencyLimit blockingTasks,
-    DiskQueue pointReads,
-    DiskQueue bulkReads,
+    DiskQueues readLoads,
+    DiskQueues transactionLoads,
     ConcurrencyLimit commandEncodings,
     ConcurrencyLimit commandDecodings,
     ConcurrencyLimit flushes,
@@ -70,8 +70,8 @@ public record NodeBudgets(
   private static final long MAX_UNFLUSHED_LOG_BYTES = 256 << 20;
   private static final long MIN_SMALL_OBJECT_BYTES = 1 << 20;
   private static final int MAX_BLOCKING_TASKS = 24;
-  private static final int MAX_POINT_READ_THREADS = 32;
-  private static final int MAX_BULK_READ_THREADS = 8;
+  private static final int MAX_READ_LOAD_THREADS = 32;
+  private static final int MAX_TRANSACTION_LOAD_THREADS = 16;
   private static final int MAX_QUEUED_DISK_READS = 8192;
   private static final int MAX_FLUSHES = 2;
   private static final int MAX_SNAPSHOT_SCANS = 8;
@@ -113,8 +113,8 @@ public record NodeBudgets(
         new MemoryBudget(MAX_UNFLUSHED_LOG_BYTES),
         new BulkTransactions(memoryBytes / 4),
         new ConcurrencyLimit(MAX_BLOCKING_TASKS),
-        new DiskQueue(loop, MAX_POINT_READ_THREADS, queueCapacity, counters),
-        new DiskQueue(loop, MAX_BULK_READ_THREADS, queueCapacity, counters),
+        DiskQueues.create(loop, MAX_READ_LOAD_THREADS, queueCapacity, counters),
+        DiskQueues.create(loop, MAX_TRANSACTION_LOAD_THREADS, queueCapacity, counters),
         new ConcurrencyLimit(1),
         new ConcurrencyLimit(1),
         new ConcurrencyLimit(MAX_FLUSHES),

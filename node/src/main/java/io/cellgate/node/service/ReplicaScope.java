@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -169,6 +170,17 @@ public final class ReplicaScope implements EventLoop {
       Callable<T> work,
       Consumer<T> callback,
       Runnable onRefused) {
+    readDisk(queue, maxWaitNanos, work, () -> DiskQueue.UNMEASURED, callback, onRefused);
+  }
+
+  /** After {@code work}, {@code latencyNanos} returns the time of its slowest disk read. */
+  <T> void readDisk(
+      DiskQueue queue,
+      long maxWaitNanos,
+      Callable<T> work,
+      LongSupplier latencyNanos,
+      Consumer<T> callback,
+      Runnable onRefused) {
     if (stopped) {
       return;
     }
@@ -178,6 +190,7 @@ public final class ReplicaScope implements EventLoop {
           Runnable continuation = runBlockingWork(work, callback);
           return () -> finishBlockingTask(continuation);
         },
+        latencyNanos,
         maxWaitNanos,
         () -> finishBlockingTask(onRefused));
   }

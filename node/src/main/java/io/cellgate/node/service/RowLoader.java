@@ -33,6 +33,7 @@ public final class RowLoader {
   private static final long MAX_TOTAL_NANOS = SECONDS.toNanos(30);
 
   private final NodeContext context;
+  private final DiskQueues queues;
 
   /** Null while another thread has them. */
   private @Nullable LoadedRows rows;
@@ -40,8 +41,19 @@ public final class RowLoader {
   private int loadCount;
   private long totalNanos;
 
+  /** Creates the loader of a read at a cut. */
   public RowLoader(NodeContext context) {
+    this(context, context.loop().getBudgets().readLoads());
+  }
+
+  private RowLoader(NodeContext context, DiskQueues queues) {
     this.context = context;
+    this.queues = queues;
+  }
+
+  /** Returns the loader of a request of a read-write transaction. */
+  public static RowLoader createForTransaction(NodeContext context) {
+    return new RowLoader(context, context.loop().getBudgets().transactionLoads());
   }
 
   /** Does {@link ProgramRunner#run} with the rows that were loaded. */
@@ -87,13 +99,20 @@ public final class RowLoader {
     LoadedRows target = rows == null ? context.state().getVersions().createLoadedRows() : rows;
     ProgramRunner dryRunner =
         isSingleKeyLoad(works, miss) ? null : context.programs().createWithEmptyCache();
+    TimedReader timedRows = new TimedReader(target, scope::nanoTime);
     long startNanoTime = scope.nanoTime();
     rows = null;
     loadCount++;
     scope.readDisk(
-        dryRunner == null ? scope.getBudgets().pointReads() : scope.getBudgets().bulkReads(),
+        dryRunner == null ? queues.point() : queues.bulk(),
         maxWaitNanos,
-        () -> readRows(target, works, miss, dryRunner),
+        () -> {
+          if (dryRunner != null) {
+            works.forEach(work -> dryRunner.runWithoutResult(work, new DryRunView(timedRows)));
+          }
+          return loadMiss(target, miss);
+        },
+        timedRows::getSlowestReadNanos,
         failure -> {
           rows = target;
           totalNanos += scope.nanoTime() - startNanoTime;
@@ -103,14 +122,7 @@ public final class RowLoader {
   }
 
   /** Runs off the event loop. Returns the reply for an I/O error that leaves the files intact. */
-  private Optional<Reply> readRows(
-      LoadedRows target,
-      List<ShardRequest> works,
-      Suspension.OnDisk miss,
-      @Nullable ProgramRunner dryRunner) {
-    if (dryRunner != null) {
-      works.forEach(work -> dryRunner.runWithoutResult(work, new DryRunView(target)));
-    }
+  private Optional<Reply> loadMiss(LoadedRows target, Suspension.OnDisk miss) {
     try {
       target.load(miss.getRead());
       return Optional.empty();

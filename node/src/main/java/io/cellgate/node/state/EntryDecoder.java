@@ -96,6 +96,24 @@ public final class EntryDecoder {
     return true;
   }
 
+  /**
+   * Reads and decodes a {@link Decoded#prepareRecord} off the event loop. The result has no command
+   * if {@code readRecord} returns null.
+   */
+  void decodePrepareRecord(Supplier<byte @Nullable []> readRecord, Consumer<Decoded> onDecoded) {
+    executor.execute(
+        () -> {
+          byte[] record = readRecord.get();
+          if (record == null) {
+            return EMPTY;
+          }
+          ByteReader reader = new ByteReader(record);
+          reader.skip(Long.BYTES);
+          return new Decoded(Command.readFrom(reader), null);
+        },
+        onDecoded);
+  }
+
   /** Another primary can have replaced an appended entry, so the whole id must match. */
   private @Nullable Command removeAppendedCommand(LogEntry entry) {
     while (!appendedCommands.isEmpty()

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state machine: what the committed log entries of a shard add up to. */
@@ -165,8 +166,36 @@ public final class ShardState {
     return decoder.decodeEntry(
         entry,
         decoded -> {
+          if (loadCount != expectedLoadCount) {
+            return;
+          }
+          if (decoded.command() instanceof Command.Resolve resolve
+              && resolve.commitPosition() != PrimaryRequest.Resolve.ABORTED) {
+            loadPreparedWrites(
+                resolve.id(), writes -> unfinished = createChange(entry, decoded, writes));
+          } else {
+            unfinished = createChange(entry, decoded, NO_WRITES);
+          }
+        });
+  }
+
+  /** Passes the writes of the PREPARE of {@code id}, later if its values are only in its record. */
+  private void loadPreparedWrites(TransactionId id, Consumer<Command.WriteSet> onLoaded) {
+    Prepared transaction = requireNonNull(prepared.get(id), "RESOLVE without PREPARE");
+    if (transaction.hasValues()) {
+      onLoaded.accept(transaction.command().writeSet());
+      return;
+    }
+    int expectedLoadCount = loadCount;
+    byte[] key = MetadataKey.PREPARE.getKey(id);
+    byte[] recentRecord = versions.findRecentMetadata(key);
+    decoder.decodePrepareRecord(
+        () -> recentRecord == null ? engine.get(key) : recentRecord,
+        stored -> {
+          // A state that was installed meanwhile may lack the record.
           if (loadCount == expectedLoadCount) {
-            unfinished = createChange(entry, decoded);
+            Command prepare = requireNonNull(stored.command(), "PREPARE without record");
+            onLoaded.accept(((Command.Prepare) prepare).writeSet());
           }
         });
   }
@@ -210,7 +239,9 @@ public final class ShardState {
     return decoder;
   }
 
-  private Unfinished createChange(LogEntry entry, EntryDecoder.Decoded decoded) {
+  /** {@code preparedWrites} are those that {@code entry} commits, if it is a RESOLVE. */
+  private Unfinished createChange(
+      LogEntry entry, EntryDecoder.Decoded decoded, Command.WriteSet preparedWrites) {
     Command command = decoded.command();
     Command.WriteSet writeSet = NO_WRITES;
     long commitPosition = entry.position();
@@ -223,9 +254,7 @@ public final class ShardState {
     } else if (command instanceof Command.Resolve resolve
         && resolve.commitPosition() != PrimaryRequest.Resolve.ABORTED) {
       Prepared transaction = requireNonNull(prepared.get(resolve.id()), "RESOLVE without PREPARE");
-      writeSet =
-          (transaction.hasValues() ? transaction.command() : readStoredPrepare(resolve.id()))
-              .writeSet();
+      writeSet = preparedWrites;
       commitPosition = resolve.commitPosition();
       localPosition = transaction.intent().getPosition();
     }
@@ -240,13 +269,6 @@ public final class ShardState {
             writeSet.discardedRanges(),
             writeSet.memoryBytes());
     return new Unfinished(command, change, writeSet.writes(), commitPosition, localPosition);
-  }
-
-  private Command.Prepare readStoredPrepare(TransactionId id) {
-    byte[] record = versions.getMetadata(MetadataKey.PREPARE.getKey(id));
-    ByteReader reader = new ByteReader(requireNonNull(record, "PREPARE without record"));
-    reader.skip(Long.BYTES);
-    return (Command.Prepare) Command.readFrom(reader);
   }
 
   private void applyCommand(LogEntry entry, Command command, VersionStore.Change change) {

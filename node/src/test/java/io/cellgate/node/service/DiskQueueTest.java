@@ -22,7 +22,7 @@ final class DiskQueueTest {
   private static final int CAPACITY = 100;
   private static final long SHORT_WAIT_NANOS = MILLISECONDS.toNanos(40);
   private static final long LONG_WAIT_NANOS = MILLISECONDS.toNanos(2000);
-  private static final long SLOW_NANOS = DiskQueue.SLOW_READ_NANOS + 1;
+  private static final long SLOW_NANOS = MILLISECONDS.toNanos(20);
 
   private final TestLoop loop = new TestLoop();
 
@@ -30,10 +30,11 @@ final class DiskQueueTest {
   private final Deque<Runnable> batches = new ArrayDeque<>();
 
   private final DiskQueue queue =
-      new DiskQueue(new ManualThreads(), MAX_THREADS, CAPACITY, new Counters());
+      new DiskQueue(new ManualThreads(), MAX_THREADS, CAPACITY, SLOW_NANOS - 1, new Counters());
   private final List<Integer> finishedIds = new ArrayList<>();
   private final List<Integer> refusedIds = new ArrayList<>();
   private int nextId;
+  private long latencyNanos = DiskQueue.UNMEASURED;
 
   @Test
   void stalledDiskRefusesReadsAtTheirTimeoutAndThenAtOnce() {
@@ -81,6 +82,15 @@ final class DiskQueueTest {
   }
 
   @Test
+  void longTasksOfManyFastReadsKeepAllThreads() {
+    latencyNanos = SLOW_NANOS / 100;
+    submitReads(30, SLOW_NANOS, LONG_WAIT_NANOS);
+    IntStream.range(0, 20).forEach(_ -> batches.removeFirst().run());
+
+    assertThat(batches).hasSize(MAX_THREADS);
+  }
+
+  @Test
   void fastReadsShareAThreadButDoNotWaitForASlowOneThere() {
     submitReads(CAPACITY, 0, LONG_WAIT_NANOS);
     finishAllBatches();
@@ -113,6 +123,7 @@ final class DiskQueueTest {
             loop.advanceTime(readNanos);
             return () -> finishedIds.add(id);
           },
+          () -> latencyNanos,
           maxWaitNanos,
           () -> refusedIds.add(id));
     }

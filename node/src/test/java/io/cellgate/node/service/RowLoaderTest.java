@@ -68,9 +68,28 @@ final class RowLoaderTest {
     assertThat(runPage(null)).isInstanceOf(Reply.Rows.class);
   }
 
+  @Test
+  void transactionLoadsItsRowsWhileTheQueueOfReadsIsFull() {
+    fillQueueOfReads();
+    assertThat(runPage(null)).isInstanceOf(Reply.Failed.class);
+
+    fillQueueOfReads();
+    assertThat(runPage(RowLoader.createForTransaction(context), null))
+        .isInstanceOf(Reply.Rows.class);
+  }
+
+  private void fillQueueOfReads() {
+    ReplicaScope scope = context.loop();
+    DiskQueue queue = scope.getBudgets().readLoads().point();
+    scope.readDisk(queue, RowLoader.LONG_WAIT_NANOS, () -> true, _ -> {}, () -> {});
+  }
+
   private Reply runPage(byte[] continuation) {
+    return runPage(new RowLoader(context), continuation);
+  }
+
+  private Reply runPage(RowLoader loader, byte[] continuation) {
     ShardRequest work = new ShardRequest(0, new byte[0], new byte[0], continuation);
-    RowLoader loader = new RowLoader(context);
     List<Reply> refusals = new ArrayList<>();
     while (refusals.isEmpty()) {
       try {

@@ -42,6 +42,7 @@ class ShardStateTest {
           List.of(0, 1));
 
   private final MemoryEngine engine = new MemoryEngine();
+  private final List<Runnable> backgroundTasks = new ArrayList<>();
   private ShardState state = createState(new MemoryBudget(1 << 30).openAccount());
 
   @Test
@@ -212,6 +213,9 @@ class ShardStateTest {
     assertThat(state.getInDoubt().findBlocking(KEY, 20).isUndecidedAt(20)).isTrue();
 
     applyCommand(30, new Command.Resolve(ID, 20));
+    assertThat(state.isDecoding()).as("the record is read off the event loop").isTrue();
+    backgroundTasks.removeFirst().run();
+    assertThat(state.apply(state.findUnfinishedEntry())).isTrue();
     assertThat(state.getVersions().get(KEY, 20)).isEqualTo(VALUE);
     assertThat(memory.getUsedBytes()).isZero();
   }
@@ -344,6 +348,11 @@ class ShardStateTest {
 
   private ShardState createState(MemoryBudget.Account preparedMemory) {
     return new ShardState(
-        engine, new RowCache(0), preparedMemory, new EntryDecoder(Long.MAX_VALUE, (_, _) -> {}));
+        engine,
+        new RowCache(0),
+        preparedMemory,
+        new EntryDecoder(
+            Long.MAX_VALUE,
+            (work, callback) -> backgroundTasks.add(() -> callback.accept(work.get()))));
   }
 }

@@ -12,6 +12,7 @@ import java.util.HexFormat;
  * relative to the file.
  *
  * @param listenAddress the address that every process binds; empty for its own host's
+ * @param nodeCacheMebibytes a size, or {@link CacheSize#AUTOMATIC}
  * @param routerThreadCount 0 for one per core
  * @param commitWait whether routers acknowledge a commit only once their site cut covers it. Reads
  *     then never wait for a primary. It is off by default because every write takes longer; turn it

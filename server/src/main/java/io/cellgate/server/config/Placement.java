@@ -25,8 +25,8 @@ public record Placement(List<ProcessConfig> processes, List<ReplicaSpec> replica
     return replicas.stream().allMatch(replica -> replica.id().equals(replica.nodeId()));
   }
 
-  /** Returns the default of {@code node_cache_mib}, which grows with the replicas per node. */
-  public int computeDefaultCacheMebibytes() {
+  /** Returns a local cluster's {@code node_cache_mib}, which grows with the replicas per node. */
+  public int computeLocalCacheMebibytes() {
     return Math.min(254 + 2 * Math.ceilDiv(replicas.size(), getNodes().size()), 1024);
   }
 

@@ -172,8 +172,7 @@ public final class TopologyFile {
             fields.readBoolean("tls", !loopbackOnly),
             fields.readBoolean("allow_faults", false),
             fields.readValue("link_rtt", Duration.ZERO, Durations::parse),
-            fields.readInteger(
-                "node_cache_mib", placement.computeDefaultCacheMebibytes(), 1, 1 << 20),
+            fields.readInteger("node_cache_mib", CacheSize.AUTOMATIC, 0, 1 << 20),
             fields.readInteger(
                 "router_cache_mib", ClusterSettings.DEFAULT_ROUTER_CACHE_MEBIBYTES, 0, 1 << 16),
             fields.readInteger("router_threads", 0, 0, 256),

@@ -19,6 +19,7 @@ import io.cellgate.replication.NodeReplication;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.disk.FileSystemDisk;
 import io.cellgate.server.CommandException;
+import io.cellgate.server.config.CacheSize;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
@@ -127,7 +128,7 @@ public final class NodeProcess {
             stateDirectory,
             context.config().getTopology().getClusterId(),
             expectedReplicaCount,
-            (long) context.config().getSettings().nodeCacheMebibytes() << 20,
+            CacheSize.computeBytes(context.config(), context.process().id()),
             slowDisk);
     EventLoops loops =
         new EventLoops(
