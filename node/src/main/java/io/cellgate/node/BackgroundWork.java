@@ -17,6 +17,9 @@ record BackgroundWork(NodeResources node, BackgroundThrottle throttle) {
   /** Keeps the delay of the node's queues measured while foreground requests arrive. */
   void recordRequest(Request request) {
     if (throttle.isProbeDue() && isForeground(request)) {
+      if (node.readQueue().hasBacklog()) {
+        throttle.recordBacklog();
+      }
       throttle.startProbe(
           task -> node.primaryQueue().enqueue(() -> node.applyQueue().enqueue(task)));
     }

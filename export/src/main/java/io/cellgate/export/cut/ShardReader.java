@@ -34,14 +34,11 @@ public final class ShardReader {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
 
-  /** A page that has yielded for this long is read anyway, so that the export always advances. */
-  private static final long MAX_DEFERRAL_NANOS = SECONDS.toNanos(1);
-
   /**
    * How to choose among the holders.
    *
    * @param site whose holder is tried first, or null for any
-   * @param lowPriority whether busy replicas may refuse pages
+   * @param lowPriority whether pages yield to foreground requests
    * @param timeout how long a page may take while no holder serves it
    */
   public record Policy(@Nullable String site, boolean lowPriority, Duration timeout) {}
@@ -83,7 +80,7 @@ public final class ShardReader {
 
     private PendingPage(ShardRequest work) {
       this.work = work;
-      this.firstReply = sendRequest(work, policy.lowPriority());
+      this.firstReply = sendRequest(work);
     }
 
     /** Waits for the page, and tries all replicas in turn if the first one fails. */
@@ -103,7 +100,7 @@ public final class ShardReader {
         if (attemptCount % replicas.size() == 0) {
           Thread.sleep(RETRY_DELAY);
         }
-        reply = sendRequest(work, policy.lowPriority() && elapsedNanos < MAX_DEFERRAL_NANOS).join();
+        reply = sendRequest(work).join();
       }
       return ((Reply.Rows) reply).page();
     }
@@ -174,9 +171,9 @@ public final class ShardReader {
     return requireNonNull(result.get());
   }
 
-  private CompletableFuture<Reply> sendRequest(ShardRequest work, boolean lowPriority) {
+  private CompletableFuture<Reply> sendRequest(ShardRequest work) {
     SnapshotRequest.ScanSnapshot scan =
-        new SnapshotRequest.ScanSnapshot(snapshotId, lowPriority, work);
+        new SnapshotRequest.ScanSnapshot(snapshotId, policy.lowPriority(), work);
     return client.call(
         replicas.get(replicaIndex),
         sinceCut == null ? scan : new SnapshotRequest.ScanChanges(sinceCut.snapshotId(), scan));

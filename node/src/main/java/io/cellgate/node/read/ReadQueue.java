@@ -73,7 +73,7 @@ public final class ReadQueue {
   }
 
   /** Returns whether first pages have been waiting without a pause for several slices. */
-  boolean hasBacklog() {
+  public boolean hasBacklog() {
     return !firstPages.isEmpty() && loop.nanoTime() - busySinceNanoTime > 5 * SLICE_NANOS;
   }
 

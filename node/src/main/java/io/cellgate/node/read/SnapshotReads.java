@@ -17,6 +17,7 @@ import io.cellgate.node.state.Suspension;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.copy.FileSetId;
+import io.cellgate.replication.health.BackgroundThrottle;
 import io.cellgate.storage.Checkpoint;
 import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
@@ -41,10 +42,11 @@ public final class SnapshotReads {
   private static final int MAX_CONCURRENT_SCANS = 4;
   static final String CORRUPTION_REASON = "its files are corrupted";
 
-  /**
-   * A replica whose applied position trails its committed one by this much has no time to spare.
-   */
-  private static final long MAX_APPLY_LAG_NANOS = MILLISECONDS.toNanos(250);
+  /** A scan runs beside the event loop, so its time counts for only this fraction. */
+  private static final int SCAN_COST_DIVISOR = 4;
+
+  /** One stalled read must not delay the node's other scans for long. */
+  private static final long MAX_SCAN_COST_NANOS = MILLISECONDS.toNanos(10);
 
   /** Long, since few replicas hold the snapshot, and its scan may have sent rows already. */
   private static final long MAX_PAGE_WAIT_NANOS = SECONDS.toNanos(30);
@@ -53,11 +55,14 @@ public final class SnapshotReads {
   private final RetainedSnapshots cuts;
   private final ReadService reads;
   private final LongAdder scannedPages;
-  private final LongAdder deferredPages;
+  private final BackgroundThrottle throttle;
   private final PeerLinks links;
   private final HolderMonitor holders;
   private final RetainedSnapshotReceiver receiver;
   private int scanCount;
+
+  /** The cost of the last scan, which is the estimate for the next. */
+  private volatile long scanCostNanos = MILLISECONDS.toNanos(1);
 
   /** Whether this replica has been current since its start, and so applied any earlier recovery. */
   private boolean hasCaughtUp;
@@ -73,7 +78,7 @@ public final class SnapshotReads {
     this.cuts = cuts;
     this.reads = reads;
     this.scannedPages = context.counters().getCounter("node_export_pages_total");
-    this.deferredPages = context.counters().getCounter("node_export_pages_yielded_total");
+    this.throttle = context.log().getBackgroundThrottle();
     this.links = new PeerLinks(context, network);
     this.holders = new HolderMonitor(context, topology, cuts, links);
     this.receiver = new RetainedSnapshotReceiver(context, engine, cuts);
@@ -109,13 +114,10 @@ public final class SnapshotReads {
   public void handle(Call call, SnapshotRequest request, boolean primary) {
     switch (request) {
       case SnapshotRequest.ReadSnapshot read -> enqueuePage(call, read, new RowLoader(context));
-      case SnapshotRequest.ScanSnapshot scan -> scanPage(call, scan, primary, null);
-      case SnapshotRequest.ScanChanges changes -> {
-        RetainedSnapshot older = findServableCut(changes.sinceId(), call);
-        if (older != null) {
-          scanPage(call, changes.scan(), primary, older);
-        }
-      }
+      case SnapshotRequest.ScanSnapshot scan ->
+          runInTurn(scan.lowPriority(), () -> scanPage(call, scan, primary, null));
+      case SnapshotRequest.ScanChanges changes ->
+          runInTurn(changes.scan().lowPriority(), () -> scanChanges(call, changes, primary));
       case SnapshotRequest.MeasureSnapshot measure ->
           readCheckpoint(
               call,
@@ -129,6 +131,21 @@ public final class SnapshotReads {
       }
       case SnapshotRequest.ListSnapshots _ -> call.reply(listCuts(primary));
       case SnapshotRequest.OfferSnapshot offer -> receiver.handleOffer(call, offer);
+    }
+  }
+
+  private void runInTurn(boolean lowPriority, Runnable scan) {
+    if (lowPriority) {
+      throttle.getSnapshotScans().submit(scanCostNanos, context.loop().guardTask(scan));
+    } else {
+      scan.run();
+    }
+  }
+
+  private void scanChanges(Call call, SnapshotRequest.ScanChanges request, boolean primary) {
+    RetainedSnapshot older = findServableCut(request.sinceId(), call);
+    if (older != null) {
+      scanPage(call, request.scan(), primary, older);
     }
   }
 
@@ -259,9 +276,6 @@ public final class SnapshotReads {
       call.fail(
           ClusterError.NOT_FRESH,
           "Refused: replica " + context.spec().id() + " is a primary, which serves no export");
-    } else if (request.lowPriority() && isBusy()) {
-      deferredPages.increment();
-      refuseScan(call);
     } else {
       ProgramRunner programs = context.programs().createWithEmptyCache();
       KeyValueReader olderView = older == null ? null : older.view;
@@ -285,12 +299,6 @@ public final class SnapshotReads {
                             older.getId(), requireNonNull(olderView), checkpoint)));
           });
     }
-  }
-
-  private boolean isBusy() {
-    return reads.getQueue().hasBacklog()
-        || context.log().getCommitted().position() - context.state().getClosedPosition()
-            > MAX_APPLY_LAG_NANOS;
   }
 
   /** Answers {@code call} with the result of {@code read}, which runs off the event loop. */
@@ -319,7 +327,13 @@ public final class SnapshotReads {
     Runnable releaseOlder = older == null ? () -> {} : cuts.retainView(older);
     cuts.runScan(
         cut,
-        () -> tryRead(() -> read.apply(checkpoint)),
+        () -> {
+          long startNanoTime = context.loop().nanoTime();
+          Optional<Reply> reply = tryRead(() -> read.apply(checkpoint));
+          long elapsedNanos = context.loop().nanoTime() - startNanoTime;
+          scanCostNanos = Math.min(elapsedNanos / SCAN_COST_DIVISOR, MAX_SCAN_COST_NANOS);
+          return reply;
+        },
         reply -> {
           scanCount--;
           releaseOlder.run();

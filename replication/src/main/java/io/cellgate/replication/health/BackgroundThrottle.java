@@ -71,6 +71,11 @@ public final class BackgroundThrottle {
     loop.schedule(PROBE_INTERVAL_NANOS, () -> queues.accept(() -> finishProbe(dueTime)));
   }
 
+  /** Counts the next probe's interval as overdue, for a queue that probes do not pass. */
+  public void recordBacklog() {
+    overdueNanos += PROBE_INTERVAL_NANOS;
+  }
+
   private void finishProbe(long dueTime) {
     overdueNanos += Math.max(0, loop.nanoTime() - dueTime - TOLERATED_DELAY_NANOS);
     probing = false;

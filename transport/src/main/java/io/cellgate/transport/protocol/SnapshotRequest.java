@@ -20,7 +20,7 @@ public sealed interface SnapshotRequest extends Request {
   /**
    * Like {@link ReadSnapshot}, but off the event loop, on a durable cut, and never on a primary.
    *
-   * @param lowPriority whether a replica that is busy with other work refuses it
+   * @param lowPriority whether it yields to foreground requests
    */
   record ScanSnapshot(long snapshotId, boolean lowPriority, ShardRequest work)
       implements SnapshotRequest {
