@@ -43,7 +43,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final int id;
   private final ServerSettings settings;
-  private final ResponseBatch batch;
+  private final ClientBatch batch;
   private final PacketSequence sequence = new PacketSequence();
   private final MemoryBudget memoryBudget;
   private final BudgetReservation inputMemory;
@@ -58,6 +58,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private boolean isAuthenticated;
   private boolean isCommandRunning;
   private boolean isProcessingInput;
+
+  /** Whether {@link #input} has bytes for which {@link #processInput} has yet to run. */
+  private boolean isInputBatched;
+
   private boolean isClosed;
 
   /** Whether the channel has closed before {@link #isClosed}, with commands left to finish. */
@@ -76,7 +80,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private long lastActivityNanos;
   private int unreservedPayloadBytes;
 
-  public MysqlConnection(Channel channel, int id, ServerSettings settings, ResponseBatch batch) {
+  public MysqlConnection(Channel channel, int id, ServerSettings settings, ClientBatch batch) {
     this.channel = channel;
     this.id = id;
     this.settings = settings;
@@ -225,7 +229,25 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     appendInput(message);
-    processInput();
+    // Input is charged to its budget only when it is processed, so only a short one may wait.
+    if (isAuthenticated && !isInputBatched && input.readableBytes() < BufferStack.BUFFER_BYTES) {
+      isInputBatched = true;
+      batch.addInput(this);
+    } else {
+      processInput();
+    }
+  }
+
+  void processBatchedInput() {
+    if (isInputBatched) {
+      isInputBatched = false;
+      try {
+        processInput();
+      } catch (RuntimeException | Error e) {
+        // As in the pipeline, a stack overflow closes this connection and not the router.
+        closeAfterInternalError(e);
+      }
+    }
   }
 
   @Override
@@ -243,6 +265,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    processBatchedInput();
     if (isClosed || !hasUnfinishedWork()) {
       releaseResources();
       return;
@@ -394,6 +417,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   private void releaseResources() {
     isClosed = true;
+    isInputBatched = false;
     loginTimeout.cancel();
     readTimeout.cancel();
     writeTimeout.cancel();
@@ -422,7 +446,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
       isProcessingInput = false;
     }
     if (packets.hasUnsentPackets()) {
-      batch.add(packets);
+      batch.addOutput(packets);
     }
     if (input.isReadable() && !isClosed) {
       input.discardSomeReadBytes();

@@ -61,7 +61,7 @@ final class WireClient {
                 new DescriptorBudget(() -> descriptorLimit, () -> 0),
                 Runnable::run));
     MysqlConnection connection =
-        new MysqlConnection(channel, 7, settings, new ResponseBatch(Runnable::run));
+        new MysqlConnection(channel, 7, settings, new ClientBatch(Runnable::run));
     handler = new EchoHandler(connection.getResponses());
     connection.start(handler);
     PayloadReader greeting = new PayloadReader(readPayload());

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
-import io.cellgate.mysql.ResponseBatch;
+import io.cellgate.mysql.ClientBatch;
 import io.cellgate.mysql.StateChange;
 import io.cellgate.router.admission.AdmissionControl;
 import io.cellgate.router.variables.SystemVariables;
@@ -28,7 +28,7 @@ final class LoopState {
 
   final EventLoop loop;
   final LoopPacer pacer;
-  final ResponseBatch responseBatch;
+  final ClientBatch clientBatch;
   final Cluster cluster;
   final AccountRefresher accounts;
   final AdmissionControl admission;
@@ -47,7 +47,7 @@ final class LoopState {
   LoopState(SqlLoop sqlLoop, long clusterId, CatalogCache catalogs) {
     this.loop = sqlLoop.loop();
     this.pacer = sqlLoop.loop().getPacer();
-    this.responseBatch = new ResponseBatch(loop::execute);
+    this.clientBatch = new ClientBatch(loop::execute);
     this.cluster = sqlLoop.cluster();
     this.admission = new AdmissionControl(loop, cluster::isRecovering);
     this.pendingLogins = new PendingLogins(loop, sessions);

@@ -191,7 +191,7 @@ public final class SqlServer implements AutoCloseable {
     LoopState loop = requireNonNull(loopsByChannelLoop.get(channel.eventLoop()));
     int id = server.connectionIds.allocateId();
     var _ = channel.closeFuture().addListener(_ -> server.connectionIds.releaseId(id));
-    MysqlConnection connection = new MysqlConnection(channel, id, settings, loop.responseBatch);
+    MysqlConnection connection = new MysqlConnection(channel, id, settings, loop.clientBatch);
     String problem = acquireConnectionPermits();
     if (problem == null) {
       var _ = channel.closeFuture().addListener(_ -> server.descriptors.release());
