@@ -1,5 +1,8 @@
 package io.cellgate.transport.netty;
 
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -34,6 +37,9 @@ import java.util.function.Consumer;
 public final class EventLoops implements AutoCloseable {
   private static final int MAX_ACCEPTS_PER_PASS = 128;
 
+  /** With Netty's default of 1 s, a chain of tasks keeps the loop from I/O for longer than a lease. */
+  private static final long MAX_TASK_MILLIS_PER_PASS = 100;
+
   private final EventLoopGroup group;
   private final ExecutorService blockingExecutor;
   private final List<NettyEventLoop> loops = new ArrayList<>();
@@ -55,7 +61,12 @@ public final class EventLoops implements AutoCloseable {
                 pacers.computeIfAbsent(executor, _ -> new LoopPacer(tolerance)));
     group =
         new MultiThreadIoEventLoopGroup(
-            loopCount, new DefaultThreadFactory(threadName, true), pacedFactory);
+            loopCount, new DefaultThreadFactory(threadName, true), pacedFactory) {
+          @Override
+          protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
+            return new SingleThreadIoEventLoop(this, executor, factory, Integer.MAX_VALUE, RejectedExecutionHandlers.reject(), MAX_TASK_MILLIS_PER_PASS);
+          }
+        };
     // No queue: a log fsync must not wait behind an engine flush. Callers bound their own calls.
     blockingExecutor =
         Executors.newCachedThreadPool(

@@ -89,6 +89,15 @@ public final class LoopPacer {
     return pauseNanos;
   }
 
+  /** Returns what is left at {@code now} of a pause during which the loop has run tasks. */
+  long resumePause(long now) {
+    if (hasUnfinishedWork) {
+      hasUnfinishedWork = false;
+      passStartNanoTime = now;
+    }
+    return Math.max(0, passStartNanoTime - now);
+  }
+
   private void finishWindow(long now) {
     double windowsPerInterval = (double) intervalNanos / (now - windowStartNanoTime);
     hasClientLoad = commandCount * windowsPerInterval >= MIN_COMMANDS_PER_INTERVAL;

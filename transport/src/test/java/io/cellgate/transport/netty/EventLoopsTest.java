@@ -1,5 +1,8 @@
 package io.cellgate.transport.netty;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.time.Duration;
+import org.junit.jupiter.api.Timeout;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +18,65 @@ import org.junit.jupiter.api.Test;
 
 class EventLoopsTest {
   private static final int CONNECTION_COUNT = 50;
+
+  /** Timers are fetched once in a pass, after its I/O. */
+  @Test
+  void chainOfTasksYieldsToTheNextPass() throws Exception {
+    CompletableFuture<Integer> firstPassCount = new CompletableFuture<>();
+    try (EventLoops loops = new EventLoops("test", 1, firstPassCount::completeExceptionally)) {
+      NettyEventLoop loop = loops.getLoops().getFirst();
+      loop.execute(
+          new Runnable() {
+            private int runCount;
+
+            @Override
+            public void run() {
+              if (runCount++ == 0) {
+                loop.executeAfterIo(() -> firstPassCount.complete(runCount));
+              }
+              long endNanoTime = System.nanoTime() + MILLISECONDS.toNanos(1);
+              while (System.nanoTime() - endNanoTime < 0) {
+                Thread.onSpinWait();
+              }
+              if (!firstPassCount.isDone()) {
+                loop.execute(this);
+              }
+            }
+          });
+
+      // Netty reads its clock after every 64 tasks. A slow machine runs fewer.
+      assertThat(firstPassCount.get(30, SECONDS)).isLessThanOrEqualTo(128);
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void taskOfAnotherThreadRunsDuringARoutersPause() throws Exception {
+    CompletableFuture<Boolean> hasRun = new CompletableFuture<>();
+    try (EventLoops loops = new EventLoops("test", 1, hasRun::completeExceptionally)) {
+      NettyEventLoop loop = loops.getLoops().getFirst();
+      Thread thread =
+          loop.callAndWait(() -> {
+            Thread.sleep(Duration.ofNanos(LoopPacer.WINDOW_NANOS));
+            loop.getPacer().setIntervalNanos(SECONDS.toNanos(60));
+            for (int index = 0; index < 1000; index++) {
+              loop.getPacer().recordCommand(Long.MAX_VALUE);
+            }
+            return Thread.currentThread();
+          });
+      while (thread.getState() != Thread.State.TIMED_WAITING) {
+        Thread.sleep(1);
+      }
+
+      loop.execute(() -> {
+        hasRun.complete(loop.getPacer().isPacedForClients());
+        loop.getPacer().setIntervalNanos(0);
+        loop.executeAfterIo(() -> {});
+      });
+
+      assertThat(hasRun.get(30, SECONDS)).isTrue();
+    }
+  }
 
   @Test
   void onePassAcceptsEveryPendingConnection() throws Exception {
