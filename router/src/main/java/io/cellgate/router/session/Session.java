@@ -170,8 +170,9 @@ final class Session implements CommandHandler {
 
   @Override
   public void recordThinkTime(long thinkTimeNanos) {
-    commandStartNanoTime = state.loop.loop.nanoTime();
-    state.loop.pacer.recordCommand(thinkTimeNanos);
+    long now = state.loop.loop.nanoTime();
+    state.loop.pacer.recordCommand(thinkTimeNanos, now - commandStartNanoTime - thinkTimeNanos);
+    commandStartNanoTime = now;
     state.loop.admission.recordCommand(thinkTimeNanos);
   }
 

@@ -61,6 +61,10 @@ final class TransactionTransitions {
   /** Returns the next phase. It also applies to an event that {@link #isRefused}. */
   static TransactionPhase applyEvent(
       TransactionPhase phase, TransactionEvent event, boolean isAutocommit) {
+    // Each autocommit statement has three such steps, and pattern switches on constants are slow.
+    if (phase instanceof Idle && event instanceof Step) {
+      return phase;
+    }
     return switch (phase) {
       case Active active -> applyToActive(active, event, isAutocommit);
       case Failed failed -> applyToFailed(failed, event, isAutocommit);

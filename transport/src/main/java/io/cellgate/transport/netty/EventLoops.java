@@ -1,17 +1,16 @@
 package io.cellgate.transport.netty;
 
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -23,6 +22,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -37,7 +37,9 @@ import java.util.function.Consumer;
 public final class EventLoops implements AutoCloseable {
   private static final int MAX_ACCEPTS_PER_PASS = 128;
 
-  /** With Netty's default of 1 s, a chain of tasks keeps the loop from I/O for longer than a lease. */
+  /**
+   * With Netty's default of 1 s, a chain of tasks keeps the loop from I/O for longer than a lease.
+   */
   private static final long MAX_TASK_MILLIS_PER_PASS = 100;
 
   private final EventLoopGroup group;
@@ -63,8 +65,15 @@ public final class EventLoops implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             loopCount, new DefaultThreadFactory(threadName, true), pacedFactory) {
           @Override
-          protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
-            return new SingleThreadIoEventLoop(this, executor, factory, Integer.MAX_VALUE, RejectedExecutionHandlers.reject(), MAX_TASK_MILLIS_PER_PASS);
+          protected IoEventLoop newChild(
+              Executor executor, IoHandlerFactory factory, Object... arguments) {
+            return new SingleThreadIoEventLoop(
+                this,
+                executor,
+                factory,
+                Integer.MAX_VALUE,
+                RejectedExecutionHandlers.reject(),
+                MAX_TASK_MILLIS_PER_PASS);
           }
         };
     // No queue: a log fsync must not wait behind an engine flush. Callers bound their own calls.

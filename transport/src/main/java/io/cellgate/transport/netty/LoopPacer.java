@@ -19,6 +19,12 @@ public final class LoopPacer {
   /** Keeps a few long-idle connections from outweighing busy ones in the mean. */
   private static final int MAX_THINK_TIME_INTERVALS = 20;
 
+  /**
+   * This part of a latency counts as think time. An exhausted pool has none, but its commands queue
+   * somewhere, so a pause costs it little, and the CPU that pacing saves shortens its backlog.
+   */
+  private static final double LATENCY_WEIGHT = 0.25;
+
   private final LatencyTolerance tolerance;
   private long intervalNanos;
   private long windowStartNanoTime;
@@ -42,12 +48,17 @@ public final class LoopPacer {
     this.intervalNanos = intervalNanos;
   }
 
-  /** Counts a client's command that came {@code thinkTimeNanos} after its previous response. */
-  public void recordCommand(long thinkTimeNanos) {
+  /**
+   * Counts a client's command that came {@code thinkTimeNanos} after its previous response, for
+   * which it had waited {@code latencyNanos}.
+   */
+  public void recordCommand(long thinkTimeNanos, long latencyNanos) {
     double intervalCount = (double) thinkTimeNanos / Math.max(1, intervalNanos);
     passCommandCount++;
     passIdleCommandCount += intervalCount >= LatencyTolerance.MIN_THINK_TIME_INTERVALS ? 1 : 0;
-    passThinkTimeIntervals += Math.min(intervalCount, MAX_THINK_TIME_INTERVALS);
+    double latencyIntervals = (double) latencyNanos / Math.max(1, intervalNanos);
+    passThinkTimeIntervals +=
+        Math.min(intervalCount + LATENCY_WEIGHT * latencyIntervals, MAX_THINK_TIME_INTERVALS);
   }
 
   /** Counts a batch of messages from a loop for which {@link #isPacedForClients} holds. */

@@ -1,20 +1,21 @@
 package io.cellgate.transport.netty;
 
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * Sleeps as {@code pacer} says before each poll, outside the selector, where no packet wakes it.
  *
- * <p>On a router, another thread's task runs during the pause, since a query's worker needs the loop
- * for each of its steps. On a node it waits like a packet: waking for each finished sync and disk
- * read would undo the batching. A due timer waits too, so {@link IoHandlerContext#canBlock} is not
- * asked. Tasks outlast a pass only if it took longer than the interval, after which none pauses.
+ * <p>On a router, another thread's task runs during the pause, since a query's worker needs the
+ * loop for each of its steps. On a node it waits like a packet: waking for each finished sync and
+ * disk read would undo the batching. A due timer waits too, so {@link IoHandlerContext#canBlock} is
+ * not asked. Tasks outlast a pass only if it took longer than the interval, after which none
+ * pauses.
  */
 final class PacedIoHandler implements IoHandler {
   private final IoHandler delegate;

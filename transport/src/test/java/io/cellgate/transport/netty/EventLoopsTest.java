@@ -1,8 +1,6 @@
 package io.cellgate.transport.netty;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.time.Duration;
-import org.junit.jupiter.api.Timeout;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,8 +11,10 @@ import io.netty.channel.ChannelOption;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class EventLoopsTest {
   private static final int CONNECTION_COUNT = 50;
@@ -60,7 +60,7 @@ class EventLoopsTest {
             Thread.sleep(Duration.ofNanos(LoopPacer.WINDOW_NANOS));
             loop.getPacer().setIntervalNanos(SECONDS.toNanos(60));
             for (int index = 0; index < 1000; index++) {
-              loop.getPacer().recordCommand(Long.MAX_VALUE);
+              loop.getPacer().recordCommand(Long.MAX_VALUE, 0);
             }
             return Thread.currentThread();
           });

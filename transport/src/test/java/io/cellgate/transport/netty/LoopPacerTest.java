@@ -76,6 +76,14 @@ class LoopPacerTest {
   }
 
   @Test
+  void exhaustedPoolWhoseCommandsQueueIsPaced() {
+    for (int index = 0; index < 1000; index++) {
+      pacer.recordCommand(0, 20 * INTERVAL_NANOS);
+    }
+    assertThat(planPauseInNextWindow()).isPositive();
+  }
+
+  @Test
   void pacedPeersPaceThisLoopButNotItsOtherPeers() {
     for (int index = 0; index < 200; index++) {
       pacer.recordPeerBatch();
@@ -95,7 +103,7 @@ class LoopPacerTest {
 
   private void recordCommands(int commandCount, long thinkTimeNanos) {
     for (int index = 0; index < commandCount; index++) {
-      pacer.recordCommand(thinkTimeNanos);
+      pacer.recordCommand(thinkTimeNanos, 3 * INTERVAL_NANOS);
     }
   }
 
