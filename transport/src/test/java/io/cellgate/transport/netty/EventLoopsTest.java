@@ -44,8 +44,8 @@ class EventLoopsTest {
             }
           });
 
-      // Netty reads its clock after every 64 tasks. A slow machine runs fewer.
-      assertThat(firstPassCount.get(30, SECONDS)).isLessThanOrEqualTo(128);
+      // Netty reads its clock after every 64 tasks, and queues the timer behind one more.
+      assertThat(firstPassCount.get(30, SECONDS)).isLessThanOrEqualTo(2 * 64 + 1);
     }
   }
 
