@@ -8,6 +8,7 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.node.state.ShardState;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.protocol.ReplicaReport;
 import java.util.ArrayList;
@@ -18,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the progress of a node's replicas to the trackers that subscribe, and hears their clocks. A
- * message is the clock, and then each replica's shard, number and report.
+ * message is the clock, the node's closed position, and then each replica's shard, number and
+ * report. Routers hold replies for that position, so a node that applies writes also sends it
+ * alone.
  */
 final class NodeReporter {
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
@@ -29,13 +32,23 @@ final class NodeReporter {
   /** Without progress, a report is repeated after this long to show that the node is running. */
   private static final long LIVENESS_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
+  private static final long PUSH_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+
+  /** Pushes stop this long after the last write. */
+  private static final long PUSH_DURATION_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** Routers do not wait for a replica that is further behind the node's others. */
+  private static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(500);
+
   private static final class Source {
     final int shard;
     final int replicaNumber;
+    final ShardState state;
     final Supplier<ReplicaReport> createReport;
     ReplicaReport lastReport = ReplicaReport.DOWN;
 
-    Source(int shard, int replicaNumber, Supplier<ReplicaReport> createReport) {
+    Source(int shard, int replicaNumber, ShardState state, Supplier<ReplicaReport> createReport) {
+      this.state = state;
       this.shard = shard;
       this.replicaNumber = replicaNumber;
       this.createReport = createReport;
@@ -48,6 +61,9 @@ final class NodeReporter {
   private final List<Connection> trackers = new ArrayList<>();
   private final ByteWriter message = new ByteWriter();
   private long lastReportNanoTime;
+  private long writtenBytes;
+  private long pushEndNanoTime;
+  private boolean isPushing;
   private @Nullable Cancellable delayedReport;
 
   NodeReporter(EventLoop loop, PositionClock clock) {
@@ -56,10 +72,11 @@ final class NodeReporter {
     this.lastReportNanoTime = loop.nanoTime();
   }
 
-  void addReplica(int shard, int replicaNumber, Supplier<ReplicaReport> createReport) {
+  void addReplica(
+      int shard, int replicaNumber, ShardState state, Supplier<ReplicaReport> createReport) {
     // A replica that starts again replaces its predecessor.
     removeReplica(shard);
-    sources.add(new Source(shard, replicaNumber, createReport));
+    sources.add(new Source(shard, replicaNumber, state, createReport));
   }
 
   void removeReplica(int shard) {
@@ -96,15 +113,57 @@ final class NodeReporter {
     }
   }
 
+  /** A node with one replica sends no pushes, since its site has hundreds of nodes. */
+  private void startPushesIfWritten() {
+    long previousBytes = writtenBytes;
+    writtenBytes = sources.stream().mapToLong(source -> source.state.getWrittenBytes()).sum();
+    if (writtenBytes != previousBytes && sources.size() > 1) {
+      pushEndNanoTime = loop.nanoTime() + PUSH_DURATION_NANOS;
+      if (!isPushing) {
+        pushClosedPosition();
+      }
+    }
+  }
+
+  private void pushClosedPosition() {
+    isPushing = loop.nanoTime() - pushEndNanoTime < 0;
+    if (isPushing) {
+      loop.schedule(PUSH_INTERVAL_NANOS, this::pushClosedPosition);
+      long position = findClosedPosition();
+      for (Connection tracker : trackers) {
+        if (tracker.isWritable()) {
+          tracker.send(writer -> writer.writeLong(clock.getPosition()).writeLong(position));
+        }
+      }
+    }
+  }
+
+  /** Returns the lowest of the replicas that serve reads, or the maximum if there is none. */
+  private long findClosedPosition() {
+    long leadingPosition = 0;
+    for (Source source : sources) {
+      leadingPosition = Math.max(leadingPosition, source.state.getClosedPosition());
+    }
+    long lowestPosition = Long.MAX_VALUE;
+    for (Source source : sources) {
+      long position = source.state.getClosedPosition();
+      if (source.lastReport.readable() && position >= leadingPosition - MAX_LAG_NANOS) {
+        lowestPosition = Math.min(lowestPosition, position);
+      }
+    }
+    return lowestPosition;
+  }
+
   private void sendReports(boolean toAllTrackers) {
     lastReportNanoTime = loop.nanoTime();
     if (delayedReport != null) {
       delayedReport.cancel();
       delayedReport = null;
     }
+    startPushesIfWritten();
     boolean onlyProgress = !toAllTrackers;
     message.truncate(0);
-    message.writeLong(clock.getPosition());
+    message.writeLong(clock.getPosition()).writeLong(isPushing ? findClosedPosition() : 0);
     for (Source source : sources) {
       ReplicaReport report = source.createReport.get();
       onlyProgress &= hasSameRole(report, source.lastReport);

@@ -248,7 +248,7 @@ public final class Replica {
 
   private void setReportSource(Supplier<ReplicaReport> source) {
     ReplicaSpec spec = context.spec();
-    reporter.addReplica(spec.shard(), topology.get().getReplicaNumber(spec), source);
+    reporter.addReplica(spec.shard(), topology.get().getReplicaNumber(spec), state, source);
   }
 
   private ReplicaReport createReport() {

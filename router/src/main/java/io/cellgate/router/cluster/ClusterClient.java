@@ -61,8 +61,6 @@ public final class ClusterClient implements Cluster {
   private static final long START_ROUND_TIMEOUT_NANOS =
       MAX_STALENESS_NANOS + MILLISECONDS.toNanos(200);
 
-  private static final long FAILOVER_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
-
   private static final Map<Integer, RefusalCause> CAUSE_BY_ERROR_CODE =
       Map.of(
           ClusterError.NOT_FRESH.getCode(), RefusalCause.NOT_FRESH,
@@ -82,6 +80,7 @@ public final class ClusterClient implements Cluster {
   private final StrongCuts strongCuts;
   private final ClockChecks clockChecks;
   private final ProgressWaiters progressWaiters;
+  private final ReplyHold replyHold;
   private final LatencyProber prober = new LatencyProber(this);
   private final ClientMetrics metrics;
   private long readCount;
@@ -91,6 +90,7 @@ public final class ClusterClient implements Cluster {
     this.monitor = monitor;
     this.loop = loop;
     this.progressWaiters = new ProgressWaiters(loop, monitor);
+    this.replyHold = new ReplyHold(loop, monitor, progressWaiters);
     Function<String, NodeLatency> latencies = monitor.getNodeLatencies().addLoop(loop.nanoTime());
     this.shards =
         IntStream.range(0, monitor.getTopology().getShardCount())
@@ -145,18 +145,14 @@ public final class ClusterClient implements Cluster {
     return raiseToSiteCut(Math.max(minPosition, monitor.getRecentWrites().getHighestPosition()));
   }
 
-  /**
-   * Runs {@code acknowledgement} of a commit at {@code position}, at once unless a shard in a
-   * failover has not closed that position. An acknowledged write raises the cuts and tokens of
-   * other connections, whose reads of that shard would then all wait for the election.
-   */
-  public void acknowledgeCommit(long position, Runnable acknowledgement) {
-    if (position <= monitor.getFailoverLimit()) {
-      acknowledgement.run();
-    } else {
-      loop.schedule(
-          FAILOVER_POLL_INTERVAL_NANOS, () -> acknowledgeCommit(position, acknowledgement));
-    }
+  @Override
+  public boolean isHoldRequired(long position) {
+    return replyHold.isHoldRequired(position);
+  }
+
+  @Override
+  public void holdReply(long position, Runnable reply) {
+    replyHold.holdReply(position, reply);
   }
 
   /** Returns the higher of {@code minPosition} and the site cut. */
@@ -315,6 +311,10 @@ public final class ClusterClient implements Cluster {
 
   ReadCache getReadCache() {
     return readCache;
+  }
+
+  public ReplyHold getReplyHold() {
+    return replyHold;
   }
 
   public ProgressWaiters getProgressWaiters() {

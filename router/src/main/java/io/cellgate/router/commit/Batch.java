@@ -229,15 +229,20 @@ final class Batch {
                     ends,
                     commitId,
                     works),
-            reply -> {
-              if (reply instanceof Outcome outcome) {
-                client.acknowledgeCommit(
-                    outcome.position(), () -> onReply.accept(recordReply(participant, reply)));
-              } else {
-                onReply.accept(recordReply(participant, reply));
-              }
-            })
+            reply -> holdReply(reply, () -> onReply.accept(recordReply(participant, reply))))
         .send();
+  }
+
+  /** Delays {@code next} if it would raise the cuts of other connections too early. */
+  private void holdReply(Reply reply, Runnable next) {
+    if (reply instanceof Outcome outcome) {
+      client.getReplyHold().acknowledgeCommit(outcome.position(), startNanoTime, next);
+    } else if (reply instanceof Reply.Executed executed
+        && client.isHoldRequired(executed.currentReads().position())) {
+      client.holdReply(executed.currentReads().position(), next);
+    } else {
+      next.run();
+    }
   }
 
   /** Updates the transaction's state from {@code reply}. Returns {@link Reply.Failed} on errors. */

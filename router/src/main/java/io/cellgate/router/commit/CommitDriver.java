@@ -135,7 +135,10 @@ final class CommitDriver {
     switch (decision.state()) {
       case COMMITTED -> {
         scheduleResolve(decision.position());
-        client.acknowledgeCommit(decision.position(), () -> reportCommit(decision, finished));
+        client
+            .getReplyHold()
+            .acknowledgeCommit(
+                decision.position(), startNanoTime, () -> reportCommit(decision, finished));
       }
       case ABORTED -> {
         scheduleResolve(PrimaryRequest.Resolve.ABORTED);

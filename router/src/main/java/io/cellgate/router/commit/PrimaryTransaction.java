@@ -15,7 +15,6 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.router.cluster.ClusterClient;
-import io.cellgate.router.cluster.CommitWait;
 import io.cellgate.router.commit.Batch.Ending;
 import io.cellgate.transport.protocol.Guard;
 import io.cellgate.transport.protocol.NodeLink;
@@ -130,9 +129,7 @@ public final class PrimaryTransaction implements Transaction {
                     && participants.containsKey(requests.getFirst().shard())));
     if (singleShard) {
       startBatch(
-          requests,
-          mayStatementWrite || hasWrites() ? Ending.COMMIT : Ending.RELEASE,
-          CommitWait.delaySuccess(client, this, callback));
+          requests, mayStatementWrite || hasWrites() ? Ending.COMMIT : Ending.RELEASE, callback);
       return;
     }
     execute(
@@ -149,8 +146,7 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   @Override
-  public void tryCommitDirectly(List<ShardRequest> requests, Callback<Boolean> onResult) {
-    Callback<Boolean> callback = CommitWait.delaySuccess(client, this, onResult);
+  public void tryCommitDirectly(List<ShardRequest> requests, Callback<Boolean> callback) {
     Callback<Outcome> onOutcome =
         Callback.of(
             outcome -> {
@@ -187,8 +183,7 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   @Override
-  public void commit(Callback<Long> onResult) {
-    Callback<Long> callback = CommitWait.delaySuccess(client, this, onResult);
+  public void commit(Callback<Long> callback) {
     if (!active) {
       callback.onFailure(getAbortCause());
     } else if (hasWrites()) {

@@ -23,6 +23,9 @@ import java.util.stream.Stream;
  * loop, and any thread can read its results. Errors here cause refusals, never wrong answers.
  */
 public final class ClusterMonitor {
+  /** Longer than an early election. Replies wait for no shard that is further behind. */
+  public static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(500);
+
   /** Long enough for a failover, and short enough for other shards to stay within 5 s. */
   private static final long MAX_HOLD_BACK_NANOS = MILLISECONDS.toNanos(3500);
 
@@ -58,6 +61,7 @@ public final class ClusterMonitor {
   private final AvailabilityDetector availability;
   private final CutDelayLog delayLog = new CutDelayLog();
   private final RecentWrites recentWrites;
+  private final HoldPolicy holdPolicy;
   private final ReadMetrics readMetrics;
   private long updateCount;
   private long lastUpdateNanoTime;
@@ -106,10 +110,18 @@ public final class ClusterMonitor {
     this.routes = computeRoutes();
     this.readMetrics = new ReadMetrics(shards.size());
     this.recentWrites = new RecentWrites(shards.size());
+    this.holdPolicy = new HoldPolicy(loop.nanoTime());
     this.availability = new AvailabilityDetector(loop.nanoTime());
     this.recoveryDetector = new RecoveryDetector(topology, spec.site(), loop.nanoTime());
     this.tracker =
-        new SiteTracker(topology, spec, loop, network, clock, createReportListener(false));
+        new SiteTracker(
+            topology,
+            spec,
+            loop,
+            network,
+            clock,
+            createReportListener(false),
+            this::raiseClosedPosition);
     SiteTracker.ReportListener relayedListener = createReportListener(true);
     this.trackers =
         new Subscriptions(id ->
@@ -117,7 +129,9 @@ public final class ClusterMonitor {
                 id,
                 loop,
                 network,
-                batch -> SiteTracker.readBatch(batch, shards.size(), clock, relayedListener),
+                batch ->
+                    raiseClosedPosition(
+                        SiteTracker.readBatch(batch, shards.size(), clock, relayedListener)),
                 () -> {}));
     updateSubscriptions();
     loop.schedule(UPDATE_INTERVAL_NANOS, this::updateRoutes);
@@ -194,6 +208,10 @@ public final class ClusterMonitor {
     return siteCut;
   }
 
+  public HoldPolicy getHoldPolicy() {
+    return holdPolicy;
+  }
+
   public RecentWrites getRecentWrites() {
     return recentWrites;
   }
@@ -211,7 +229,7 @@ public final class ClusterMonitor {
     return shards.get(shard).isStalled();
   }
 
-  /** Returns a position that every shard in the site cut has closed. */
+  /** Returns a position that this site has closed on every shard, except those far behind. */
   public long getLowestClosedPosition() {
     return lowestClosedPosition;
   }
@@ -300,6 +318,7 @@ public final class ClusterMonitor {
     routes = computeRoutes();
     hosts.extendConfirmation(routes, loop.nanoTime());
     siteCut = computeSiteCut();
+    holdPolicy.updateDecision(lastUpdateNanoTime);
     updateWriteLimits();
     isRecovering = recoveryDetector.checkRecovery(routes, loop.nanoTime());
     availability.update(
@@ -307,9 +326,7 @@ public final class ClusterMonitor {
         routes.size(),
         hasAllReports,
         lastUpdateNanoTime);
-    for (int count = updateTasks.size(); count > 0; count--) {
-      updateTasks.remove().run();
-    }
+    runUpdateTasks();
     reportFailovers();
     reportDataLoss(previousRoutes);
     tracker.publish();
@@ -331,22 +348,42 @@ public final class ClusterMonitor {
     hasAllReports = now - firstReportNanoTime >= FIRST_REPORTS_NANOS;
   }
 
+  private void raiseClosedPosition(long position) {
+    if (position > lowestClosedPosition) {
+      lowestClosedPosition = position;
+      runUpdateTasks();
+    }
+  }
+
+  private void runUpdateTasks() {
+    for (int count = updateTasks.size(); count > 0; count--) {
+      updateTasks.remove().run();
+    }
+  }
+
+  private long getLeadingPosition() {
+    return shards.stream().mapToLong(ShardHealth::getClosedPosition).max().orElseThrow();
+  }
+
   private void updateWriteLimits() {
+    long lowestAwaited = getLeadingPosition() - MAX_HOLD_NANOS;
     long lowestClosed = Long.MAX_VALUE;
     long limit = Long.MAX_VALUE;
     for (int shard = 0; shard < shards.size(); shard++) {
       ShardHealth health = shards.get(shard);
       health.checkStall();
       if (health.getClosedPosition() >= siteCut) {
-        lowestClosed = Math.min(lowestClosed, health.getClosedPosition());
+        if (health.getClosedPosition() >= lowestAwaited) {
+          lowestClosed = Math.min(lowestClosed, health.getClosedPosition());
+        }
         limit =
             health.isInFailover(lastUpdateNanoTime)
                 ? Math.min(limit, health.getClosedPosition())
                 : limit;
       }
     }
-    lowestClosedPosition = lowestClosed;
     failoverLimit = limit;
+    raiseClosedPosition(lowestClosed);
   }
 
   private void reportFailovers() {
@@ -376,8 +413,7 @@ public final class ClusterMonitor {
 
   private long computeSiteCut() {
     // Measured from the leading shard, not the clock: a site that is cut off keeps its last cut.
-    long leadingPosition =
-        shards.stream().mapToLong(ShardHealth::getClosedPosition).max().orElseThrow();
+    long leadingPosition = getLeadingPosition();
     long lowestAllowed = leadingPosition - MAX_HOLD_BACK_NANOS;
     long cut = leadingPosition;
     int slowestShard = 0;

@@ -21,8 +21,6 @@ public final class RecentWrites {
   private final AtomicLongArray wildcardPositionByShard;
 
   private final AtomicLong highestPosition = new AtomicLong();
-  private final AtomicLong acknowledgedPosition = new AtomicLong();
-  private volatile boolean isCommitWaitEnabled;
   private final AtomicBoolean isStartClaimed = new AtomicBoolean();
   private volatile boolean hasStartCut;
 
@@ -59,23 +57,7 @@ public final class RecentWrites {
 
   /** Returns a position at or above every write that a client has been told of. */
   public long getHighestPosition() {
-    return isCommitWaitEnabled ? acknowledgedPosition.get() : highestPosition.get();
-  }
-
-  /** From now on, a commit counts only after {@link #recordAcknowledgement}. */
-  public void enableCommitWait() {
-    if (!isCommitWaitEnabled) {
-      recordAcknowledgement(highestPosition.get());
-      isCommitWaitEnabled = true;
-    }
-  }
-
-  public boolean isCommitWaitEnabled() {
-    return isCommitWaitEnabled;
-  }
-
-  public void recordAcknowledgement(long position) {
-    acknowledgedPosition.accumulateAndGet(position, Math::max);
+    return highestPosition.get();
   }
 
   /** Returns true to one caller, which takes a strong cut and calls {@link #recordStartCut}. */
@@ -88,7 +70,6 @@ public final class RecentWrites {
     for (int shard = 0; shard < positionByShard.length(); shard++) {
       recordCommit(shard, position, null);
     }
-    recordAcknowledgement(position);
     hasStartCut = true;
   }
 

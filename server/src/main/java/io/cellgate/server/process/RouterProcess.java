@@ -69,7 +69,7 @@ public final class RouterProcess {
                 clock,
                 context.counters()));
     if (config.getSettings().commitWait()) {
-      monitor.getRecentWrites().enableCommitWait();
+      monitor.getHoldPolicy().forceHolding();
     }
     PlacementView view = context.placement().getView();
     view.addListener(

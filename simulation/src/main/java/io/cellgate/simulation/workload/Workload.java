@@ -69,7 +69,7 @@ public final class Workload {
     Gateway gateway = candidates.get(random.nextInt(candidates.size()));
     gateway.cluster().getMonitor().setRaisingWhenClosed(raisesWhenClosed);
     if (usesCommitWait) {
-      gateway.cluster().getMonitor().getRecentWrites().enableCommitWait();
+      gateway.cluster().getMonitor().getHoldPolicy().forceHolding();
     }
     long token =
         switch (random.nextInt(4)) {

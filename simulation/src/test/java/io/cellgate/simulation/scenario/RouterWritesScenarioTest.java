@@ -159,6 +159,14 @@ final class RouterWritesScenarioTest extends Scenario {
   }
 
   @Test
+  void heldReplyDoesNotWaitForAShardThatIsFarBehind() {
+    getMonitor("a").getHoldPolicy().forceHolding();
+    holdSiteCutBack();
+    assertThat(getDurationMillis(run("a", planWrite(X)))).isLessThan(150);
+    assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X, Y)))).containsExactly(1, 0);
+  }
+
+  @Test
   void guaranteeHoldsInAFailover() {
     addFault(getNode(1, 0).pause());
     runForMillis(500);

@@ -1,5 +1,6 @@
 package io.cellgate.simulation.scenario;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.simulation.cluster.ClusterConfig;
@@ -14,9 +15,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * An application in site c reads 1,000 times and writes 62 times a second through one pool, whose
@@ -25,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SharedPoolScenarioTest extends Scenario {
   private static final int SHARD_COUNT = 6;
   private static final int READS_PER_WRITE = 16;
-  private static final int WAIT_MILLIS = 250;
+  private static final int UNCONTENDED_KEY = Statement.MAX_ROWS_PER_SHARD - 1;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Deque<Long> idleTokens = new ArrayDeque<>();
@@ -33,44 +35,138 @@ final class SharedPoolScenarioTest extends Scenario {
   private final List<SessionRecord> reads = new ArrayList<>();
   private final List<SessionRecord> writes = new ArrayList<>();
 
+  /** To a shard whose primary is not in site a. */
+  private final List<SessionRecord> healthyWrites = new ArrayList<>();
+
   SharedPoolScenarioTest() {
     super(ClusterConfig.createDefault(SHARD_COUNT));
   }
 
-  @Test
-  void readsThatWaitForAPrimaryAreCounted() {
-    runThroughSiteLoss(/* isKilled= */ false);
+  /** How site a is lost. */
+  enum Loss {
+    KILL,
+    PAUSE,
+    PARTITION
+  }
 
-    List<SessionRecord> waited =
-        reads.stream().filter(read -> getDurationMillis(read) > WAIT_MILLIS).toList();
-    assertThat(waited).isNotEmpty().allMatch(read -> getDurationMillis(read) < 2000);
-    assertThat(getCounter("router_reads_waited_for_primary_total"))
-        .isGreaterThanOrEqualTo(waited.size() * 9L / 10)
-        .isLessThanOrEqualTo(reads.stream().filter(read -> getDurationMillis(read) > 4).count());
+  /** The load lasts until the primaries have moved back. */
+  @ParameterizedTest
+  @EnumSource
+  @SharedNodes
+  void noReadWaitsWhileASiteIsLostOrReturns(Loss loss) {
+    runLoad(4000);
+    reads.clear();
+    loseSite(loss);
+    runLoad(3000);
+    heal();
+    runLoad(38_000);
+    simulation.waitForSessions();
+
+    assertThat(cluster.findPrimary(0)).isSameAs(getReplica(0, 0));
+    assertThat(reads).allMatch(SessionRecord::isSuccessful);
+    assertThat(getMaxMillis(reads.stream())).isLessThanOrEqualTo(25);
+    assertThat(getMaxMillis(writes.stream())).isLessThan(1500);
+    assertThat(getMaxMillis(healthyWrites.stream())).isLessThan(500);
+    assertThat(getCounter("router_reads_waited_for_primary_total")).isZero();
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void withCommitWaitNoReadWaitsOrMissesAWrite(boolean isKilled) {
-    getRouter("c").findGateway().cluster().getMonitor().getRecentWrites().enableCommitWait();
-    runThroughSiteLoss(isKilled);
-
-    assertThat(reads).allMatch(read -> getDurationMillis(read) <= 10);
-    assertThat(writes).allMatch(write -> getDurationMillis(write) < 3000);
-    assertThat(getCounter("router_reads_waited_for_primary_total")).isZero();
-    assertThat(getCounter("router_reads_behind_own_writes_total")).isZero();
-  }
-
-  private void runThroughSiteLoss(boolean isKilled) {
+  @EnumSource
+  void withCommitWaitNoReadWaitsOrMissesAWrite(Loss loss) {
+    getRouter("c").findGateway().cluster().getMonitor().getHoldPolicy().forceHolding();
     runLoad(1500);
-    if (isKilled) {
-      cluster.getMembers("a").forEach(Member::crash);
-    } else {
-      cluster.getMembers("a").forEach(member -> addFault(member.pause()));
-    }
+    loseSite(loss);
     runLoad(2500);
     simulation.waitForSessions();
+
     assertThat(reads).allMatch(SessionRecord::isSuccessful);
+    assertThat(getMaxMillis(reads.stream())).isLessThanOrEqualTo(10);
+    assertThat(getMaxMillis(writes.stream())).isLessThan(3000);
+    assertThat(getCounter("router_reads_waited_for_primary_total")).isZero();
+  }
+
+  @Test
+  @SharedNodes
+  void holdingRepliesAddsAtMostATenthToTheMedianWrite() {
+    runLoad(1000);
+    long unheldMillis = getMedianWriteMillis();
+    assertThat(getCounter("router_replies_held_total")).isZero();
+    runLoad(3000);
+    writes.clear();
+    runLoad(4000);
+
+    assertThat(getCounter("router_replies_held_total")).isPositive();
+    assertThat(getMedianWriteMillis()).isLessThanOrEqualTo(unheldMillis * 11 / 10);
+  }
+
+  @Test
+  @SharedNodes
+  void shortPausesOfOneNodeCauseNoElection() {
+    long electionCount = getCounter("replication_elections_won_total");
+    runWithPauses(List.of(getNode(0, 0)));
+
+    assertThat(getCounter("replication_elections_won_total")).isEqualTo(electionCount);
+    assertThat(getMaxMillis(reads.stream())).isLessThanOrEqualTo(25);
+    assertThat(getMaxMillis(writes.stream())).isLessThan(700);
+  }
+
+  /** Without the old primaries' release, their successors would not write for 900 ms. */
+  @Test
+  @SharedNodes
+  void onlyTheFirstOfShortPausesOfASiteCausesElections() {
+    long electionCount = getCounter("replication_elections_won_total");
+    runWithPauses(cluster.getMembers("a"));
+
+    assertThat(
+            getCounter("replication_elections_won_total")
+                - getCounter("replication_primary_transfers_total"))
+        .isEqualTo(electionCount + SHARD_COUNT / 3);
+    assertThat(getMaxMillis(reads.stream())).isLessThanOrEqualTo(25);
+    assertThat(getMaxMillis(writes.stream())).isLessThan(900);
+  }
+
+  @Test
+  void readAboveAFailedShardIsCounted() {
+    long token = run("c", planWrite(Y)).getPosition() + MILLISECONDS.toNanos(300);
+    addFault(getNode(0, 0).pause());
+
+    assertThat(run("c", planRead(Mode.CUT, X).withToken(token)).getError()).isNull();
+    assertThat(getCounter("router_reads_waited_for_primary_total")).isOne();
+  }
+
+  private void runWithPauses(List<Member> members) {
+    runLoad(4000);
+    reads.clear();
+    for (int round = 0; round < 5; round++) {
+      members.forEach(member -> addFault(member.pause()));
+      runLoad(220);
+      cancelFaults();
+      runLoad(1000);
+    }
+    simulation.waitForSessions();
+  }
+
+  private void loseSite(Loss loss) {
+    List<Member> members = cluster.getMembers("a");
+    switch (loss) {
+      case KILL -> members.forEach(Member::crash);
+      case PAUSE -> members.forEach(member -> addFault(member.pause()));
+      case PARTITION -> addFault(cluster.isolate(members));
+    }
+  }
+
+  private static long getMaxMillis(Stream<SessionRecord> sessions) {
+    return sessions.mapToLong(Scenario::getDurationMillis).max().orElseThrow();
+  }
+
+  private long getMedianWriteMillis() {
+    long[] millis =
+        writes.stream()
+            .filter(SessionRecord::isFinished)
+            .mapToLong(Scenario::getDurationMillis)
+            .sorted()
+            .toArray();
+    return millis[millis.length / 2];
   }
 
   private void runLoad(int millis) {
@@ -82,6 +178,9 @@ final class SharedPoolScenarioTest extends Scenario {
         Row otherShardRow = new Row((row.shard() + 1) % SHARD_COUNT, drawRow().key());
         boolean isCrossShard = writes.size() % 5 == 0;
         writes.add(startOnPool(isCrossShard ? planWrite(row, otherShardRow) : planWrite(row)));
+      }
+      if (millisecond % 100 == 0) {
+        healthyWrites.add(startOnPool(planWrite(new Row(1, UNCONTENDED_KEY))));
       }
       runForMillis(1);
     }
@@ -102,7 +201,7 @@ final class SharedPoolScenarioTest extends Scenario {
 
   /** Low keys are several times as busy as high ones. */
   private Row drawRow() {
-    int keyCount = 1 + random.nextInt(Statement.MAX_ROWS_PER_SHARD);
+    int keyCount = 1 + random.nextInt(UNCONTENDED_KEY);
     return new Row(random.nextInt(SHARD_COUNT), random.nextInt(keyCount));
   }
 
