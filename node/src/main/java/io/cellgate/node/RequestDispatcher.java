@@ -114,6 +114,8 @@ final class RequestDispatcher {
         case ReplicaRequest.RetainHistory retain -> engineWriter.retainHistory(retain.snapshot());
         case ReplicaRequest.Committed committed ->
             context.state().recordCommit(committed.commitId(), committed.commitPosition());
+        case ReplicaRequest.NotCommitted absent ->
+            context.state().recordAbsence(absent.commitId(), absent.position());
         case Request.InDoubt _ ->
             call.fail(ClusterError.INTERNAL, "The request is for a router, not for a node");
         case PrimaryRequest request -> submitAsPrimary(() -> handleAsPrimary(call, request));

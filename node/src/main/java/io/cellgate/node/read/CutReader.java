@@ -33,11 +33,17 @@ final class CutReader implements KeyValueReader {
   /** PREPAREs up to here block: they are in the cut, or may have been acknowledged already. */
   private final long blockingPosition;
 
+  /**
+   * PREPAREs up to here may have been acknowledged in time for this read, and are never skipped.
+   */
+  private final long skipFloor;
+
   private final int[] keyHashes = new int[MAX_RECORDED_KEYS];
   private int keyCount;
   private long requiredPosition;
 
-  CutReader(ShardState state, long position, long uncertaintyLimit) {
+  CutReader(ShardState state, long position, long uncertaintyLimit, long freshnessFloor) {
+    this.skipFloor = Math.max(freshnessFloor, uncertaintyLimit);
     this.state = state;
     this.position = position;
     this.uncertaintyLimit = uncertaintyLimit;
@@ -74,7 +80,10 @@ final class CutReader implements KeyValueReader {
             ? state.getInDoubt().findBlocking(key, blockingPosition)
             : null;
     if (intent != null && intent.isUndecidedAt(blockingPosition)) {
-      throw new Suspension.OnIntent(intent);
+      if (isBlocking(intent)) {
+        throw new Suspension.OnIntent(intent);
+      }
+      keyCount = MAX_RECORDED_KEYS;
     }
     if (uncertaintyLimit > 0) {
       checkUncertainty(intent);
@@ -107,9 +116,12 @@ final class CutReader implements KeyValueReader {
       }
     }
     cursor = MergeCursor.mergeAll(cursor, committedWrites, descending);
-    return state
-        .getInDoubt()
-        .guard(cursor, range, descending, intent -> intent.isUndecidedAt(blockingPosition));
+    return state.getInDoubt().guard(cursor, range, descending, this::isBlocking);
+  }
+
+  private boolean isBlocking(Intent intent) {
+    return intent.isUndecidedAt(blockingPosition)
+        && !(intent.isAbsentAt(position) && intent.getPosition() > skipFloor);
   }
 
   private void checkUncertainty(@Nullable Intent intent) {

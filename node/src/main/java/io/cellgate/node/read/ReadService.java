@@ -23,11 +23,11 @@ import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.TransactionId;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  *       PendingEntries} that write no key that the program reads;
  *   <li>if it started unverified, C is not below its process's start, for rows and snapshots;
  *   <li>it holds a young enough freshness proof whose floor is at most C;
- *   <li>no key that the program reads has a PREPARE at or below C whose outcome it does not know;
+ *   <li>no key that the program reads has a PREPARE at or below C that may or may not be in C, or
+ *       an undecided one at or below the floor;
  *   <li>if more pages follow, which are not checked again, nothing is in doubt at or below the
  *       floor;
  *   <li>if the request has an uncertainty limit, it has closed that too, and no key that the
@@ -333,7 +334,7 @@ public final class ReadService {
     long position = request.options().position();
     switch (request) {
       case CutRequest.Read read -> {
-        CutReader reader = new CutReader(state, position, read.options().uncertaintyLimit());
+        CutReader reader = new CutReader(state, position, read.options().uncertaintyLimit(), floor);
         Reply reply =
             runProgram(read.work(), pending == null ? reader : pending.guardReader(reader), loader);
         boolean hasMorePages =
@@ -360,10 +361,7 @@ public final class ReadService {
         }
         sendRows(call, reply);
       }
-      case CutRequest.GetOutcome lookup ->
-          call.reply(
-              Objects.requireNonNullElse(
-                  state.findOutcome(lookup.commitId()), Reply.Outcome.EXPIRED));
+      case CutRequest.GetOutcome lookup -> call.reply(findRecord(lookup.commitId()));
       case CutRequest.GetLogIndex _ ->
           call.reply(
               new Reply.Reached(state.getVersions().findLogIndex(position), getRecoveryEpoch()));
@@ -372,6 +370,16 @@ public final class ReadService {
         retainedSnapshots.retain(call, retain);
       }
     }
+  }
+
+  private Reply findRecord(TransactionId commitId) {
+    Reply.Outcome outcome = state.findOutcome(commitId);
+    if (outcome != null) {
+      return outcome;
+    }
+    return state.getOutcomes().mayBeExpired(commitId, /* crossShard= */ true)
+        ? Reply.Outcome.EXPIRED
+        : new Reply.NoRecord(state.getClosedPosition());
   }
 
   /** Lists at most {@code maxCount} changes, if a read with {@code options} would not wait. */

@@ -23,6 +23,9 @@ public final class Intent {
   /** The highest cut at which a router was asked to look up the outcome. */
   private long lookupPosition;
 
+  /** Another participant has no PREPARE up to here, so any commit is above it. */
+  private long absentPosition;
+
   /**
    * Creates an intent.
    *
@@ -83,6 +86,16 @@ public final class Intent {
   /** Returns whether the writes may or may not be in the cut {@code cutPosition}. */
   public boolean isUndecidedAt(long cutPosition) {
     return commitPosition == UNDECIDED && position <= cutPosition;
+  }
+
+  /** Returns whether undecided writes are known not to be in the cut {@code cutPosition}. */
+  public boolean isAbsentAt(long cutPosition) {
+    return cutPosition <= absentPosition;
+  }
+
+  void markAbsentThrough(long cutPosition) {
+    absentPosition = Math.max(absentPosition, cutPosition);
+    notifyWaiters();
   }
 
   void markCommitted(long newCommitPosition) {

@@ -324,6 +324,14 @@ public final class ShardState {
     }
   }
 
+  /** Lets reads up to {@code position} skip the PREPARE of {@code id}. This is soft state too. */
+  public void recordAbsence(TransactionId id, long position) {
+    Prepared transaction = prepared.get(id);
+    if (transaction != null) {
+      transaction.intent().markAbsentThrough(position);
+    }
+  }
+
   /** Charges {@code prepare} to the node. Waiting for room would wait for a later entry. */
   private Prepared createPrepared(long position, Command.Prepare prepare) {
     boolean hasValues = !preparedMemory.isBudgetExceeded(1, prepare.getMemoryBytes());

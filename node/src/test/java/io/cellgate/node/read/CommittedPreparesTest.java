@@ -46,7 +46,7 @@ final class CommittedPreparesTest {
     }
     List<Integer> keys = new ArrayList<>();
     try (Cursor cursor =
-        new CutReader(state, COMMIT_POSITION, 0)
+        new CutReader(state, COMMIT_POSITION, 0, 0)
             .scan(KeyRange.ofPrefix(new byte[] {1}), descending)) {
       while (cursor.advance()) {
         keys.add(new ByteReader(cursor.getValue()).readInt());

@@ -13,8 +13,8 @@ import io.cellgate.transport.protocol.Request;
 /**
  * Finds out from nearby replicas whether a transaction that blocks a read is committed, and tells
  * the blocked replica. A replica applies only committed entries, so its record is as final as its
- * primary's. A missing record proves nothing, and the read then waits for the RESOLVE entry. See
- * journal/token-reads.md.
+ * primary's. A participant that has closed the cut without a PREPARE shows that any commit is above
+ * it. See journal/token-reads.md.
  */
 public final class OutcomeLookup {
   private final ClusterClient client;
@@ -44,7 +44,18 @@ public final class OutcomeLookup {
     }
   }
 
+  private void reportAbsence(long position) {
+    client
+        .getLinks(inDoubt.shard())
+        .sendTo(inDoubt.nodeId(), new ReplicaRequest.NotCommitted(inDoubt.commitId(), position));
+  }
+
   private void recordReply(int shard, Reply reply) {
+    if (reply instanceof Reply.NoRecord(long closedPosition)) {
+      reportAbsence(closedPosition);
+    } else if (reply instanceof Outcome found && found.state() == Outcome.State.ABORTED) {
+      reportAbsence(inDoubt.position());
+    }
     if (votes.getDecision() != null || !(reply instanceof Outcome outcome)) {
       return;
     }

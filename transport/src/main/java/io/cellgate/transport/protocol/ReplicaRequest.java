@@ -85,6 +85,17 @@ public sealed interface ReplicaRequest extends Request {
     }
   }
 
+  /** Tells any replica that {@code commitId} is in no cut up to {@code position}. Not answered. */
+  record NotCommitted(TransactionId commitId, long position) implements ReplicaRequest {
+    static final int TAG = 44;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      commitId.writeTo(writer.writeByte(TAG));
+      writer.writeLong(position);
+    }
+  }
+
   /** Keeps a snapshot readable for a transaction that may still come here. Not answered. */
   record RetainHistory(long snapshot) implements ReplicaRequest {
     /** The request is in force for a few of these intervals. */

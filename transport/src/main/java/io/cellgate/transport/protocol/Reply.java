@@ -20,6 +20,7 @@ public sealed interface Reply extends Message {
       case Reached.TAG -> new Reached(reader.readVarLong(), reader.readVarLong());
       case LastPosition.TAG -> new LastPosition(reader.readLong());
       case CurrentClock.TAG -> new CurrentClock();
+      case NoRecord.TAG -> new NoRecord(reader.readLong());
       case Released.TAG -> new Released();
       case TooOld.TAG -> new TooOld(reader.readLong());
       case Failed.TAG -> new Failed(DatabaseException.readFrom(reader));
@@ -404,6 +405,16 @@ public sealed interface Reply extends Message {
           reader.readLong(),
           reader.readBytes(),
           readOptionalKeyHashes(reader));
+    }
+  }
+
+  /** The shard has never had a record of a commit at or below {@code closedPosition}. */
+  record NoRecord(long closedPosition) implements Reply {
+    static final int TAG = 44;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(closedPosition);
     }
   }
 

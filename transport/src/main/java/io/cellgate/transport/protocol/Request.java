@@ -76,6 +76,8 @@ public sealed interface Request extends Message
       case GetClock.TAG -> new GetClock();
       case InDoubt.TAG -> InDoubt.readFields(reader);
       case Committed.TAG -> new Committed(TransactionId.readFrom(reader), reader.readLong());
+      case ReplicaRequest.NotCommitted.TAG ->
+          new ReplicaRequest.NotCommitted(TransactionId.readFrom(reader), reader.readLong());
       case Execute.TAG -> Execute.readFields(reader);
       case Commit.TAG ->
           new Commit(
