@@ -28,6 +28,7 @@ final class HeapSnapshot {
         protected List<Field> computeValue(Class<?> type) {
           List<Field> fields = new ArrayList<>();
           if (type.getName().startsWith("io.cellgate.")
+              || type.getName().startsWith("io.netty.util.collection.")
               || OPEN_PACKAGES.contains(type.getPackageName())) {
             fields.addAll(Arrays.asList(type.getDeclaredFields()));
             fields.removeIf(field -> Modifier.isStatic(field.getModifiers()));
