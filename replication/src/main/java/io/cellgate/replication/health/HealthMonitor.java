@@ -43,7 +43,6 @@ public final class HealthMonitor {
   /**
    * Creates a monitor.
    *
-   * @param syncNanos returns the duration of the log's last or present write
    * @param onSilentSite runs when {@link PeerSite#isSilent} has become true
    */
   public HealthMonitor(

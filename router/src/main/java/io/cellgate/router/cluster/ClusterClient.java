@@ -27,6 +27,7 @@ import io.cellgate.transport.Network;
 import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.ReadOptions;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
@@ -138,6 +139,18 @@ public final class ClusterClient implements Cluster {
   @Override
   public Transaction beginTransaction(TransactionOptions options) {
     return new PrimaryTransaction(this, options);
+  }
+
+  @Override
+  public void acquireJobPermit(int shard, long costNanos, Runnable onGranted) {
+    int primaryIndex = monitor.getRoute(shard).primaryIndex();
+    if (primaryIndex < 0) {
+      onGranted.run();
+    } else {
+      getLinks(shard)
+          .getLink(primaryIndex)
+          .call(new ReplicaRequest.AcquireJobPermit(costNanos), _ -> onGranted.run());
+    }
   }
 
   @Override
