@@ -149,6 +149,16 @@ def measure_latencies(cluster, cold_rate):
     print(f"p99 ms at {cold_rate} cold reads/s: {latencies}; {sum(result[2] for result in results.values())} refused")
 
 
+def measure_slow_disks(cluster, status):
+    """Offers site a twice the reads that the disks of its nodes can serve."""
+    node_ids = [node["id"] for node in status["nodes"] if node["site"] == "a"]
+    for node_id in node_ids:
+        cluster.run_command("fault", "slow-disk", f"--id={node_id}", "--delay=1ms")
+    print("With 1,000 IOPS per node:", end=" ")
+    measure_latencies(cluster, 2000 * len(node_ids))
+    cluster.run_command("fault", "heal")
+
+
 def measure_cluster(cluster):
     for _ in range(2):
         cluster.run_statements("read", cluster.row_count, cluster.arguments.connections)
@@ -158,6 +168,7 @@ def measure_cluster(cluster):
     rate = measure_capacity(cluster, status)
     for cold_rate in (0, cluster.arguments.cold_rate or int(rate / 2)):
         measure_latencies(cluster, cold_rate)
+    measure_slow_disks(cluster, status)
     node = status["nodes"][0]
     table_mb = sum(table.stat().st_size for table in (cluster.directory / node["id"]).rglob("*.sst")) / 1e6
     print(f"{node['id']} has {table_mb:.0f} MB of tables, and {read_resident_mb(node['pid']):.0f} MB resident")
