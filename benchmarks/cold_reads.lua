@@ -4,6 +4,8 @@ sysbench.cmdline.options = {
    rows = {"Statements choose uniformly among this many rows", 1000},
 }
 
+local ffi = require("ffi")
+
 local VALUE_BYTES = 1000
 local POOL_BYTES = 200000
 local ROWS_PER_INSERT = 500
@@ -23,12 +25,12 @@ end
 
 function thread_init()
    connection = sysbench.sql.driver():connect()
-   local letters, state = {}, 1
-   for index = 1, POOL_BYTES do
+   local letters, state = ffi.new("char[?]", POOL_BYTES), 1
+   for index = 0, POOL_BYTES - 1 do
       state = state * 48271 % 2147483647
-      letters[index] = string.char(97 + state % 26)
+      letters[index] = 97 + state % 26
    end
-   pool = table.concat(letters)
+   pool = ffi.string(letters, POOL_BYTES)
 end
 
 local function load_rows()

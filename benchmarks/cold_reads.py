@@ -21,6 +21,8 @@ CELLGATE = os.environ.get("CELLGATE", DIRECTORY.parent / "bin/cellgate")
 ROWS_PER_MB = 1000
 HOT_ROW_COUNT = 2000
 HISTORY_SECONDS = 10
+# The latencies of these first seconds, in which other clients still connect, are not reported.
+START_SECONDS = 2
 # A host with a fifth of the data as memory gives a quarter of that to the block cache.
 DATA_MB_PER_CACHE_MIB = 21
 
@@ -55,9 +57,10 @@ class Cluster:
         """Returns statements per second, their p99 in milliseconds, and the refusals. A rate of 0 is a closed loop."""
         output = self.run_sysbench(
             f"--statement={statement}", f"--rows={row_count}", f"--threads={thread_count}", f"--rate={rate}",
-            f"--time={self.arguments.seconds}", "--percentile=99", "--mysql-ignore-errors=9002", "run")
+            f"--time={START_SECONDS + self.arguments.seconds}", f"--report-checkpoints={START_SECONDS}",
+            "--percentile=99", "--mysql-ignore-errors=9002", "run")
         count, p99, refusal_count = (
-            float(re.search(label + r":\s+(\S+)", output)[1])
+            float(re.findall(label + r":\s+(\S+)", output)[-1])
             for label in ("of events", "percentile", "ignored errors"))
         return count / self.arguments.seconds, p99, int(refusal_count)
 
@@ -127,7 +130,8 @@ def measure_capacity(cluster, status):
 
     before = read_counters()
     rate, p99, refusal_count = cluster.run_statements("read", cluster.row_count, cluster.arguments.connections)
-    iops, cores, loop_cores = ((end - start) / cluster.arguments.seconds for start, end in zip(before, read_counters()))
+    seconds = START_SECONDS + cluster.arguments.seconds
+    iops, cores, loop_cores = ((end - start) / seconds for start, end in zip(before, read_counters()))
     print(f"{rate:.0f} uniform reads/s, p99 {p99} ms, {refusal_count} refused, {iops / rate:.2f} disk reads each")
     print(f"{len(pids)} nodes: {1e6 * cores / rate:.0f} us of CPU per read, loops {loop_cores / len(pids):.0%} busy")
     return rate

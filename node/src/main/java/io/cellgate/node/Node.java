@@ -14,6 +14,7 @@ import io.cellgate.node.primary.RecoveryBudget;
 import io.cellgate.node.read.ChangeService;
 import io.cellgate.node.read.ReadQueue;
 import io.cellgate.node.service.GrowthLimit;
+import io.cellgate.node.service.HeapShare;
 import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.ProgramRunner;
 import io.cellgate.node.service.ReplicaScope;
@@ -39,9 +40,6 @@ import java.util.function.Function;
 public final class Node {
   private static final long MIN_MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(80);
   private static final long MAX_MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
-
-  /** Open transactions are measured again once they have grown by this fraction of their limit. */
-  private static final int TRANSACTION_GROWTH_DIVISOR = 4;
 
   private final Map<String, Replica> replicasById = new LinkedHashMap<>();
   private final Multiplexer multiplexer;
@@ -75,11 +73,9 @@ public final class Node {
             new ChangeService(loop),
             new SliceQueue(loop),
             new SliceQueue(loop),
-            new RowCache(limits.historyBytes()),
+            new RowCache(HeapShare.ROW_CACHE.computeBytes(limits.historyBytes())),
             NodeBudgets.create(limits.historyBytes(), limits.maxWaitingReads(), loop, counters),
-            new GrowthLimit(
-                limits.getOpenTransactionBytes() / TRANSACTION_GROWTH_DIVISOR,
-                this::limitTransactionMemory),
+            new GrowthLimit(limits.getTransactionGrowthBytes(), this::limitTransactionMemory),
             new RecoveryBudget(),
             new NodeReporter(loop, clock),
             new CoalescedTimer(

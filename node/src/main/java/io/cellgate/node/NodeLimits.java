@@ -58,6 +58,11 @@ public record NodeLimits(
     return Math.max(historyBytes, 2 * maxTransactionBytes);
   }
 
+  /** Returns by how much the open transactions grow before they are measured again. */
+  long getTransactionGrowthBytes() {
+    return getOpenTransactionBytes() / 4;
+  }
+
   /** Like {@link #cutBufferBytes}, for copies of a shard's state. Running copies divide both. */
   long getStateBufferBytes() {
     return computeCopyBufferBytes(historyBytes);
@@ -68,20 +73,24 @@ public record NodeLimits(
     return Math.clamp(historyBytes / 4, 1 << 20, 32 << 20);
   }
 
-  /** Returns the defaults for a process whose heap can grow to {@code maxHeapBytes}. */
-  public static NodeLimits createDefault(long maxHeapBytes) {
+  /** Returns the defaults with {@code historyBytes}, which one transaction may fill. */
+  public static NodeLimits createWithHistory(long historyBytes) {
+    return createWithHistory(historyBytes, historyBytes);
+  }
+
+  static NodeLimits createWithHistory(long historyBytes, long maxTransactionBytes) {
     return new NodeLimits(
         SECONDS.toNanos(7),
         SECONDS.toNanos(60),
-        maxHeapBytes / 8,
-        Math.min(64 << 20, maxHeapBytes / 8),
+        historyBytes,
+        Math.min(64 << 20, maxTransactionBytes),
         256 << 10,
         32_768,
         64,
         SECONDS.toNanos(20),
         MILLISECONDS.toNanos(700),
         SECONDS.toNanos(60),
-        computeCopyBufferBytes(maxHeapBytes / 8),
+        computeCopyBufferBytes(historyBytes),
         KeyLists.DEFAULT);
   }
 }

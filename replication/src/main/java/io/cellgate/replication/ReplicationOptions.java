@@ -21,6 +21,9 @@ public record ReplicationOptions(
     long cachedBytes,
     int messageBytes,
     LogRetention retention) {
+  /** How much more is cached while a state machine or a follower is about to read it. */
+  public static final int UNREAD_CACHE_FACTOR = 8;
+
   /** The defaults for one replica per node. */
   public static final ReplicationOptions DEFAULT = createDefault(1);
 
@@ -53,6 +56,21 @@ public record ReplicationOptions(
         Math.min(16 << 20, (4 << 20) + extraCount * (256 << 10)),
         256 << 10,
         LogRetention.create(LogRetention.DEFAULT_DISK_PERCENT));
+  }
+
+  public long getMaxUnreadBytes() {
+    return UNREAD_CACHE_FACTOR * cachedBytes;
+  }
+
+  public ReplicationOptions limitCachedBytes(long maxBytes) {
+    return new ReplicationOptions(
+        idleIntervalNanos,
+        failbackDelayNanos,
+        segmentBytes,
+        retainedBytes,
+        Math.min(cachedBytes, maxBytes),
+        messageBytes,
+        retention);
   }
 
   public ReplicationOptions withRetention(LogRetention newRetention) {

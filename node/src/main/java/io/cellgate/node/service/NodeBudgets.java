@@ -68,7 +68,6 @@ public record NodeBudgets(
     RateLimiter mediumWriteRate,
     RateLimiter stateSendRate) {
   private static final long MAX_UNFLUSHED_LOG_BYTES = 256 << 20;
-  private static final long MIN_SMALL_OBJECT_BYTES = 1 << 20;
   private static final int MAX_BLOCKING_TASKS = 24;
   private static final int MAX_READ_LOAD_THREADS = 32;
   private static final int MAX_TRANSACTION_LOAD_THREADS = 16;
@@ -79,9 +78,6 @@ public record NodeBudgets(
   private static final int MAX_STATE_IMPORTS = 8;
   private static final long WIDE_PROBE_EDGES_PER_SECOND = 25_000;
   private static final long STATE_SEND_BYTES_PER_SECOND = 64 << 20;
-
-  /** Over twice the visits that wide steps can make in the 2 s for which they are kept. */
-  private static final long MIN_PROBE_VISIT_BYTES = 32 << 20;
 
   /** Granting this many permits takes over 2 s, and a waiter repeats its probe within 0.8 s. */
   private static final int MAX_PERMITTED_PROBE_STEPS = 8192;
@@ -94,21 +90,21 @@ public record NodeBudgets(
       long memoryBytes, int maxWaitingReads, EventLoop loop, Counters counters) {
     long nanoTime = loop.nanoTime();
     int queueCapacity = Math.min(maxWaitingReads, MAX_QUEUED_DISK_READS);
-    MemoryBudget preparedWrites = new MemoryBudget(memoryBytes + memoryBytes / 4);
-    long outcomeBytes = Math.max(memoryBytes, MIN_SMALL_OBJECT_BYTES);
+    MemoryBudget preparedWrites = HeapShare.PREPARED_WRITES.createBudget(memoryBytes);
+    long outcomeBytes = HeapShare.CROSS_SHARD_OUTCOMES.computeBytes(memoryBytes);
     return new NodeBudgets(
         new MemoryBudget(memoryBytes),
         new MemoryBudget(memoryBytes / 2),
-        new MemoryBudget(memoryBytes / 2),
+        HeapShare.COMMAND_FRAGMENTS.createBudget(memoryBytes),
         preparedWrites,
         new PrepareBudget(preparedWrites),
-        new MemoryBudget(memoryBytes),
-        new MemoryBudget(Math.max(memoryBytes, MIN_SMALL_OBJECT_BYTES)),
-        new MemoryBudget(Math.max(memoryBytes / 2, MIN_SMALL_OBJECT_BYTES)),
-        new MemoryBudget(outcomeBytes + outcomeBytes / 2),
+        HeapShare.UNANSWERED_REQUESTS.createBudget(memoryBytes),
+        HeapShare.WAITING_READS.createBudget(memoryBytes),
+        HeapShare.SINGLE_SHARD_OUTCOMES.createBudget(memoryBytes),
         new MemoryBudget(outcomeBytes),
-        new MemoryBudget(Math.max(memoryBytes / 4, MIN_PROBE_VISIT_BYTES)),
-        new MemoryBudget(memoryBytes),
+        new MemoryBudget(outcomeBytes * 2 / 3),
+        HeapShare.DEADLOCK_PROBES.createBudget(memoryBytes),
+        HeapShare.SNAPSHOT_OVERLAYS.createBudget(memoryBytes),
         new MemoryBudget(Long.MAX_VALUE),
         new MemoryBudget(MAX_UNFLUSHED_LOG_BYTES),
         new BulkTransactions(memoryBytes / 4),

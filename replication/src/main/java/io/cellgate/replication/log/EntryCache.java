@@ -1,13 +1,12 @@
 package io.cellgate.replication.log;
 
+import static io.cellgate.replication.ReplicationOptions.UNREAD_CACHE_FACTOR;
+
 /**
  * A node's budget for entries in memory. A replica may exceed its equal share until the node's
  * total exceeds the budget.
  */
 final class EntryCache {
-  /** How much more is cached while a state machine or a follower is about to read it. */
-  private static final int UNREAD_FACTOR = 8;
-
   /** Unsynced entries cannot be evicted, so they may exceed the budget by this much. */
   private static final long MAX_BACKLOG_BYTES = 64 << 20;
 
@@ -34,11 +33,11 @@ final class EntryCache {
   }
 
   long getExcessUnreadBytes(long replicaBytes) {
-    return computeExcessBytes(replicaBytes, UNREAD_FACTOR);
+    return computeExcessBytes(replicaBytes, UNREAD_CACHE_FACTOR);
   }
 
   boolean isBacklogFull(long unsyncedBytes) {
-    return totalBytes > UNREAD_FACTOR * budgetBytes + MAX_BACKLOG_BYTES
+    return totalBytes > UNREAD_CACHE_FACTOR * budgetBytes + MAX_BACKLOG_BYTES
         && unsyncedBytes > MAX_BACKLOG_BYTES / replicaCount;
   }
 

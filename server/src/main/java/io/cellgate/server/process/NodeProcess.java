@@ -11,7 +11,7 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.Node;
-import io.cellgate.node.NodeLimits;
+import io.cellgate.node.NodeMemory;
 import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.LogRetention;
@@ -63,6 +63,7 @@ public final class NodeProcess {
   private final ProcessContext context;
   private final Path stateDirectory;
   private final int expectedReplicaCount;
+  private final NodeMemory memory;
   private final Path creationMarker;
   private final DamagedState damagedState;
   private final RebuildGuard rebuildGuard;
@@ -79,10 +80,23 @@ public final class NodeProcess {
     this.context = context;
     this.stateDirectory = getStateDirectory(context.directory());
     this.expectedReplicaCount = context.config().estimateReplicaCount(context.process().id());
+    this.memory = divideHeap(expectedReplicaCount);
     this.creationMarker = context.directory().getCreationMarker();
     this.damagedState = new DamagedState(stateDirectory);
     this.rebuildGuard = new RebuildGuard(context);
     this.clock = context.createClock();
+  }
+
+  private static NodeMemory divideHeap(int replicaCount) {
+    NodeMemory memory =
+        NodeMemory.divideHeap(
+            Runtime.getRuntime().maxMemory(), ReplicationOptions.createDefault(replicaCount));
+    try {
+      LOGGER.info("Memory budgets: {}", memory.createTree().formatBudgets());
+    } catch (IllegalArgumentException e) {
+      throw new CommandException("the heap is too small, so raise -Xmx: " + e.getMessage(), e);
+    }
+    return memory;
   }
 
   /** Runs the node {@code id} until the process is stopped or removed. */
@@ -260,7 +274,8 @@ public final class NodeProcess {
     ClusterConfig config = context.getCurrentConfig();
     Topology topology = config.getTopology();
     String nodeId = context.process().id();
-    NettyNetwork network = new NettyNetwork(loop, context.credentials(), instances);
+    NettyNetwork network =
+        new NettyNetwork(loop, context.credentials(), instances, memory.requestBufferBytes());
     context.enablePacing(loop);
     Path rollbackRecordDirectory = context.directory().createRollbackRecordDirectory();
 
@@ -278,7 +293,6 @@ public final class NodeProcess {
             ? HostedReplicas.selectRunnable(config, nodeId, storedSpecs)
             : List.of();
     Map<ReplicaSpec, RuntimeException> openErrors = engines.openAll(initialSpecs);
-    NodeLimits limits = NodeLimits.createDefault(Runtime.getRuntime().maxMemory());
     Node node =
         loop.callAndWait(() ->
             new Node(
@@ -288,7 +302,7 @@ public final class NodeProcess {
                 network,
                 clock,
                 new ProgramDecoder(),
-                limits,
+                memory.limits(),
                 context.counters()));
 
     DelayedDisk logDisk =
@@ -308,7 +322,8 @@ public final class NodeProcess {
                 loop.callAndWait(() ->
                     NodeReplication.openWithShards(
                         environment,
-                        ReplicationOptions.createDefault(expectedReplicaCount)
+                        memory
+                            .replication()
                             .withRetention(
                                 LogRetention.create(config.getSettings().logDiskPercent())),
                         createCluster,

@@ -15,7 +15,7 @@ final class OldGenerationLimit {
 
   /** The minimum on a node. A router's larger heap makes its 80 ms collections rarer. */
   static final long SLACK_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 64, 16L << 20, 96L << 20);
+      Math.clamp((Runtime.getRuntime().maxMemory() - (1L << 30)) / 64, 16L << 20, 96L << 20);
 
   /** More growth than this between two checks is a burst, such as a large transaction. */
   private static final long BURST_BYTES = 4L << 20;

@@ -30,7 +30,7 @@ public record ClusterConfig(
 
   public static final int ONE_REPLICA_PER_NODE = 0;
 
-  private static final long HEAP_BYTES = 256 << 20;
+  private static final long HISTORY_BYTES = 32 << 20;
 
   /** Returns the production limits, a 40 ms round trip between sites, and exact clocks. */
   public static ClusterConfig createDefault(int shardCount) {
@@ -42,7 +42,7 @@ public record ClusterConfig(
         MILLISECONDS.toNanos(1),
         new NetworkOptions(MILLISECONDS.toNanos(20), 200_000, 1 << 20),
         ReplicationOptions.DEFAULT,
-        NodeLimits.createDefault(HEAP_BYTES),
+        NodeLimits.createWithHistory(HISTORY_BYTES),
         new ReadCacheOptions(1 << 20, 16));
   }
 

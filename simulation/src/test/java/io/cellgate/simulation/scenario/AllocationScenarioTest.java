@@ -38,7 +38,7 @@ final class AllocationScenarioTest extends Scenario {
 
   private static ClusterConfig createConfig() {
     ClusterConfig config = ClusterConfig.createDefault(2);
-    return config.withLimits(config.replication(), NodeLimits.createDefault(8L * BUDGET_BYTES));
+    return config.withLimits(config.replication(), NodeLimits.createWithHistory(BUDGET_BYTES));
   }
 
   @Test

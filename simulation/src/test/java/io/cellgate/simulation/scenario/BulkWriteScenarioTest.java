@@ -24,7 +24,7 @@ final class BulkWriteScenarioTest extends Scenario {
 
   private static ClusterConfig createConfig() {
     ClusterConfig config = ClusterConfig.createDefault(2);
-    return config.withLimits(config.replication(), NodeLimits.createDefault(4L << 30));
+    return config.withLimits(config.replication(), NodeLimits.createWithHistory(512 << 20));
   }
 
   @Test

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 @SharedNodes
 final class CatchUpMemoryScenarioTest extends Scenario {
   private static final int SHARD_COUNT = 12;
-  private static final NodeLimits LIMITS = NodeLimits.createDefault(384 << 10);
+  private static final NodeLimits LIMITS = NodeLimits.createWithHistory(48 << 10);
 
   CatchUpMemoryScenarioTest() {
     super(createConfig());

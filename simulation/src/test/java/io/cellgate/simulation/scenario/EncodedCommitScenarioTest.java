@@ -34,7 +34,7 @@ final class EncodedCommitScenarioTest extends Scenario {
 
   private static ClusterConfig createConfig() {
     ClusterConfig config = ClusterConfig.createDefault(2);
-    return config.withLimits(config.replication(), NodeLimits.createDefault(64 << 20));
+    return config.withLimits(config.replication(), NodeLimits.createWithHistory(8 << 20));
   }
 
   @Test

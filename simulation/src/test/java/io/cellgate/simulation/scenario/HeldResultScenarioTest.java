@@ -25,7 +25,7 @@ final class HeldResultScenarioTest extends Scenario {
     ClusterConfig config = ClusterConfig.createDefault(2);
     return config.withLimits(
         config.replication(),
-        NodeLimits.createDefault(8L * BUDGET_MEBIBYTES * CounterProgram.LARGE_VALUE_BYTES));
+        NodeLimits.createWithHistory((long) BUDGET_MEBIBYTES * CounterProgram.LARGE_VALUE_BYTES));
   }
 
   @Test

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 
 /** Nodes whose memory limits are 48 KiB. */
 final class MemoryLimitScenarioTest extends Scenario {
-  private static final NodeLimits LIMITS = NodeLimits.createDefault(384 << 10);
+  private static final NodeLimits LIMITS = NodeLimits.createWithHistory(48 << 10);
   private static final int COUNTERS_PER_TRANSACTION = 100;
 
   MemoryLimitScenarioTest() {

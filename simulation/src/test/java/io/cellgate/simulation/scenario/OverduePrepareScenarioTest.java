@@ -30,7 +30,7 @@ final class OverduePrepareScenarioTest extends Scenario {
 
   private static ClusterConfig createConfig() {
     ClusterConfig config = ClusterConfig.createDefault(4);
-    return config.withLimits(config.replication(), NodeLimits.createDefault(34 << 20));
+    return config.withLimits(config.replication(), NodeLimits.createWithHistory(4352 << 10));
   }
 
   @ParameterizedTest

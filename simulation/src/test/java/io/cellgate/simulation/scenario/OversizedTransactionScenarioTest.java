@@ -22,7 +22,7 @@ final class OversizedTransactionScenarioTest extends Scenario {
 
   private static ClusterConfig createConfig() {
     ClusterConfig config = ClusterConfig.createDefault(SHARD_COUNT);
-    return config.withLimits(config.replication(), NodeLimits.createDefault(64 << 20));
+    return config.withLimits(config.replication(), NodeLimits.createWithHistory(8 << 20));
   }
 
   @Test

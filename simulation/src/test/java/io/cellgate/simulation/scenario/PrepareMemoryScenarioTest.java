@@ -26,7 +26,7 @@ final class PrepareMemoryScenarioTest extends Scenario {
 
   private static ClusterConfig createConfig() {
     ClusterConfig config = ClusterConfig.createDefault(SHARD_COUNT);
-    return config.withLimits(config.replication(), NodeLimits.createDefault(384 << 10));
+    return config.withLimits(config.replication(), NodeLimits.createWithHistory(48 << 10));
   }
 
   @Test

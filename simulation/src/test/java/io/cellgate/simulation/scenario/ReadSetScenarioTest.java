@@ -22,7 +22,7 @@ final class ReadSetScenarioTest extends Scenario {
 
   private static ClusterConfig createConfig() {
     ClusterConfig config = ClusterConfig.createDefault(2);
-    return config.withLimits(config.replication(), NodeLimits.createDefault(384 << 10));
+    return config.withLimits(config.replication(), NodeLimits.createWithHistory(48 << 10));
   }
 
   @AfterEach

@@ -21,7 +21,7 @@ final class RefusedCommitScenarioTest extends Scenario {
 
   private static ClusterConfig createConfig() {
     ClusterConfig config = ClusterConfig.createDefault(1);
-    return config.withLimits(config.replication(), NodeLimits.createDefault(8L * BUDGET_BYTES));
+    return config.withLimits(config.replication(), NodeLimits.createWithHistory(BUDGET_BYTES));
   }
 
   /** The history's full scans would take the rows of these tables for lists. */

@@ -27,7 +27,7 @@ final class ScanOverlayScenarioTest extends Scenario {
 
   private static ClusterConfig createConfig() {
     ClusterConfig config = ClusterConfig.createDefault(2);
-    return config.withLimits(config.replication(), NodeLimits.createDefault(1L << 30));
+    return config.withLimits(config.replication(), NodeLimits.createWithHistory(128 << 20));
   }
 
   @Test

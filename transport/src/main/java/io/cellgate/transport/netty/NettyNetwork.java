@@ -67,7 +67,6 @@ public final class NettyNetwork implements Network {
     this(loop, credentials, InstanceRegistry.NONE);
   }
 
-  /** Creates the only network of a node. */
   public NettyNetwork(NettyEventLoop loop, Credentials credentials, InstanceRegistry instances) {
     this(
         loop,
@@ -76,7 +75,8 @@ public final class NettyNetwork implements Network {
         Runtime.getRuntime().maxMemory() / REQUEST_BUFFER_HEAP_DIVISOR);
   }
 
-  NettyNetwork(
+  /** Creates the only network of a node. */
+  public NettyNetwork(
       NettyEventLoop loop,
       Credentials credentials,
       InstanceRegistry instances,
