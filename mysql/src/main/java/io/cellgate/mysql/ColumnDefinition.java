@@ -39,6 +39,12 @@ public record ColumnDefinition(
 
   private static final int FIXED_FIELDS_LENGTH = 12;
   private static final int MAX_NAME_LENGTH = 256;
+  private static final int MAX_SCALE = 30;
+
+  /** A floating-point column without a scale has 31 decimals. */
+  boolean hasFixedScale() {
+    return decimals > 0 && decimals <= MAX_SCALE;
+  }
 
   boolean isText() {
     return collationId != BINARY_COLLATION_ID;

@@ -17,7 +17,10 @@ final class TextRowEncoder {
     for (int column = 0; column <= lastIndex; column++) {
       int end = WireFormat.findValueEnd(row, start);
       FieldType type = columns.getDefinitions().get(column).type();
-      if ((type == FieldType.FLOAT || (isExact && type == FieldType.DOUBLE)) && end > start + 1) {
+      boolean hasFixedScale = columns.getDefinitions().get(column).hasFixedScale();
+      if ((type == FieldType.FLOAT || (isExact && type == FieldType.DOUBLE))
+          && !hasFixedScale
+          && end > start + 1) {
         String text = new String(row, start + 1, end - start - 1, UTF_8);
         WireFormat.writeLengthEncoded(
             output,

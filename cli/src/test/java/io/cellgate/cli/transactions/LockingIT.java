@@ -128,6 +128,22 @@ class LockingIT extends AbstractTransactionIT {
     assertThat(results).containsExactly(firstIds, secondIds, thirdIds);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"JOIN", "LEFT JOIN"})
+  void joinInTheRouterSkipsLockedRowsAndLocksOnlyItsResult(String join) throws Exception {
+    first.execute("CREATE TABLE u (id INT PRIMARY KEY)", "INSERT INTO u SELECT k FROM t");
+    String query =
+        "SELECT t.id FROM t "
+            + join
+            + " u ON u.id = t.k ORDER BY t.id LIMIT 2 FOR UPDATE SKIP LOCKED";
+    first.execute("BEGIN");
+    assertThat(first.run(query)).isEqualTo("10,20");
+    second.execute("BEGIN");
+    assertThat(second.run(query)).isEqualTo("30,40");
+    second.execute("SELECT * FROM u WHERE id BETWEEN 5 AND 11 FOR UPDATE");
+    assertThat(third.run(query)).isEqualTo(join.equals("JOIN") ? "120" : "50,60");
+  }
+
   @Test
   void nowaitAndSkipLockedSeeNoLocksOfAnAcknowledgedCommit() throws Exception {
     for (int round = 1; round <= 10; round++) {

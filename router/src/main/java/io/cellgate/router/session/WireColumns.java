@@ -65,7 +65,9 @@ final class WireColumns {
         getTypeFlags(type)
             | (column.nullable() ? 0 : ColumnDefinition.NOT_NULL_FLAG)
             | (origin == null ? 0 : getKeyFlags(origin)),
-        type.getFamily() == TypeFamily.FLOATING_POINT ? FLOATING_DECIMALS : type.scale());
+        type.getFamily() == TypeFamily.FLOATING_POINT && !type.hasFixedScale()
+            ? FLOATING_DECIMALS
+            : type.scale());
   }
 
   private static FieldType getFieldType(TypeKind kind) {

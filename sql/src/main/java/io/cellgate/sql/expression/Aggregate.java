@@ -107,13 +107,13 @@ public record Aggregate(
       case SUM, AVG ->
           type.getFamily().isExactNumber()
               ? getDecimalType(scale, function == AggregateFunction.SUM ? SUM_DIGIT_INCREMENT : 0)
-              : SqlType.DOUBLE;
+              : type.hasFixedScale() ? FixedScales.createType(scale) : SqlType.DOUBLE;
       case MIN, MAX ->
           switch (type.kind()) {
             case DECIMAL -> getDecimalType(scale, 0);
             case BIGINT ->
                 type.unsigned() ? type : IntegerDigits.createType(IntegerDigits.count(argument));
-            case FLOAT -> FLOAT_EXTREME;
+            case FLOAT -> type.hasFixedScale() ? type : FLOAT_EXTREME;
             case TINYINT -> SqlType.ofInteger(TypeKind.TINYINT, type.unsigned());
             case ENUM -> SqlType.ofString(type.collation());
             default -> type;

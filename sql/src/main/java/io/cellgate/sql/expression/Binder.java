@@ -40,7 +40,21 @@ public final class Binder {
     functions = new FunctionBinder(scope, coercions, comparisons, arithmetic);
   }
 
+  /** Binds a whole expression. If it is only a TIMESTAMP, that stays in UTC. */
   public BoundExpression bind(Expression node) {
+    return scope.getTimeZone().adjustCalls(bindNode(node));
+  }
+
+  BoundExpression bindOperand(Expression node) {
+    return FixedScales.requireNone(bindScaledOperand(node));
+  }
+
+  /** Binds an operand that may have one of the {@link FixedScales}. */
+  private BoundExpression bindScaledOperand(Expression node) {
+    return scope.getTimeZone().localizeTimestamp(bindNode(node));
+  }
+
+  private BoundExpression bindNode(Expression node) {
 
     if (inference != null) {
       inference.inferOperands(node, operand -> bind(operand).type());
@@ -78,7 +92,7 @@ public final class Binder {
   /** Binds an expression whose value goes to {@link Values#isTrue}. */
   public BoundExpression bindCondition(Expression node) {
     expectType(node, SqlType.BIGINT);
-    return coercions.convertCondition(bind(node));
+    return scope.getTimeZone().adjustCalls(coercions.convertCondition(bindOperand(node)));
   }
 
   /** Returns null unless this binder has bound {@code condition} as such an equality. */
@@ -88,6 +102,10 @@ public final class Binder {
 
   /** Binds an expression whose value goes to {@link Assignment#convert} for {@code columnType}. */
   public BoundExpression bindAssignment(Expression node, SqlType columnType) {
+    return scope.getTimeZone().convertAssigned(bindAssignedValue(node, columnType), columnType);
+  }
+
+  private BoundExpression bindAssignedValue(Expression node, SqlType columnType) {
     BoundExpression value = bindWithActualType(node, columnType);
     SqlType type = value.type();
     TypeFamily columnFamily = columnType.getFamily();
@@ -152,7 +170,9 @@ public final class Binder {
       inference.keepActualType(parameter);
     }
     expectType(node, type);
-    return bind(node);
+    return scope
+        .getTimeZone()
+        .adjustCalls(type.getFamily().isNumber() ? bindScaledOperand(node) : bindOperand(node));
   }
 
   /**
@@ -170,7 +190,7 @@ public final class Binder {
 
   BoundExpression bindNumber(Expression node) {
     expectType(node, SqlType.DOUBLE);
-    return coercions.toNumber(bind(node));
+    return scope.getTimeZone().adjustCalls(coercions.toNumber(bindScaledOperand(node)));
   }
 
   private void expectType(Expression node, SqlType type) {
@@ -191,7 +211,10 @@ public final class Binder {
               bindRow(in.operand()), in.candidates().stream().map(this::bindRow).toList());
       case Expression.Between between ->
           comparisons.bindBetween(
-              List.of(bind(between.operand()), bind(between.low()), bind(between.high())));
+              List.of(
+                  bindOperand(between.operand()),
+                  bindOperand(between.low()),
+                  bindOperand(between.high())));
       case Expression.Like like -> bindLike(like);
       case Expression.Case caseNode -> bindCase(caseNode);
       case Expression.Cast cast -> bindCast(cast.operand(), cast.type());
@@ -216,10 +239,10 @@ public final class Binder {
     for (Expression argument : call.arguments()) {
       if (argument instanceof Expression.Interval interval
           && DateFunctionBinder.acceptsInterval(call.name())) {
-        arguments.add(bind(interval.amount()));
+        arguments.add(bindOperand(interval.amount()));
         arguments.add(Constant.of(interval.unit()));
       } else {
-        arguments.add(bind(argument));
+        arguments.add(bindOperand(argument));
       }
     }
     return arguments;
@@ -227,8 +250,8 @@ public final class Binder {
 
   private List<BoundExpression> bindRow(Expression node) {
     return node instanceof Expression.Row row
-        ? row.elements().stream().map(this::bind).toList()
-        : List.of(bind(node));
+        ? row.elements().stream().map(this::bindOperand).toList()
+        : List.of(bindOperand(node));
   }
 
   private Call bindLogic(Operator operator, List<Expression> operands) {
@@ -240,11 +263,12 @@ public final class Binder {
     return switch (unary.operator()) {
       case NOT, IS_TRUE, IS_FALSE ->
           bindLogic(Operator.valueOf(unary.operator().name()), List.of(unary.operand()));
-      case IS_NULL -> Call.of(Operator.IS_NULL, SqlType.TRUTH_VALUE, bind(unary.operand()));
-      case NEGATE -> arithmetic.bindNegation(bind(unary.operand()));
+      case IS_NULL ->
+          Call.of(Operator.IS_NULL, SqlType.TRUTH_VALUE, bindScaledOperand(unary.operand()));
+      case NEGATE -> arithmetic.bindNegation(bindOperand(unary.operand()));
       case BIT_NOT ->
           arithmetic.bindBitOperator(
-              Operator.BIT_XOR, bind(unary.operand()), ArithmeticBinder.ALL_BITS);
+              Operator.BIT_XOR, bindOperand(unary.operand()), ArithmeticBinder.ALL_BITS);
     };
   }
 
@@ -252,20 +276,38 @@ public final class Binder {
     Operator operator = Operator.valueOf(binary.operator().name());
     return switch (binary.operator()) {
       case EQUAL, NULL_SAFE_EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
-          comparisons.bindRowComparison(operator, bindRow(binary.left()), bindRow(binary.right()));
-      case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO ->
-          arithmetic.bindArithmetic(operator, bind(binary.left()), bind(binary.right()));
+          bindComparison(operator, binary);
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO -> {
+        BoundExpression left = bindScaledOperand(binary.left());
+        BoundExpression right = bindScaledOperand(binary.right());
+        yield FixedScales.propagateScale(
+            arithmetic.bindArithmetic(operator, left, right), left.type(), right.type());
+      }
       case SHIFT_LEFT, SHIFT_RIGHT, BIT_AND, BIT_OR, BIT_XOR ->
-          arithmetic.bindBitOperator(operator, bind(binary.left()), bind(binary.right()));
+          arithmetic.bindBitOperator(
+              operator, bindOperand(binary.left()), bindOperand(binary.right()));
       case XOR -> bindLogic(operator, List.of(binary.left(), binary.right()));
     };
   }
 
+  private Call bindComparison(Operator operator, Expression.Binary binary) {
+    if (binary.left() instanceof Expression.Row || binary.right() instanceof Expression.Row) {
+      return comparisons.bindRowComparison(
+          operator, bindRow(binary.left()), bindRow(binary.right()));
+    }
+    BoundExpression left = bindScaledOperand(binary.left());
+    BoundExpression right = bindScaledOperand(binary.right());
+    return comparisons.bindRowComparison(
+        operator,
+        List.of(FixedScales.roundComparand(left, right.type())),
+        List.of(FixedScales.roundComparand(right, left.type())));
+  }
+
   private Call bindLike(Expression.Like like) {
     List<BoundExpression> strings =
-        coercions.toStrings(List.of(bind(like.operand()), bind(like.pattern())));
+        coercions.toStrings(List.of(bindOperand(like.operand()), bindOperand(like.pattern())));
     BoundExpression escape =
-        like.escape() == null ? DEFAULT_ESCAPE : coercions.toText(bind(like.escape()));
+        like.escape() == null ? DEFAULT_ESCAPE : coercions.toText(bindOperand(like.escape()));
     return Call.of(
         Operator.LIKE, SqlType.TRUTH_VALUE, strings.getFirst(), strings.getLast(), escape);
   }
@@ -274,29 +316,41 @@ public final class Binder {
     List<BoundExpression> conditions = new ArrayList<>();
     List<BoundExpression> results = new ArrayList<>();
     for (Expression.When branch : caseNode.branches()) {
-      conditions.add(bind(branch.condition()));
-      results.add(bind(branch.result()));
+      conditions.add(bindOperand(branch.condition()));
+      results.add(bindOperand(branch.result()));
     }
-    results.add(bind(caseNode.otherwise() == null ? Literal.NULL : caseNode.otherwise()));
+    results.add(bindOperand(caseNode.otherwise() == null ? Literal.NULL : caseNode.otherwise()));
     if (caseNode.operand() != null) {
-      conditions.addFirst(bind(caseNode.operand()));
-      if (JsonComparison.isJson(conditions.getFirst())
-          && conditions.stream().skip(1).allMatch(ComparisonBinder::isString)) {
-        // Unlike a comparison operator, CASE compares the text of the document.
-        conditions.set(
-            0, Call.of(Operator.CONVERT, SqlType.ofString(Collation.BIN), conditions.getFirst()));
-      }
+      conditions.addFirst(bindOperand(caseNode.operand()));
       conditions =
-          comparisons.bindEqualities(conditions).stream()
-              .map(comparisons::countRepetition)
-              .toList();
+          (JsonComparison.isJson(conditions.getFirst())
+                  ? bindJsonEqualities(conditions)
+                  : comparisons.bindEqualities(conditions))
+              .stream().map(comparisons::countRepetition).toList();
     }
     return functions.bindCase(conditions, results);
   }
 
+  /** Unlike a comparison operator, CASE compares the text or the number of a JSON value. */
+  private List<Call> bindJsonEqualities(List<BoundExpression> operands) {
+    BoundExpression json = operands.getFirst();
+    return operands.stream()
+        .skip(1)
+        .map(candidate ->
+            List.of(
+                candidate.type().getFamily().isNumber()
+                    ? coercions.toNumber(json)
+                    : ComparisonBinder.isString(candidate)
+                        ? Call.of(Operator.CONVERT, SqlType.ofString(Collation.BIN), json)
+                        : json,
+                candidate))
+        .map(pair -> comparisons.bindEqualities(pair).getFirst())
+        .toList();
+  }
+
   private Call bindCollate(Expression.Collate collate) {
     SqlType type = SqlType.ofString(Collation.forName(collate.collation()));
-    return Call.of(Operator.COLLATE, type, bind(collate.operand()));
+    return Call.of(Operator.COLLATE, type, bindOperand(collate.operand()));
   }
 
   private Call bindCast(Expression node, TypeName name) {
@@ -317,7 +371,7 @@ public final class Binder {
           case BIGINT, DECIMAL, FLOAT, DOUBLE, DATE, TIME, DATETIME, JSON -> true;
           default -> isString;
         };
-    if (!isCastType) {
+    if (!isCastType || type.hasFixedScale()) {
       throw SqlError.unsupported("CAST to " + name.name());
     }
     if (inference != null && node instanceof Expression.Parameter parameter) {
@@ -332,7 +386,7 @@ public final class Binder {
     }
     expectType(node, type.kind() == TypeKind.BIGINT ? SqlType.BIGINT : type);
     int earlierAliasCount = aliasCount;
-    BoundExpression operand = bind(node);
+    BoundExpression operand = bindScaledOperand(node);
     // MySQL can read an alias from a temporary table, in which a DATE has become a DATETIME.
     boolean keepsDateBranches = type.getFamily().isNumber() && aliasCount == earlierAliasCount;
     Function<BoundExpression, Call> conversion =

@@ -128,13 +128,16 @@ final class DateFunctionBinder {
     return Call.of(Operator.STR_TO_DATE, type, coercions.toText(text), coercions.toText(format));
   }
 
-  private Call bindNow(Arguments arguments) {
+  private BoundExpression bindNow(Arguments arguments) {
     int scale =
         Math.clamp(
             ArithmeticBinder.evaluateLiteral(arguments.getOrDefault(0, 0L)), 0, Integer.MAX_VALUE);
     SqlType type =
         TypeNames.resolve("DATETIME", List.of(scale), false, List.of(), Collation.BINARY);
-    return Call.of(Operator.TRUNCATE_TIME, type, scope.bindSessionValue(SessionValue.NOW));
+    Call now = Call.of(Operator.TRUNCATE_TIME, type, scope.bindSessionValue(SessionValue.NOW));
+    return arguments.functionName().startsWith("UTC_")
+        ? now
+        : scope.getTimeZone().convertFromUtc(now);
   }
 
   private BoundExpression bindTime(BoundExpression value) {
@@ -266,7 +269,10 @@ final class DateFunctionBinder {
     return Call.of(
         Operator.UNIX_TIMESTAMP,
         scale == 0 ? SqlType.BIGINT : SqlType.ofDecimal(scale),
-        Coercions.isMalformedParameter(value) ? value.getOperands().getFirst() : value);
+        scope
+            .getTimeZone()
+            .convertToUtc(
+                Coercions.isMalformedParameter(value) ? value.getOperands().getFirst() : value));
   }
 
   /** A literal has the fractional digits that it is written with, and other text can have six. */
@@ -278,10 +284,14 @@ final class DateFunctionBinder {
     return value == null ? 0 : Temporals.countFractionDigits(TextFormat.toText(value));
   }
 
-  private Call bindFromUnixTime(Arguments arguments) {
+  private BoundExpression bindFromUnixTime(Arguments arguments) {
     BoundExpression seconds = coercions.toNumber(arguments.get(0));
-    Call dateTime =
-        Call.of(Operator.FROM_UNIXTIME, SqlType.ofDateTime(getSecondsScale(seconds)), seconds);
+    BoundExpression dateTime =
+        scope
+            .getTimeZone()
+            .convertFromUtc(
+                Call.of(
+                    Operator.FROM_UNIXTIME, SqlType.ofDateTime(getSecondsScale(seconds)), seconds));
     return arguments.values().size() == 1 ? dateTime : bindFormat(dateTime, arguments.get(1));
   }
 

@@ -92,7 +92,7 @@ final class JsonConstructionBinder {
   }
 
   private BoundExpression bindMemberName(Expression node) {
-    BoundExpression name = binder.bind(node);
+    BoundExpression name = binder.bindOperand(node);
     if (name.type().getFamily() == TypeFamily.BYTES) {
       throw SqlError.BINARY_JSON.toException(
           "Cannot create a JSON value from a string with CHARACTER SET 'binary'.");
@@ -101,7 +101,7 @@ final class JsonConstructionBinder {
   }
 
   private BoundExpression bindText(Expression node) {
-    BoundExpression text = binder.bind(node);
+    BoundExpression text = binder.bindOperand(node);
     TypeFamily family = text.type().getFamily();
     if (text.type().kind() == TypeKind.ENUM
         || (family != TypeFamily.STRING && family != TypeFamily.NULL)) {

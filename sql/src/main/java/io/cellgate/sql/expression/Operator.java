@@ -172,6 +172,11 @@ public enum Operator {
   FROM_UNIXTIME(propagateNull(DateFunctions::fromUnixTime)),
 
   CONVERT_TZ(propagateNull(TimeZones::convert)),
+  /** A date and time, and the seconds to add to it. */
+  SHIFT_ZONE(propagateNull(SessionTimeZone::shiftValue)),
+  /** The text of a date and time, and the offset in seconds of the {@link SessionTimeZone}. */
+  LOCAL_TEXT(
+      propagateNull((_, values) -> SessionTimeZone.localizeText(values[0], (Long) values[1]))),
   TO_JSON(propagateNull(JsonConstruction::convertValue)),
   TO_JSON_BOOLEAN(propagateNull((_, values) -> String.valueOf(Values.isTrue(values[0])))),
   JSON_ARRAY(JsonConstruction::createArray),

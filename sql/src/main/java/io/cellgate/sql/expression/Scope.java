@@ -28,6 +28,10 @@ public interface Scope {
     return Collation.DEFAULT;
   }
 
+  default SessionTimeZone getTimeZone() {
+    return SessionTimeZone.UTC;
+  }
+
   /** Returns null unless this binding derives the parameter types of a prepared statement. */
   default @Nullable ParameterInference getParameterInference() {
     return null;

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** CONVERT_TZ, with the named zones of a MySQL whose time zone tables are loaded. */
-final class TimeZones {
+public final class TimeZones {
   private static final Pattern OFFSET = Pattern.compile("([+-])(\\d{1,4}):(\\d{1,4})");
   private static final int MIN_OFFSET_MINUTES = -(13 * 60 + 59);
   private static final int MAX_OFFSET_MINUTES = 14 * 60;
@@ -61,7 +61,16 @@ final class TimeZones {
             Instant.ofEpochSecond(epochSecond, dateTime.get(ChronoField.NANO_OF_SECOND)), target);
   }
 
-  private static @Nullable ZoneId findZone(String name) {
+  /** Validates a value of {@code time_zone}, and returns it as MySQL shows it. */
+  public static String normalizeName(String name) {
+    int seconds = SessionTimeZone.parse(name).offsetSeconds();
+    if (OFFSET.matcher(name).matches()) {
+      return seconds == 0 ? "+00:00" : ZoneOffset.ofTotalSeconds(seconds).getId();
+    }
+    return ZONE_NAMES.contains(name) ? requireNonNull(ZONE_NAMES.floor(name)) : "SYSTEM";
+  }
+
+  static @Nullable ZoneId findZone(String name) {
     Matcher offset = OFFSET.matcher(name);
     if (offset.matches()) {
       int minutes = Integer.parseInt(offset.group(3));

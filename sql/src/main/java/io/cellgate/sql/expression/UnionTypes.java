@@ -24,6 +24,7 @@ public final class UnionTypes {
     if (types.stream().anyMatch(type -> type.kind() == TypeKind.BIT)) {
       throw SqlError.unsupported("a set operation on BIT and other values; add + 0");
     }
+    values.forEach(FixedScales::requireNone);
     SqlType common = CommonType.resolve(values);
     if (common.getFamily().isStringOrBytes()
         && types.stream().anyMatch(type -> type.kind() == TypeKind.FLOAT)) {

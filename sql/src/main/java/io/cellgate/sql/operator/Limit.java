@@ -1,6 +1,9 @@
 package io.cellgate.sql.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.ColumnSlot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,15 +14,15 @@ public record Limit(PlanNode input, BoundExpression limit, @Nullable BoundExpres
   static long evaluateSum(List<BoundExpression> counts, TreeRun run) {
     long sum = counts.isEmpty() ? Long.MAX_VALUE : 0;
     for (BoundExpression count : counts) {
-      sum += Math.min(run.worker.getContext().evaluateRowCount(count, 0), Long.MAX_VALUE - sum);
+      sum += Math.min(evaluateCount(count, run), Long.MAX_VALUE - sum);
     }
     return sum;
   }
 
   @Override
   public boolean produceRows(TreeRun run, RowConsumer consumer) {
-    long maxRowCount = run.worker.getContext().evaluateRowCount(limit, 0);
-    long offsetCount = run.worker.getContext().evaluateRowCount(offset, 0);
+    long maxRowCount = evaluateCount(limit, run);
+    long offsetCount = evaluateCount(offset, run);
     long[] skippedCount = run.getState(this, () -> new long[1]);
     skippedCount[0] = 0;
     long[] rowCount = {0};
@@ -47,5 +50,12 @@ public record Limit(PlanNode input, BoundExpression limit, @Nullable BoundExpres
   @Override
   public String describe() {
     return "limit";
+  }
+
+  /** A slot holds the length of a {@link PrefixJoin}. */
+  private static long evaluateCount(@Nullable BoundExpression count, TreeRun run) {
+    return count instanceof ColumnSlot
+        ? (Long) requireNonNull(run.evaluate(count))
+        : run.worker.getContext().evaluateRowCount(count, 0);
   }
 }

@@ -132,14 +132,20 @@ final class BlockPlanner {
 
   private PlannedRows planJoin(
       @Nullable PlannedRows start, BitSet requiredSlots, boolean stopsEarly) {
-    if (block.limit != null && skipsLockedRows()) {
-      // Batches would lock more rows than the limit, which other statements then skip.
-      throw SqlError.unsupported(
-          "SKIP LOCKED with LIMIT, in a query that joins or filters rows in the router");
+    JoinTreePlanner planner = new JoinTreePlanner(block.group, start, requiredSlots, tree);
+    PlannedRows rows;
+    if (block.limit == null || !skipsLockedRows()) {
+      rows = planner.planJoin(stopsEarly ? sortKeys : List.of());
+    } else {
+      rows =
+          stopsEarly && start == null && block.having == null
+              ? planner.planPrefixJoin(sortKeys, block.getRowLimit())
+              : null;
     }
-    PlannedRows rows =
-        new JoinTreePlanner(block.group, start, requiredSlots, tree)
-            .planJoin(stopsEarly ? sortKeys : List.of());
+    if (rows == null) {
+      throw SqlError.unsupported(
+          "SKIP LOCKED with LIMIT in a join that groups its rows, or sorts them by several tables");
+    }
     BoundExpression constantCondition =
         ConstantConditions.findImplied(this::isNeverNull, block.group.filters);
     if (constantCondition == null) {

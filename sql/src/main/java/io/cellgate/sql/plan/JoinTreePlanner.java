@@ -2,15 +2,19 @@ package io.cellgate.sql.plan;
 
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
+import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.operator.BufferedRows;
 import io.cellgate.sql.operator.HashJoin;
 import io.cellgate.sql.operator.LateralJoin;
+import io.cellgate.sql.operator.Limit;
 import io.cellgate.sql.operator.LookupJoin;
 import io.cellgate.sql.operator.OuterJoin;
 import io.cellgate.sql.operator.PlanNode;
+import io.cellgate.sql.operator.PrefixJoin;
 import io.cellgate.sql.operator.Sort;
 import io.cellgate.sql.program.SortKey;
+import io.cellgate.sql.type.SqlType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -56,7 +60,61 @@ final class JoinTreePlanner {
     } else {
       steps.addAll(order.chooseOrderAfter(0, rows.rowCount()));
     }
-    rows = applyConjuncts(rows);
+    return joinSteps(rows);
+  }
+
+  /** Plans a {@link PrefixJoin}, or returns null if no stored table has all of {@code sortKeys}. */
+  @Nullable PlannedRows planPrefixJoin(List<SortKey> sortKeys, List<BoundExpression> rowLimit) {
+    for (int index = 0; index < join.inputs.size(); index++) {
+      JoinInput input = join.inputs.get(index);
+      if (input.source() instanceof JoinInput.OnShards(ShardJoin shards)
+          && hasKeys(input, sortKeys)) {
+        new JoinOrder(join, tree).chooseOrderFrom(index).stream().skip(1).forEach(steps::add);
+        return planPrefixJoin(shards, sortKeys, rowLimit);
+      }
+    }
+    return null;
+  }
+
+  private PlannedRows planPrefixJoin(
+      ShardJoin shards, List<SortKey> sortKeys, List<BoundExpression> rowLimit) {
+    var length = new ColumnSlot(slots.allocateSlot(), SqlType.BIGINT);
+    PlannedRows first =
+        new ExchangePlanner(shards, tree)
+            .planRows(
+                ShardQuery.ofRows(shards.findColumns(findReadSlots()), sortKeys, false),
+                List.of(length),
+                false);
+    var prefix = new BufferedRows(slots.allocateSlot(), first.findLiveSlots(findReadSlots()));
+    PlanNode sorted =
+        sortKeys.isEmpty() || first.isSorted()
+            ? first.node()
+            : new Sort(first.node(), sortKeys, prefix.slots(), List.of(length));
+    keepsOrder = true;
+    PlannedRows joined =
+        tree.planRepeated(
+            true, () -> joinSteps(new PlannedRows(prefix, first.slots(), LIMIT_ROW_COUNT, true)));
+    return new PlannedRows(
+        new PrefixJoin(
+            new Limit(sorted, length, null),
+            length.slot(),
+            prefix,
+            joined.node(),
+            joined.findLiveSlots(requiredSlots),
+            rowLimit),
+        joined.slots(),
+        joined.rowCount(),
+        joined.isSorted());
+  }
+
+  private boolean hasKeys(JoinInput input, List<SortKey> keys) {
+    return keys.stream()
+        .allMatch(key ->
+            ShardJoin.isEvaluable(key.expression(), input.slots(), join.varyingSlots, slots));
+  }
+
+  private PlannedRows joinSteps(PlannedRows first) {
+    PlannedRows rows = applyConjuncts(first);
     while (!steps.isEmpty()) {
       JoinOrder.Step step = steps.remove();
       PlanNode node =
@@ -79,10 +137,7 @@ final class JoinTreePlanner {
     for (int index = 0; index < join.inputs.size() && !limitOrder.isEmpty(); index++) {
       JoinInput input = join.inputs.get(index);
       if (input.source() instanceof JoinInput.OnShards(ShardJoin shards)
-          && limitOrder.stream()
-              .allMatch(key ->
-                  ShardJoin.isEvaluable(
-                      key.expression(), input.slots(), join.varyingSlots, slots))) {
+          && hasKeys(input, limitOrder)) {
         PlannedRows sorted =
             planSortedInput(
                 shards, order.chooseOrderFrom(index), limitOrder, JoinOrder.sumCosts(cheapest));

@@ -136,7 +136,8 @@ public record ColumnConversion(int sourceIndex, SqlType sourceType, SqlType targ
     Object operand;
     if (source.kind() == TypeKind.ENUM && !target.getFamily().isStringOrBytes()) {
       operand = source.enumValues().indexOf(value) + 1L;
-    } else if (source.getFamily().isTemporal() && target.getFamily().isStringOrBytes()) {
+    } else if ((source.getFamily().isTemporal() || source.hasFixedScale())
+        && target.getFamily().isStringOrBytes()) {
       operand = TextFormat.formatString(source, value);
     } else if (value instanceof Float single && !target.getFamily().isStringOrBytes()) {
       operand = single.doubleValue();

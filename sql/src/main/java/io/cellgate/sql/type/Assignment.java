@@ -172,6 +172,14 @@ public final class Assignment {
         && Numbers.startsWithNumber(TextFormat.toText(value))) {
       number = -0.0;
     }
+    if (type.hasFixedScale()) {
+      double factor = StrictMath.pow(10, type.scale());
+      number =
+          Double.isInfinite(number)
+              ? number
+              : Math.floor(number) + Math.rint((number - Math.floor(number)) * factor) / factor;
+      maximum = Math.min(maximum, StrictMath.pow(10, type.length() - type.scale()) - 1 / factor);
+    }
     if (Math.abs(number) > maximum) {
       raiseOutOfRange(columnName);
       number = Math.copySign(maximum, number);

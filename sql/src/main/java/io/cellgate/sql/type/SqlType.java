@@ -117,6 +117,11 @@ public record SqlType(
     return kind.getFamily();
   }
 
+  /** Returns whether this is FLOAT(p, s) or DOUBLE(p, s), whose text always has s decimals. */
+  public boolean hasFixedScale() {
+    return scale > 0 && getFamily() == TypeFamily.FLOATING_POINT;
+  }
+
   /** Returns the number of bits of an integer type. */
   public int getBitCount() {
     return switch (kind) {

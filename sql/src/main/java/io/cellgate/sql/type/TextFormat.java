@@ -32,8 +32,9 @@ public final class TextFormat {
   /** Returns the bytes of {@code value} converted to a string. */
   public static byte[] convertToBytes(SqlType type, Object value) {
     return switch (type.kind()) {
-      case FLOAT -> toBytes((float) Numbers.toDouble(value));
-      case DOUBLE -> toBytes(Numbers.toDouble(value));
+      case FLOAT ->
+          type.hasFixedScale() ? format(type, value) : toBytes((float) Numbers.toDouble(value));
+      case DOUBLE -> type.hasFixedScale() ? format(type, value) : toBytes(Numbers.toDouble(value));
       default -> format(type, value);
     };
   }
@@ -42,6 +43,11 @@ public final class TextFormat {
   public static String formatString(SqlType type, Object value) {
     if (type.kind() == TypeKind.DECIMAL) {
       return Numbers.toDecimal(value).setScale(type.scale(), RoundingMode.HALF_UP).toPlainString();
+    }
+    if (type.hasFixedScale()) {
+      return new BigDecimal(Numbers.toDouble(value))
+          .setScale(type.scale(), RoundingMode.HALF_EVEN)
+          .toPlainString();
     }
     if (value instanceof Float || value instanceof Double) {
       // A FLOAT keeps all its digits here. Only the text protocol rounds it.

@@ -55,8 +55,16 @@ public final class TypeNames {
           case "decimal", "dec", "numeric", "fixed" ->
               resolveDecimal(first, arguments.size() > 1 ? arguments.get(1) : 0, unsigned);
           case "float", "double", "double precision", "real" -> {
-            if (arguments.size() > 1 || unsigned) {
-              throw SqlError.unsupported("a scale or UNSIGNED on " + typeName + "; use DECIMAL");
+            if (unsigned || (arguments.size() > 1 && arguments.get(1) == 0)) {
+              throw SqlError.unsupported(
+                  "a scale of 0 or UNSIGNED on " + typeName + "; use DECIMAL");
+            }
+            if (arguments.size() > 1) {
+              SqlType digits = resolveDecimal(first, arguments.get(1), false);
+              yield SqlType.of(
+                  name.equals("float") ? TypeKind.FLOAT : TypeKind.DOUBLE,
+                  digits.length(),
+                  digits.scale());
             }
             yield name.equals("float") && first <= MAX_FLOAT_PRECISION
                 ? SqlType.FLOAT
