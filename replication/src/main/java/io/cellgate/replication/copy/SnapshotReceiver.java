@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class SnapshotReceiver implements NodeCopies.Request {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotReceiver.class);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(250);
+  private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(5);
   private static final long DISK_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long CLEANUP_INTERVAL_NANOS = SECONDS.toNanos(10);
 
@@ -49,6 +50,9 @@ final class SnapshotReceiver implements NodeCopies.Request {
 
   /** Whether a turn, the delay after one, or a cleanup has not ended. They use the sink. */
   private boolean busy;
+
+  /** The images since the last installation. Each has cost its source a flush. */
+  private long imageCount;
 
   private boolean cleanupScheduled;
   private boolean stopped;
@@ -175,11 +179,15 @@ final class SnapshotReceiver implements NodeCopies.Request {
   }
 
   private void endTurn(long retryDelayNanos) {
+    long backoffNanos =
+        attempt == null || attempt.last == null
+            ? 0
+            : Math.min(imageCount * RETRY_DELAY_NANOS, MAX_BACKOFF_NANOS);
     attempt = null;
     service.node.removeRequest(this);
     scheduleCleanup();
     loop.schedule(
-        retryDelayNanos,
+        Math.max(retryDelayNanos, backoffNanos),
         () -> {
           busy = false;
           requestTurn();
@@ -290,6 +298,7 @@ final class SnapshotReceiver implements NodeCopies.Request {
     public void onListed(byte[] description) {
       last =
           MalformedMessageException.decodeMessage(new ByteReader(description), EntryId::readFrom);
+      imageCount++;
       proposeImage();
     }
 
@@ -364,6 +373,7 @@ final class SnapshotReceiver implements NodeCopies.Request {
           sourceId,
           entry.index());
       attempt = null;
+      imageCount = 0;
       host.onInstalled(entry);
       selector.clearFailures();
       if (channel != null) {
