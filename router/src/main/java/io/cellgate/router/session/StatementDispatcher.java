@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.catalog.DdlChecks;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
@@ -418,14 +419,14 @@ final class StatementDispatcher {
             ? create.withCollation(state.getStatementCollation())
             : statement;
     // A dump file turns the key checks off, and can have the larger tables of an earlier release.
-    boolean checksTableSizes = !state.getSettings().hasKeyChecksOff();
+    DdlChecks checks = new DdlChecks(!state.getSettings().hasKeyChecksOff(), state.getSettings().checksForeignKeys);
     runningDdl =
         new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
             .execute(
                 resolved,
                 database,
                 state.getUser(),
-                checksTableSizes,
+                checks,
                 responder.continueWith(respond));
   }
 

@@ -1,5 +1,6 @@
 package io.cellgate.sql.ast;
 
+import io.cellgate.sql.schema.ForeignKey;
 import io.cellgate.sql.catalog.TableStatistics;
 import io.cellgate.sql.schema.IndexOptions;
 import io.cellgate.sql.type.Collation;
@@ -21,7 +22,7 @@ public sealed interface DdlStatement extends Statement {
       TableName table,
       boolean ifNotExists,
       List<ColumnSpec> columns,
-      List<KeySpec> keys,
+      List<KeySpec> keys, List<Alteration> constraints,
       Options options,
       @Nullable String shardColumn)
       implements DdlStatement {}
@@ -122,8 +123,10 @@ public sealed interface DdlStatement extends Statement {
       @Nullable Boolean nullable,
       @Nullable ColumnDefault defaultValue,
       @Nullable List<Expression> onUpdateArguments,
-      boolean autoIncrement,
-      String comment) {}
+      boolean autoIncrement, String comment, @Nullable Generation generation) {}
+
+  /** The AS clause of a generated column. */
+ record Generation(String text, boolean stored) {}
 
   /** {@code expressionText} is null unless {@code value} is in parentheses. */
   record ColumnDefault(Expression value, @Nullable String expressionText) {}
@@ -143,7 +146,9 @@ public sealed interface DdlStatement extends Statement {
   enum KeyKind {
     PRIMARY,
     UNIQUE,
-    NON_UNIQUE
+    NON_UNIQUE,
+/** The index of a foreign key, which is created unless another one serves. */
+IMPLICIT
   }
 
   /** The database and table options that have an effect. Each is null if it is not given. */
@@ -176,7 +181,18 @@ public sealed interface DdlStatement extends Statement {
 
   record AddKey(KeySpec key, boolean ifNotExists) implements Alteration {}
 
-  /** {@code isConstraint} is for DROP CONSTRAINT, which names only a unique key. */
+  /** {@code column} is the column whose definition has the constraint, if any. */
+  record AddCheck(@Nullable String name, String text, boolean enforced, @Nullable String column) implements Alteration {}
+
+  record DropCheck(String name) implements Alteration {}
+
+  record SetCheckEnforced(String name, boolean enforced) implements Alteration {}
+
+  record AddForeignKey(@Nullable String name, List<String> columns, TableName parent, List<String> parentColumns, ForeignKey.Action onDelete, ForeignKey.Action onUpdate) implements Alteration {}
+
+  record DropForeignKey(String name) implements Alteration {}
+
+  /** {@code isConstraint} is for DROP CONSTRAINT, which names a unique key, a check or a foreign key. */
   record DropKey(String name, boolean ifExists, boolean isConstraint) implements Alteration {}
 
   record RenameKey(String name, String newName) implements Alteration {}

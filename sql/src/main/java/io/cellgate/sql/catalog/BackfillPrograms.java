@@ -1,5 +1,6 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.sql.schema.ForeignKeyLink;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Cursor;
@@ -48,8 +49,7 @@ final class BackfillPrograms {
       }
       arguments
           .writeBytes(reader.readBytes())
-          .writeBytes(reader.readBytes())
-          .writeString(reader.readString());
+          .writeNullableBytes(reader.readNullableBytes()).writeString(reader.readString());
     }
     return argumentsByShard.entrySet().stream()
         .map(entry ->
@@ -112,18 +112,14 @@ final class BackfillPrograms {
     ByteReader reader = new ByteReader(arguments);
     TableGuard.readFrom(reader).require(view);
     while (reader.getRemaining() > 0) {
-      boolean isWritten = putUnlessOccupied(view, reader.readBytes(), reader.readBytes());
-      String duplicateMessage = reader.readString();
-      if (!isWritten) {
-        throw SqlError.DUPLICATE_KEY.toException(duplicateMessage);
-      }
+      byte[] key = reader.readBytes(); byte[] value = reader.readNullableBytes(); String message = reader.readString(); if (value == null && !ForeignKeyLink.lockParentEntry(view, key)) { throw SqlError.NO_REFERENCED_ROW.toException(message); } if (value != null && !putUnlessOccupied(view, key, value)) { throw SqlError.DUPLICATE_KEY.toException(message); }
     }
     return null;
   }
 
   /**
    * Indexes the newest version of each listed row that still exists. It outputs the table's guard
-   * and the rows' {@link GlobalEntry}s, which the same transaction must write.
+   * and the rows' {@link GlobalEntry}s, which the same transaction must write, and without a value the entries of the parents that it must lock.
    */
   static byte @Nullable [] writeEntries(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
@@ -145,7 +141,7 @@ final class BackfillPrograms {
         for (IndexDefinition index : indexes) {
           writeEntry(view, table, index, row, primaryKey);
           outputGlobalEntry(table, index, row, output);
-        }
+        } if (job.checksParents() && job.findPendingDefinition(table) != null) { table.getPendingLinks().forEach(link -> outputParentEntry(table, link, row, output)); }
       }
     }
     return null;
@@ -169,13 +165,16 @@ final class BackfillPrograms {
           index.unique()
               && index.columns().stream()
                   .allMatch(column -> index.readValue(table, row, column) != null);
-      output.writeLong(entry.shardHash()).writeBytes(entry.key()).writeBytes(entry.value());
+      output.writeLong(entry.shardHash()).writeBytes(entry.key()).writeNullableBytes(entry.value());
       output.writeString(
           canConflict ? DuplicateKeyError.create(table, index, row).getMessage() : "");
     }
   }
 
-  /** Returns false if {@code key} has another value. */
+  private static void outputParentEntry(TableDefinition table, ForeignKeyLink link, Row row, ByteWriter output) { Object[] values = link.readChildValues(table, row);
+ if (values != null) { ForeignKeyLink.ParentEntry entry = link.locateParent(table, values); output.writeLong(entry.shardHash()).writeBytes(entry.key()).writeNullableBytes(null); output.writeString(link.key().createMissingParentError(table).getMessage()); } }
+
+ /** Returns false if {@code key} has another value. */
   private static boolean putUnlessOccupied(ShardView view, byte[] key, byte[] value) {
     byte[] existing = view.getForUpdate(key);
     if (existing == null) {

@@ -65,22 +65,22 @@ public final class DdlExecutor {
       @Nullable String currentDatabase,
       String currentUser,
       Callback<DdlResult> callback) {
-    return execute(statement, currentDatabase, currentUser, true, callback);
+    return execute(statement, currentDatabase, currentUser, DdlChecks.ALL, callback);
   }
 
-  /** Unless {@code checksTableSizes}, CREATE TABLE accepts rows and keys above MySQL's limits. */
+  
   public Cancellable execute(
       DdlStatement statement,
       @Nullable String currentDatabase,
       String currentUser,
-      boolean checksTableSizes,
+      DdlChecks checks,
       Callback<DdlResult> callback) {
     DdlOperation operation = new DdlOperation(cluster, loop);
     LocalDateTime statementTime = LocalDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MICROS);
     Function<CatalogEditor, StatementEditor> createEditor =
         editor ->
             new StatementEditor(
-                editor, currentDatabase, currentUser, statementTime, checksTableSizes);
+                editor, currentDatabase, currentUser, statementTime, checks);
     Consumer<Commit<StatementEdit>> onCommit =
         commit -> {
           StatementEdit edit = commit.result();
@@ -206,7 +206,7 @@ public final class DdlExecutor {
                 Callback.of(commit -> callback.onSuccess(commit.position()), callback::onFailure));
     CatalogTable table = cache.getCatalog().findTableById(job.tableId());
     boolean writesGlobalEntries =
-        table != null && table.definition().getGlobalIndexes().stream().anyMatch(job::includes);
+        job.checksParents() || (table != null && table.definition().getGlobalIndexes().stream().anyMatch(job::includes));
     new IndexBackfill(
             operation,
             job,
@@ -226,7 +226,7 @@ public final class DdlExecutor {
         cache.getCatalog().getPosition(),
         editor ->
             new StatementEditor(
-                    editor, statement.currentDatabase(), "", statement.startTime(), true)
+                    editor, statement.currentDatabase(), "", statement.startTime(), DdlChecks.ALL)
                 .completeStatement(statement.parseStatement(), job),
         Callback.of(
             callback::onSuccess,

@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
  * rewrites them. All its steps are idempotent, so several routers can run one job.
  *
  * @param id that of its pending definition, or else of its first index
+ * @param checksParents whether it validates new foreign keys
  */
-record SchemaJob(long tableId, int id, List<Integer> indexIds, boolean rewritesRows) {
+record SchemaJob(long tableId, int id, List<Integer> indexIds, boolean rewritesRows, boolean checksParents) {
   static SchemaJob ofIndexes(long tableId, List<IndexDefinition> indexes) {
     return new SchemaJob(
         tableId,
         indexes.getFirst().id(),
-        indexes.stream().map(IndexDefinition::id).toList(),
-        false);
+        indexes.stream().map(IndexDefinition::id).toList(), false, false);
   }
 
   boolean includes(IndexDefinition index) {
@@ -31,7 +31,7 @@ record SchemaJob(long tableId, int id, List<Integer> indexIds, boolean rewritesR
 
   /** Returns false for a job that only checks rows. */
   boolean locksRows() {
-    return rewritesRows || !indexIds.isEmpty();
+    return rewritesRows || checksParents || !indexIds.isEmpty();
   }
 
   @Nullable PendingDefinition findPendingDefinition(TableDefinition table) {
@@ -73,7 +73,7 @@ record SchemaJob(long tableId, int id, List<Integer> indexIds, boolean rewritesR
     writer.writeVarLong(tableId).writeVarInt(id);
     writer
         .writeList(indexIds, (indexId, output) -> output.writeVarInt(indexId))
-        .writeBoolean(rewritesRows);
+        .writeBoolean(rewritesRows).writeBoolean(checksParents);
   }
 
   static SchemaJob readFrom(ByteReader reader) {
@@ -81,6 +81,6 @@ record SchemaJob(long tableId, int id, List<Integer> indexIds, boolean rewritesR
         reader.readVarLong(),
         reader.readVarInt(),
         reader.readList(ByteReader::readVarInt),
-        reader.readBoolean());
+        reader.readBoolean(), reader.readBoolean());
   }
 }

@@ -1,5 +1,6 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
@@ -26,15 +27,14 @@ final class StatementEditor {
   private final ViewEditor views;
   private long affectedRows;
 
-  private final boolean checksTableSizes;
+  private final DdlChecks checks; private final RelatedTables relatedTables;
 
   StatementEditor(
       CatalogEditor editor,
       @Nullable String currentDatabase,
       String currentUser,
       LocalDateTime statementTime,
-      boolean checksTableSizes) {
-    this.checksTableSizes = checksTableSizes;
+      DdlChecks checks) { this.checks = checks; this.relatedTables = new RelatedTables(editor, checks.foreignKeys());
     this.statementTime = statementTime;
     this.editor = editor;
     this.objects = editor.getObjects();
@@ -61,18 +61,18 @@ final class StatementEditor {
                 ColumnBuilder.resolveCollation(alter.options(), database.collation())));
         affectedRows = 1;
       }
-      case DdlStatement.DropDatabase drop -> dropDatabase(drop);
+      case DdlStatement.DropDatabase drop -> checkDrops(() -> dropDatabase(drop));
       case DdlStatement.CreateTable create -> createTable(create);
       case DdlStatement.CreateTableLike create -> {
         CatalogTable source = getTable(create.source());
         if (isCreatable(create.table(), create.ifNotExists())) {
           TableBuilder copy = TableBuilder.createEmptyCopy(source, editor.allocateTableId());
           copy.rename(resolveDatabase(create.table().database()), create.table().name());
-          editor.putTable(copy);
+          copy.getConstraints().detachCopy(create.table().name()); putCheckedTable(copy);
         }
       }
       case DdlStatement.DropTables drop ->
-          dropObjects(drop.tables(), drop.ifExists(), this::dropTable);
+          checkDrops(() -> dropObjects(drop.tables(), drop.ifExists(), this::dropTable));
       case DdlStatement.CreateView create -> {
         String database = resolveDatabase(create.view().database());
         views.createView(create, database, database.equals(currentDatabase), currentUser);
@@ -83,7 +83,7 @@ final class StatementEditor {
               drop.ifExists(),
               name -> views.dropView(resolveDatabase(name.database()), name.name()));
       case DdlStatement.TruncateTable truncate -> {
-        CatalogTable table = getTable(truncate.table());
+        CatalogTable table = getTable(truncate.table()); relatedTables.checkTruncated(table.definition());
         objects.tables.remove(table.definition().id());
         editor.putTable(TableBuilder.createEmptyCopy(table, editor.allocateTableId()));
       }
@@ -142,12 +142,17 @@ final class StatementEditor {
     if (isCreatable(create.table(), create.ifNotExists())) {
       Database database = editor.getDatabase(resolveDatabase(create.table().database()));
       TableBuilder builder = TableBuilder.createTable(editor.allocateTableId(), database, create);
-      builder.setChecksSizes(checksTableSizes);
-      editor.putTable(builder);
+      builder.setChecksSizes(checks.tableSizes()); putCheckedTable(builder);
     }
   }
 
-  private boolean isCreatable(TableName name, boolean ifNotExists) {
+  private void putCheckedTable(TableBuilder builder) { relatedTables.checkTable(builder.build(editor.getGeneration()).definition(), builder.getAddedForeignKeys()); editor.putTable(builder); }
+
+ /** Runs {@code dropTables}, which may drop a parent only together with its children. */
+ private void checkDrops(Runnable dropTables) { List<TableDefinition> tables = objects.tables.values().stream().map(CatalogTable::definition).toList(); dropTables.run();
+ tables.stream().filter(table -> !objects.tables.containsKey(table.id())).forEach(relatedTables::checkDropped); }
+
+ private boolean isCreatable(TableName name, boolean ifNotExists) {
     if (ifNotExists && isNameUsed(name)) {
       Warnings.raiseNote(SqlError.TABLE_EXISTS, "Table '" + name.name() + "' already exists");
       return false;
@@ -208,8 +213,7 @@ final class StatementEditor {
     }
     TableBuilder builder = new TableBuilder(getTable(rename.source()));
     checkUnusedName(rename.target());
-    builder.rename(resolveDatabase(rename.target().database()), rename.target().name());
-    editor.putTable(builder);
+    builder.rename(resolveDatabase(rename.target().database()), rename.target().name()); putCheckedTable(builder);
   }
 
   private Optional<SchemaJob> alterTable(DdlStatement.AlterTable alter) {
@@ -223,7 +227,7 @@ final class StatementEditor {
     }
     CatalogTable altered = builder.build(editor.getGeneration());
     views.checkAlteration(table, altered);
-    JobPlanner planner = new JobPlanner(alter, table, altered);
+    relatedTables.checkTable(altered.definition(), builder.getAddedForeignKeys()); JobPlanner planner = new JobPlanner(alter, table, altered, relatedTables.resolveLinks(altered.definition(), builder.getAddedForeignKeys()));
     planner.requireNoConflict();
     if (planner.needsJob()) {
       return Optional.of(planner.startJob(editor, currentDatabase, statementTime));
@@ -238,7 +242,8 @@ final class StatementEditor {
     if (job.isComplete(staged)) {
       return job; // An earlier attempt or another router has committed.
     }
-    if (!hasOtherClauses(alter)) {
+    // A new index can replace an implicit one.
+if (!hasOtherClauses(alter) && staged.definition().constraints().implicitIndexes().isEmpty()) {
       return editor.completeIndexes(job);
     }
     if (!staged.equals(findTable(alter.table()))) {
@@ -249,11 +254,13 @@ final class StatementEditor {
     CatalogTable table = unstaged.build(staged.version());
     TableBuilder builder = applyClauses(alter, table);
     builder.requireNewVersion();
-    new JobPlanner(alter, table, builder.build(table.version()))
-        .requireSameChecks(job.findPendingDefinition(staged.definition()));
+    new JobPlanner(alter, table, builder.build(table.version()), List.of()).requireSameChecks(job.findPendingDefinition(staged.definition()));
     StagedIndexes.adoptIndexes(
         builder, table, staged.definition().indexes().stream().filter(job::includes).toList());
-    views.checkAlteration(table, builder.build(editor.getGeneration()));
+    CatalogTable altered = builder.build(editor.getGeneration()); views.checkAlteration(table, altered);
+ // The checks that depend on foreign_key_checks ran when the job started.
+ new RelatedTables(editor, false).checkTable(altered.definition(), builder.getAddedForeignKeys());
+ if (job.checksParents() && !relatedTables.resolveLinks(altered.definition(), builder.getAddedForeignKeys()).equals(staged.definition().getPendingLinks())) { throw StagedIndexes.createChangedError(staged); }
     editor.putTable(builder);
     return job;
   }
@@ -294,7 +301,7 @@ final class StatementEditor {
 
     for (DdlStatement.Alteration alteration : alter.alterations()) {
       switch (alteration) {
-        case DdlStatement.DropKey drop -> builder.dropKey(drop);
+        case DdlStatement.DropKey drop -> builder.dropKey(drop); case DdlStatement.DropCheck drop -> builder.getConstraints().dropCheck(drop.name()); case DdlStatement.DropForeignKey drop -> builder.getConstraints().dropForeignKey(drop.name());
         case DdlStatement.RenameTo(TableName target) -> {
           CatalogTable existing = findTable(target);
           if (existing == null || existing.definition().id() != table.definition().id()) {
@@ -314,9 +321,9 @@ final class StatementEditor {
 
     builder.renameKeys(alter.getClauses(DdlStatement.RenameKey.class));
     builder.alterColumns(alter.alterations(), statementTime);
-    alter
-        .getClauses(DdlStatement.AddKey.class)
-        .forEach(add -> builder.addKey(add.key(), add.ifNotExists()));
+    List<DdlStatement.AddKey> addedKeys = alter.getClauses(DdlStatement.AddKey.class);
+ builder.addKeys(addedKeys.stream().map(DdlStatement.AddKey::key).toList(), addedKeys.stream().anyMatch(DdlStatement.AddKey::ifNotExists)); builder.addConstraints(alter.alterations());
+ alter.getClauses(DdlStatement.SetCheckEnforced.class).forEach(builder.getConstraints()::setEnforced);
     builder.checkDuplicateIndexes();
     return builder;
   }

@@ -1,5 +1,8 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.sql.schema.ForeignKey;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.ClusterError;
@@ -39,7 +42,9 @@ final class TableBuilder {
 
   private final List<StatementJob> jobs = new ArrayList<>();
 
-  private TableConstraints constraints;
+  private final ConstraintEditor constraints; private final Set<String> implicitIndexes = new HashSet<>();
+
+ private List<ForeignKey> addedForeignKeys = List.of();
   private @Nullable PendingDefinition pending;
   private int storageIndexCount;
   private String database;
@@ -74,7 +79,7 @@ final class TableBuilder {
     columns.addAll(template.columns());
     indexes.addAll(template.indexes());
     storageIndexCount = template.storageIndexCount();
-    constraints = template.constraints();
+    constraints = new ConstraintEditor(template); implicitIndexes.addAll(template.constraints().implicitIndexes());
     pending = template.pending();
   }
 
@@ -120,7 +125,7 @@ final class TableBuilder {
     builder.indexes.add(builder.createIndex(IndexDefinition.PRIMARY_ID, "PRIMARY", primaryKey));
     List<KeySpec> secondaryKeys = new ArrayList<>(create.keys());
     secondaryKeys.remove(primaryKey);
-    secondaryKeys.forEach(key -> builder.addKey(key, false));
+    builder.addKeys(secondaryKeys, false); builder.addConstraints(create.constraints());
     builder.markReadable(_ -> true);
     builder.sortIndexes();
     TableRules.checkAutoIncrement(builder.createDefinition());
@@ -136,7 +141,7 @@ final class TableBuilder {
   }
 
   void rename(String newDatabase, String newName) {
-    database = newDatabase;
+    constraints.renameTable(createDefinition(), newDatabase, newName); database = newDatabase;
     name = newName;
   }
 
@@ -163,7 +168,7 @@ final class TableBuilder {
         new ColumnEditor(template, collation, clauses, this::allocateStorageIndex)
             .computeColumns(statementTime));
     TableDefinition altered = createDefinition();
-    IndexMapping mapping = new IndexMapping(template, altered);
+    constraints.followColumns(altered); IndexMapping mapping = new IndexMapping(template, altered);
     indexes.clear();
     for (IndexDefinition index : altered.indexes()) {
       mapping.mapIndex(index, () -> nextIndexId++).ifPresent(indexes::add);
@@ -180,13 +185,12 @@ final class TableBuilder {
     }
   }
 
-  /** Returns the name that a column of the original table has now, or null if it was dropped. */
-  @Nullable String findNewName(String originalName) {
-    int column =
-        createDefinition()
-            .findColumnById(template.columns().get(template.findColumn(originalName)).getId());
-    return column < 0 ? null : columns.get(column).name();
-  }
+ConstraintEditor getConstraints() { return constraints; }
+
+ /** Adds the checks and foreign keys among {@code clauses}, after all columns and keys. */
+ void addConstraints(List<DdlStatement.Alteration> clauses) { addedForeignKeys = constraints.addConstraints(clauses, createDefinition()); }
+
+ List<ForeignKey> getAddedForeignKeys() { return addedForeignKeys; }
 
   /** As in MySQL, each clause names an index as it was before the statement. */
   void renameKeys(List<DdlStatement.RenameKey> renames) {
@@ -257,11 +261,17 @@ final class TableBuilder {
     return storageIndexCount++;
   }
 
-  /**
+  void addKeys(List<KeySpec> keys, boolean ifNotExists) {
+ for (int number = 0; number < keys.size(); number++) { KeySpec key = keys.get(number);
+  TableDefinition table = createDefinitionWithoutUnfinishedIndexes();
+  if (key.kind() != KeyKind.IMPLICIT || !ImplicitIndexes.isRedundant(key, table, keys.subList(number + 1, keys.size()))) {
+   indexes.removeIf(index -> ImplicitIndexes.isReplacedBy(key, table, index)); addKey(key, ifNotExists); } } }
+
+ /**
    * Adds a write-only index. It replaces one of the same name that is unfinished, or damaged and
    * equal.
    */
-  void addKey(KeySpec key, boolean ifNotExists) {
+  private void addKey(KeySpec key, boolean ifNotExists) {
     if (key.kind() == KeyKind.PRIMARY) {
       throw RowIdColumn.getFirstVisibleColumn(createDefinition()) > 0
           ? SqlError.unsupported("adding a primary key to a table")
@@ -284,11 +294,11 @@ final class TableBuilder {
     }
     IndexDefinition index = createIndex(nextIndexId++, indexName, key);
     indexes.add(isRebuild ? index.withState(index.id(), false, true) : index);
-    TableRules.checkIndexCount(indexes.size());
+    if (key.kind() == KeyKind.IMPLICIT) { implicitIndexes.add(indexName); } else { implicitIndexes.remove(indexName); } TableRules.checkIndexCount(indexes.size());
   }
 
   void dropKey(DdlStatement.DropKey drop) {
-    IndexDefinition index = findIndex(drop.name());
+    IndexDefinition index = findIndex(drop.name()); if (drop.isConstraint() && constraints.dropConstraint(drop.name(), index != null && index.unique())) { return; }
     if (index != null && index.isPrimary()) {
       throw SqlError.unsupported("dropping the primary key");
     }
@@ -347,14 +357,12 @@ final class TableBuilder {
   CatalogTable build(long version) {
     failJobsOfRemovedIndexes();
     TableDefinition definition = createDefinition();
-    TableRules.checkTable(definition);
+    TableRules.checkTable(definition); ExpressionRules.checkTable(definition);
     if (checksSizes) {
       TableSizeLimits.checkSizes(definition, template);
     }
     if (checksAutoIncrementKey) {
-      // Another statement's build can still fail, so its index is no substitute.
-      TableRules.checkAutoIncrement(
-          createDefinition(indexes.stream().filter(index -> !isUnfinished(index)).toList()));
+      TableRules.checkAutoIncrement(createDefinitionWithoutUnfinishedIndexes());
     }
     boolean unchanged =
         original != null
@@ -378,7 +386,10 @@ final class TableBuilder {
     return KeySpec.ofColumn(KeyKind.PRIMARY, RowIdColumn.DEFINITION.name());
   }
 
-  private TableDefinition createDefinition() {
+  /** Another statement's build can still fail, so its index is no substitute for a required one. */
+private TableDefinition createDefinitionWithoutUnfinishedIndexes() { return createDefinition(indexes.stream().filter(index -> !isUnfinished(index)).toList()); }
+
+private TableDefinition createDefinition() {
     return createDefinition(indexes);
   }
 
@@ -392,9 +403,7 @@ final class TableBuilder {
         shardKeyColumn,
         collation,
         comment,
-        storageIndexCount,
-        constraints,
-        pending);
+        storageIndexCount, constraints.build(selectedIndexes.stream().map(IndexDefinition::name).filter(implicitIndexes::contains).toList()), pending);
   }
 
   private void sortIndexes() {
@@ -412,7 +421,7 @@ final class TableBuilder {
         indexId,
         Names.checkName(indexName, SqlError.INVALID_INDEX_NAME, "index"),
         resolveKeyColumns(key),
-        key.kind() != KeyKind.NON_UNIQUE,
+        key.kind() == KeyKind.PRIMARY || key.kind() == KeyKind.UNIQUE,
         false,
         false,
         key.options(),

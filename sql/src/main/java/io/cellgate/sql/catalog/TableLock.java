@@ -36,8 +36,7 @@ public record TableLock(long tableId, long ownerId, long expiryPosition) {
           lock.ownerId == change.ownerId() ? tables.isEmpty() : lock.expiryPosition <= position;
       CatalogTable table = editor.getObjects().tables.get(lock.tableId);
       if (isReleased && table != null) {
-        editor.getObjects().locks.remove(lock.tableId);
-        raiseVersion(table, editor);
+        editor.getObjects().locks.remove(lock.tableId); editor.raiseVersion(lock.tableId);
       }
     }
     for (CatalogTable table : tables) {
@@ -49,8 +48,7 @@ public record TableLock(long tableId, long ownerId, long expiryPosition) {
       if (held == null && change.isRenewal()) {
         throw createNotLockedError(table.definition().name());
       }
-      if (held == null) {
-        raiseVersion(table, editor);
+      if (held == null) { editor.raiseVersion(tableId);
       }
       editor
           .getObjects()
@@ -58,9 +56,7 @@ public record TableLock(long tableId, long ownerId, long expiryPosition) {
     }
   }
 
-  private static void raiseVersion(CatalogTable table, CatalogEditor editor) {
-    editor.getObjects().putTable(table.withVersion(editor.getGeneration()));
-  }
+  
 
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(tableId).writeLong(ownerId).writeVarLong(expiryPosition);

@@ -1,5 +1,6 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
@@ -236,8 +237,7 @@ final class ViewEditor {
               name,
               result.type(),
               result.nullable(),
-              source.defaultKind(),
-              source.defaultValue(),
+              source.isGenerated() ? DefaultKind.NONE : source.defaultKind(), source.isGenerated() ? null : source.defaultValue(),
               false,
               false,
               source.comment(),

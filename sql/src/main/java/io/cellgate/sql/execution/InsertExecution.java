@@ -29,6 +29,11 @@ final class InsertExecution extends WriteExecution {
 
   private final Operation.Insert insert;
   private final InsertProgram program;
+
+/** Null if each shard can write its rows alone. */
+private final Operation.@Nullable RouterTarget routerTarget;
+
+
   private final @Nullable SourceRows source;
   private List<@Nullable Object[]> sourceRows = List.of();
   private int rowCount;
@@ -47,7 +52,7 @@ final class InsertExecution extends WriteExecution {
       Operation.Insert insert, ExecutionContext context, Callback<StatementResult> callback) {
     super(insert.program().table().definition(), context, callback);
     this.insert = insert;
-    program = insert.program();
+    program = insert.program(); routerTarget = context.environment().checksForeignKeys() || !table.getGlobalIndexes().isEmpty() ? insert.routerTarget() : null;
     outcome = new InsertOutcome(0, null);
     source = insert.source() == null ? null : new SourceRows(insert.source(), this);
     warnings.setStrict(program.isStrict());
@@ -88,7 +93,7 @@ final class InsertExecution extends WriteExecution {
     } else if (ids != null && ids.needsVerification()) {
       deferCommit();
     } else if (context.commit()
-        && (shardCount > 1 || insert.entryProgram() != null)
+        && (shardCount > 1 || routerTarget != null)
         && program.isPlain()) {
       tryCommitDirectly(createResult());
     }
@@ -159,8 +164,7 @@ final class InsertExecution extends WriteExecution {
     Map<Integer, List<InsertProgram.NewRow>> rowsByShard = new TreeMap<>();
     for (int index = 0; index < rows.rows().size(); index++) {
       @Nullable Object[] values = rows.rows().get(index);
-      int shard =
-          insert.entryProgram() != null
+      int shard = routerTarget != null
               ? ALL_SHARDS
               : ShardHash.getShard(
                   shardKeyType, values[table.shardKeyColumn()], context.getShardCount());
@@ -205,13 +209,11 @@ final class InsertExecution extends WriteExecution {
   }
 
   private void addPageRequest(int shard, byte[] arguments) {
-    byte[] entryProgram = insert.entryProgram();
-    if (entryProgram == null) {
+    if (routerTarget == null) {
       addRequest(shard, insert.encodedProgram(), arguments);
     } else {
       memory.addBytes(arguments.length);
-      addRouterWrite(
-          entryProgram,
+      addRouterWrite(routerTarget,
           program.isStrict(),
           (shards, output) -> program.writeRows(shards, arguments, output));
     }

@@ -91,13 +91,13 @@ final class InsertOutcome {
     long writtenCount = rowCount;
     long deletedCount = 0;
     long updatedCount = 0;
-    long matchedCount = 0;
+    long matchedCount = 0; long rejectedCount = 0;
     for (Conflict conflict : conflictsByIndex.values()) {
       Action action = conflict.action();
       writtenCount -= action == Action.UPDATED || action == Action.REPLACED ? 0 : 1;
       deletedCount += conflict.deletedCount();
       updatedCount += action == Action.UPDATED ? 1 : 0;
-      matchedCount += action == Action.IGNORED || action == Action.REPLACED ? 0 : 1;
+      rejectedCount += action == Action.REJECTED ? 1 : 0; matchedCount += action == Action.REJECTED || action == Action.IGNORED || action == Action.REPLACED ? 0 : 1;
     }
     long generatedId = ids == null ? 0 : ids.findFirstGeneratedId(this);
     long insertId = generatedId;
@@ -110,10 +110,10 @@ final class InsertOutcome {
               ? ids.getId(rowCount - 1)
               : lastConflict.id();
     }
-    StatementResult.InsertCounts counts =
+    long ignoredCount = rowCount - writtenCount - rejectedCount; StatementResult.InsertCounts counts =
         !program.isStrict()
             ? new StatementResult.InsertCounts(
-                rowCount, rowCount - writtenCount, rowCount - writtenCount)
+                hasQuery ? rowCount - rejectedCount : rowCount, ignoredCount, ignoredCount)
             : new StatementResult.InsertCounts(
                 rowCount, deletedCount + updatedCount, deletedCount + matchedCount);
     return new StatementResult(

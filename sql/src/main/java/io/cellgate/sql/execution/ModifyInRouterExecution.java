@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Locks and reads the rows to update or delete, and then changes them in {@link RouterWrite}s. */
 final class ModifyInRouterExecution extends WriteExecution {
-  private final Operation.ModifyInRouter modify;
+  private static final int MAX_RANGES_PER_PAGE = 8192;
+
+private final Operation.ModifyInRouter modify;
   private final SourceRows source;
 
   ModifyInRouterExecution(
@@ -72,12 +74,14 @@ final class ModifyInRouterExecution extends WriteExecution {
     RowChange change =
         rows.size() > 1 ? target.change().foldConstants(context.parameters()) : target.change();
     PageLimits limits = context.getPageLimits(1);
-    int pageRowCount = Math.ceilDiv(limits.keyCount(), target.change().table().indexes().size());
+    // Each foreign key that refers to the table can cost one range per row and shard.
+ int rangesPerRow = target.routerTarget().foreignKeys().getEdgesToChildren(change.table()).size() * context.getShardCount();
+ int pageRowCount = Math.min(Math.ceilDiv(limits.keyCount(), change.table().indexes().size()), Math.ceilDiv(MAX_RANGES_PER_PAGE, Math.max(1, rangesPerRow)));
     for (List<RowChange.SourceRow> page :
         splitIntoPages(
             rows, pageRowCount, limits.byteCount(), row -> SourceRows.computeBytes(row.values()))) {
       addRouterWrite(
-          target.entryProgram(),
+          target.routerTarget(),
           true,
           (shards, output) -> change.writeRows(shards, page, context.parameters(), output));
     }

@@ -1,5 +1,10 @@
 package io.cellgate.sql.execution;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import io.cellgate.sql.catalog.ForeignKeyGraph;
+import io.cellgate.sql.plan.Operation;
+import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteWriter;
@@ -19,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One page of a write whose rows each involve several shards, as those of a table with a global
- * index do. The router computes it as a node would, in {@link WriteAttempt}s. The shards lock the
- * keys that an attempt has assumed to be absent, and apply its writes in the same batch. If a key
- * is present, the writes are undone and the next attempt knows its value. Locks stay, so each
+ * index or a foreign key do. The router computes it as a node would, in {@link WriteAttempt}s. The shards lock and read
+ * what an attempt has assumed, and apply its writes in the same batch. If an assumption
+ * is wrong, the writes are undone and the next attempt knows the values. Locks stay, so each
  * attempt knows more than the one before. See journal/global-indexes.md.
  */
 final class RouterWrite {
@@ -32,65 +37,32 @@ final class RouterWrite {
   }
 
   private final StepwiseExecution execution;
-  private final byte[] program;
+  private final Operation.RouterTarget target;
   private final boolean isStrict;
   private final Computation computation;
-  private final Map<WriteAttempt.ShardKey, Optional<byte[]>> lockedValues = new HashMap<>();
+  private final Map<Integer, ShardReads> readsByShard = new HashMap<>(); private @Nullable RunningAttempt running;
   private long lockedBytes;
 
-  /** {@code program} is an encoded {@link EntryProgram}. */
+  
   RouterWrite(
-      StepwiseExecution execution, byte[] program, boolean isStrict, Computation computation) {
+      StepwiseExecution execution, Operation.RouterTarget target, boolean isStrict, Computation computation) {
     this.execution = execution;
-    this.program = program;
+    this.target = target;
     this.isStrict = isStrict;
     this.computation = computation;
   }
 
-  /** Returns the requests that perform the write if it meets no existing key, or else none. */
-  List<ShardRequest> createOptimisticRequests() {
-    WriteAttempt attempt = createAttempt();
-    Page page = compute(attempt);
-    return page == null || page.continuation() != null
-        ? List.of()
-        : attempt.createRequests(program);
-  }
+/** Returns the requests that perform the write if all its assumptions hold, or else none. */
+ List<ShardRequest> createOptimisticRequests() { WriteAttempt attempt = createAttempt(); Page page = compute(attempt);
+  List<List<ShardRequest>> batches = attempt.createBatches(target.entryProgram());
+  return page == null || page.continuation() != null || batches.size() != 1 ? List.of() : batches.getFirst(); }
 
-  /**
-   * Runs one attempt, and passes the page that a node would return to {@code onPage} if it holds.
-   */
-  void runAttempt(boolean isLast, Consumer<Page> onPage) {
-    WriteAttempt attempt = createAttempt();
-    Page page = compute(attempt);
-    List<ShardRequest> requests = attempt.createRequests(program);
-    if (requests.isEmpty()) {
-      finish(requireNonNull(page), onPage);
-      return;
-    }
-    Transaction transaction = execution.context.getTransaction();
-    int savepoint = transaction.createSavepoint();
-    execution.sendBatch(
-        requests,
-        isLast && page != null && page.continuation() == null,
-        replies -> {
-          boolean holds = true;
-          for (int index = 0; index < replies.size(); index++) {
-            byte[] output = replies.get(index).output();
-            holds &= attempt.addLockedValues(requests.get(index).shard(), output);
-            lockedBytes += output.length;
-            execution.memory.addBytes(output.length);
-          }
-          if (holds && page != null) {
-            finish(page, onPage);
-          } else {
-            transaction.rollbackTo(savepoint);
-          }
-        });
-  }
+ /** Sends the next batch of an attempt. After its last, passes the page that a node would return to {@code onPage} if the attempt holds. */
+ void sendNextBatch(boolean isLast, Consumer<Page> onPage) {
+  if (running == null) { running = new RunningAttempt(); }
+  running.sendNextBatch(isLast, onPage); }
 
-  private WriteAttempt createAttempt() {
-    return new WriteAttempt(execution.context.getShardCount(), lockedValues);
-  }
+ private WriteAttempt createAttempt() { return new WriteAttempt(execution.context.getShardCount(), execution.context.environment().checksForeignKeys() ? target.foreignKeys() : ForeignKeyGraph.EMPTY, readsByShard); }
 
   /** Returns null if {@code attempt} is incomplete. */
   private @Nullable Page compute(WriteAttempt attempt) {
@@ -98,7 +70,9 @@ final class RouterWrite {
     Warnings warnings = new Warnings().setStrict(isStrict);
     try {
       boolean defersCommit = warnings.callCollecting(() -> computation.writeRows(attempt, output));
-      warnings.writeTrailer(output);
+      warnings.writeTrailer(output); if (attempt.needsSeveralBatches() && attempt.hasAssumptions()) {
+// Undoing so many writes would cost more than a round of reads.
+attempt.markIncomplete(); }
       return attempt.isIncomplete()
           ? null
           : new Page(output.toByteArray(), defersCommit ? WriteResult.COMMIT_DEFERRED : null);
@@ -116,4 +90,26 @@ final class RouterWrite {
     execution.memory.addBytes(-lockedBytes);
     onPage.accept(page);
   }
+
+ private final class RunningAttempt {
+  private final WriteAttempt attempt = createAttempt();
+  private final @Nullable Page page = compute(attempt);
+  private final Deque<List<ShardRequest>> batches = new ArrayDeque<>(attempt.createBatches(target.entryProgram()));
+  private final int savepoint = execution.context.getTransaction().createSavepoint();
+  private final Map<Integer, ByteWriter> outputsByShard = new TreeMap<>();
+  private boolean assumptionsHold = true;
+
+  void sendNextBatch(boolean isLast, Consumer<Page> onPage) {
+   if (batches.isEmpty()) { finish(requireNonNull(page), onPage); return; }
+   List<ShardRequest> requests = batches.removeFirst();
+   execution.sendBatch(requests, isLast && batches.isEmpty() && assumptionsHold && page != null && page.continuation() == null, replies -> {
+    for (int index = 0; index < replies.size(); index++) { addReply(requests.get(index).shard(), replies.get(index)); }
+    if (batches.isEmpty()) { endAttempt(onPage); } }); }
+
+  private void addReply(int shard, Page reply) { assumptionsHold &= reply.continuation() == null;
+   outputsByShard.computeIfAbsent(shard, _ -> new ByteWriter()).writeRaw(reply.output()); lockedBytes += reply.output().length; execution.memory.addBytes(reply.output().length); }
+
+  private void endAttempt(Consumer<Page> onPage) { running = null;
+   if (assumptionsHold && page != null) { finish(page, onPage); } else { outputsByShard.forEach((shard, output) -> attempt.addResults(shard, output.toByteArray())); execution.context.getTransaction().rollbackTo(savepoint); } }
+ }
 }

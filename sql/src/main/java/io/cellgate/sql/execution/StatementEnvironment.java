@@ -38,7 +38,10 @@ public interface StatementEnvironment {
     return false;
   }
 
-  void setLastInsertId(long id);
+  /** Returns the value of {@code foreign_key_checks}. */
+default boolean checksForeignKeys() { return true; }
+
+void setLastInsertId(long id);
 
   /** Returns the row limit of a SELECT without LIMIT, or {@link Long#MAX_VALUE}. */
   long getSelectLimit();

@@ -1,45 +1,44 @@
 package io.cellgate.sql.execution;
 
-import static java.util.Objects.requireNonNull;
-
-import io.cellgate.core.codec.ByteKey;
-import io.cellgate.core.codec.ByteReader;
-import io.cellgate.core.error.ClusterError;
-import io.cellgate.core.shard.ShardRequest;
-import io.cellgate.sql.catalog.IdCounter;
-import io.cellgate.sql.program.EntryProgram;
-import io.cellgate.sql.program.EntryProgram.KeyLock;
-import io.cellgate.sql.program.EntryProgram.KeyWrite;
-import io.cellgate.sql.program.EntryStore;
-import io.cellgate.sql.program.ShardSet;
-import io.cellgate.sql.schema.ShardHash;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.sql.program.EntryProgram;
+import io.cellgate.sql.catalog.ForeignKeyGraph;
+import io.cellgate.sql.catalog.IdCounter;
+import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import io.cellgate.sql.program.RemoteStore;
+import io.cellgate.sql.schema.ShardHash;
+import io.cellgate.core.shard.ShardProgram;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.sql.program.ShardSet;
+import io.cellgate.sql.SqlError;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-
 /**
- * One computation of a write in the router. It assumes that each key whose value the router has not
- * locked and read yet is absent, and collects those keys and the writes for each shard.
+ * One computation of a write in the router. For what the router has not read yet it makes the
+ * assumptions of {@link EntryProgram}, and collects those reads and the writes for each shard.
  */
 final class WriteAttempt implements ShardSet {
-  /** The same key of a global index can have ordinary entries on several shards. */
-  record ShardKey(int shard, ByteKey key) {}
+  /** Above what the rows of one page need on a shard, unless they have many foreign keys or children. */
+  private static final int MAX_UNSPLIT_STEPS = 6 * ShardProgram.MAX_KEYS_PER_PAGE;
+
+  /** Bounds the time for which one computation occupies the router's event loop. */
+  private static final int MAX_CASCADED_ROWS = 100_000;
 
   private final int shardCount;
-  private final Map<Integer, ShardChanges> changesByShard = new TreeMap<>();
-  private final Map<ShardKey, Optional<byte[]>> lockedValues;
+  private final ForeignKeyGraph foreignKeys;
+  private final Map<Integer, ShardAttempt> attemptsByShard = new TreeMap<>();
+  private final Map<Integer, ShardReads> readsByShard;
   private long idCheckPosition = IdCounter.NO_RANGE_USED;
+  private int cascadedRowCount;
   private boolean isIncomplete;
 
-  /** {@code lockedValues} are the results of earlier attempts. */
-  WriteAttempt(int shardCount, Map<ShardKey, Optional<byte[]>> lockedValues) {
+  /** {@code readsByShard} has the results of earlier attempts, and gets those of this one. */
+  WriteAttempt(int shardCount, ForeignKeyGraph foreignKeys, Map<Integer, ShardReads> readsByShard) {
     this.shardCount = shardCount;
-    this.lockedValues = lockedValues;
+    this.foreignKeys = foreignKeys;
+    this.readsByShard = readsByShard;
   }
 
   @Override
@@ -48,9 +47,25 @@ final class WriteAttempt implements ShardSet {
   }
 
   @Override
-  public EntryStore getStore(long shardHash) {
-    return changesByShard.computeIfAbsent(
-        ShardHash.getShard(shardHash, shardCount), ShardChanges::new);
+  public ForeignKeyGraph getForeignKeys() {
+    return foreignKeys;
+  }
+
+  @Override
+  public RemoteStore getStore(long shardHash) {
+    return getShardAttempt(ShardHash.getShard(shardHash, shardCount));
+  }
+
+  @Override
+  public List<RemoteStore> getAllStores() {
+    return IntStream.range(0, shardCount).<RemoteStore>mapToObj(this::getShardAttempt).toList();
+  }
+
+  @Override
+  public void countCascadedRow() {
+    if (++cascadedRowCount > MAX_CASCADED_ROWS) {
+      throw SqlError.unsupported("a cascade to more than %d rows at once; change the child rows first, in batches".formatted(MAX_CASCADED_ROWS));
+    }
   }
 
   @Override
@@ -59,7 +74,12 @@ final class WriteAttempt implements ShardSet {
   }
 
   boolean hasAssumptions() {
-    return changesByShard.values().stream().anyMatch(changes -> !changes.locks.isEmpty());
+    return attemptsByShard.values().stream().anyMatch(shard -> shard.getReadCount() > 0);
+  }
+
+  /** Returns whether a shard has more work than one request may have. */
+  boolean needsSeveralBatches() {
+    return attemptsByShard.values().stream().anyMatch(shard -> shard.getReadCount() + shard.getWriteCount() > MAX_UNSPLIT_STEPS);
   }
 
   /** Returns whether the writes are void even if all assumptions hold. */
@@ -71,84 +91,28 @@ final class WriteAttempt implements ShardSet {
     isIncomplete = true;
   }
 
-  List<ShardRequest> createRequests(byte[] program) {
-    List<ShardRequest> requests = new ArrayList<>();
-    changesByShard.forEach((shard, changes) -> {
-      Collection<KeyWrite> writes = isIncomplete ? List.of() : changes.writes.values();
-      long lowestId = isIncomplete ? 0 : changes.lowestGeneratedId;
-      if (!changes.locks.isEmpty() || !writes.isEmpty()) {
-        requests.add(
-            new ShardRequest(
-                shard,
-                program,
-                EntryProgram.encodeArguments(
-                    idCheckPosition, lowestId, changes.locks.values(), writes),
-                null));
+  /** Returns batches to send in order, each with at most one request per shard. */
+  List<List<ShardRequest>> createBatches(byte[] program) {
+    int maxStepCount = needsSeveralBatches() ? ShardProgram.MAX_KEYS_PER_PAGE : MAX_UNSPLIT_STEPS;
+    List<List<ShardRequest>> batches = new ArrayList<>(1);
+    attemptsByShard.forEach((shard, attempt) -> {
+      List<List<EntryProgram.Step>> pages = WriteExecution.splitIntoPages(attempt.listSteps(), maxStepCount, Long.MAX_VALUE, _ -> 0);
+      for (int index = 0; index < pages.size(); index++) {
+        if (index == batches.size()) {
+          batches.add(new ArrayList<>());
+        }
+        batches.get(index).add(new ShardRequest(shard, program, attempt.encodeArguments(idCheckPosition, pages.get(index)), null));
       }
     });
-    return requests;
+    return batches;
   }
 
-  /** Records the values that {@code shard} has locked, and returns whether all were absent. */
-  boolean addLockedValues(int shard, byte[] output) {
-    ByteReader reader = new ByteReader(output);
-    boolean areAbsent = true;
-    for (ByteKey key : requireNonNull(changesByShard.get(shard)).locks.keySet()) {
-      byte[] value = reader.readNullableBytes();
-      lockedValues.put(new ShardKey(shard, key), Optional.ofNullable(value));
-      areAbsent &= value == null;
-    }
-    return areAbsent;
+  /** {@code output} is the concatenated output of all requests to {@code shard}. */
+  void addResults(int shard, byte[] output) {
+    getShardAttempt(shard).addResults(new ByteReader(output));
   }
 
-  private final class ShardChanges implements EntryStore {
-    private final Map<ByteKey, KeyLock> locks = new LinkedHashMap<>();
-    private final Map<ByteKey, KeyWrite> writes = new LinkedHashMap<>();
-    private final int shard;
-    private long lowestGeneratedId;
-
-    ShardChanges(int shard) {
-      this.shard = shard;
-    }
-
-    @Override
-    public byte @Nullable [] lockKey(byte[] key, boolean isExclusive) {
-      ByteKey byteKey = new ByteKey(key);
-      KeyWrite write = writes.get(byteKey);
-      if (write != null) {
-        return write.value();
-      }
-      Optional<byte[]> locked = lockedValues.get(new ShardKey(shard, byteKey));
-      if (locked == null) {
-        locks.putIfAbsent(byteKey, new KeyLock(key, isExclusive));
-        return null;
-      }
-      return locked.orElse(null);
-    }
-
-    @Override
-    public byte @Nullable [] lockIndexedRow(byte[] primaryKey, boolean isExclusive) {
-      byte[] rowBytes = lockKey(primaryKey, isExclusive);
-      if (rowBytes == null && !hasAssumptions()) {
-        throw ClusterError.INTERNAL.toException("A unique index has an entry without a row");
-      }
-      isIncomplete |= rowBytes == null;
-      return rowBytes;
-    }
-
-    @Override
-    public void put(byte[] key, byte[] value) {
-      writes.put(new ByteKey(key), new KeyWrite(key, value));
-    }
-
-    @Override
-    public void delete(byte[] key) {
-      writes.put(new ByteKey(key), new KeyWrite(key, null));
-    }
-
-    @Override
-    public void requireUnfencedId(long id) {
-      lowestGeneratedId = lowestGeneratedId == 0 ? id : Math.min(lowestGeneratedId, id);
-    }
+  private ShardAttempt getShardAttempt(int shard) {
+    return attemptsByShard.computeIfAbsent(shard, _ -> new ShardAttempt(this, readsByShard.computeIfAbsent(shard, _ -> new ShardReads())));
   }
 }

@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.sql.plan.Operation;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -105,9 +106,8 @@ abstract class WriteExecution extends StepwiseExecution {
             .encode());
   }
 
-  /** {@code program} is the {@link EntryProgram} of the table that {@code computation} writes. */
-  final void addRouterWrite(byte[] program, boolean isStrict, RouterWrite.Computation computation) {
-    routerWrites.add(new RouterWrite(this, program, isStrict, computation));
+  final void addRouterWrite(Operation.RouterTarget target, boolean isStrict, RouterWrite.Computation computation) {
+    routerWrites.add(new RouterWrite(this, target, isStrict, computation));
   }
 
   final void discardRequests(int shard) {
@@ -161,7 +161,7 @@ abstract class WriteExecution extends StepwiseExecution {
     } else if (rowError == null && !routerWrites.isEmpty()) {
       routerWrites
           .getFirst()
-          .runAttempt(routerWrites.size() == 1 && !isCommitDeferred, this::finishRouterWrite);
+          .sendNextBatch(routerWrites.size() == 1 && !isCommitDeferred, this::finishRouterWrite);
     } else if (!unclaimedIds.isEmpty()) {
       getStatementIds()
           .claimWrittenIds(List.copyOf(unclaimedIds), awaitIds(_ -> unclaimedIds.clear()));

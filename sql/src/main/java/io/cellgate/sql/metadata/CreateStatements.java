@@ -1,5 +1,11 @@
 package io.cellgate.sql.metadata;
 
+import io.cellgate.sql.schema.CheckConstraint;
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.Literal;
+import io.cellgate.sql.catalog.Names;
+import io.cellgate.sql.parser.Parser;
+import io.cellgate.sql.schema.RowExpression;
 import io.cellgate.sql.catalog.Database;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.parser.Keywords;
@@ -38,13 +44,12 @@ final class CreateStatements {
 
   static String formatTable(TableDefinition table, long autoIncrementStart) {
     String elements =
-        Stream.concat(
-                table.columns().stream()
+        Stream.of( table.columns().stream()
                     .skip(RowIdColumn.getFirstVisibleColumn(table))
                     .map(column -> formatColumn(column, table.collation())),
                 RowIdColumn.getVisibleIndexes(table).stream()
                     .filter(IndexDefinition::isEstablished)
-                    .map(index -> formatIndex(table, index)))
+                    .map(index -> formatIndex(table, index)), table.constraints().foreignKeys().stream().map(key -> key.toSql(table.database())), table.constraints().checks().stream().map(CreateStatements::formatCheck)).flatMap(lines -> lines)
             .collect(Collectors.joining(",\n  "));
     StringBuilder text =
         new StringBuilder(
@@ -78,7 +83,7 @@ final class CreateStatements {
       return (String) column.defaultValue();
     }
     return switch (column.defaultValue()) {
-      case null -> null;
+      case null -> null; case RowExpression _ -> null;
       case byte[] bytes ->
           bytes.length == 0 ? "" : "0x" + HexFormat.of().withUpperCase().formatHex(bytes);
       // The shortest digits of the largest FLOAT exceed it when they are read as a DOUBLE.
@@ -104,7 +109,7 @@ final class CreateStatements {
   }
 
   static String quoteIdentifier(String name) {
-    return "`" + name.replace("`", "``") + "`";
+    return Names.quoteIdentifier(name);
   }
 
   private static String formatColumn(ColumnDefinition column, Collation tableCollation) {
@@ -117,7 +122,7 @@ final class CreateStatements {
           .append(" COLLATE ")
           .append(type.collation().getName());
     }
-    if (!column.nullable()) {
+    if (column.isGenerated()) { text.append(" GENERATED ALWAYS AS (%s) %s".formatted(formatExpression(column.getGeneration()), column.defaultKind())); } if (!column.nullable()) {
       text.append(" NOT NULL");
     } else if (type.kind() == TypeKind.TIMESTAMP) {
       text.append(" NULL");
@@ -136,7 +141,7 @@ final class CreateStatements {
               || EnumSet.of(TypeKind.TEXT, TypeKind.BLOB, TypeKind.JSON).contains(type.kind());
       text.append(" DEFAULT ").append(isExpression ? "(" + value + ")" : value);
     } else if (column.nullable()
-        && column.hasDefault()
+        && column.hasDefault() && !column.isGenerated()
         && type.kind() != TypeKind.TEXT
         && type.kind() != TypeKind.BLOB) {
       text.append(" DEFAULT NULL");
@@ -153,7 +158,13 @@ final class CreateStatements {
     return text.toString();
   }
 
-  private static String formatIndex(TableDefinition table, IndexDefinition index) {
+  /** Returns the text as it was written, in the parentheses that MySQL puts around an operator. */
+ static String formatExpression(RowExpression expression) { Expression root = Parser.parseExpression(expression.getText());
+ return root instanceof Expression.Call || root instanceof Expression.Cast || root instanceof Expression.Column || root instanceof Literal ? expression.getText() : "(" + expression.getText() + ")"; }
+
+ private static String formatCheck(CheckConstraint check) { return "CONSTRAINT %s CHECK (%s)%s".formatted(quoteIdentifier(check.name()), formatExpression(check.condition()), check.enforced() ? "" : " /*!80016 NOT ENFORCED */"); }
+
+ private static String formatIndex(TableDefinition table, IndexDefinition index) {
     String prefix =
         index.isPrimary()
             ? "PRIMARY KEY"

@@ -25,8 +25,7 @@ final class InformationSchema {
   /** The columns of the tables for features that cellgate lacks, which have no rows. */
   private static final Map<String, String> EMPTY_TABLES =
       Map.of(
-          "CHECK_CONSTRAINTS",
-          "CONSTRAINT_CATALOG CONSTRAINT_SCHEMA CONSTRAINT_NAME CHECK_CLAUSE",
+          
           "COLUMN_STATISTICS",
           "SCHEMA_NAME TABLE_NAME COLUMN_NAME HISTOGRAM",
           "COLUMN_PRIVILEGES",
@@ -52,12 +51,7 @@ final class InformationSchema {
           #NUMERIC_SCALE #DATETIME_PRECISION CHARACTER_SET_NAME COLLATION_NAME DTD_IDENTIFIER
           ROUTINE_TYPE
           """,
-          "REFERENTIAL_CONSTRAINTS",
-          """
-          CONSTRAINT_CATALOG CONSTRAINT_SCHEMA CONSTRAINT_NAME UNIQUE_CONSTRAINT_CATALOG
-          UNIQUE_CONSTRAINT_SCHEMA UNIQUE_CONSTRAINT_NAME MATCH_OPTION UPDATE_RULE DELETE_RULE
-          TABLE_NAME REFERENCED_TABLE_NAME
-          """,
+          
           "ROUTINES",
           """
           SPECIFIC_NAME ROUTINE_CATALOG ROUTINE_SCHEMA ROUTINE_NAME ROUTINE_TYPE DATA_TYPE
@@ -83,11 +77,11 @@ final class InformationSchema {
     TABLES.put("COLUMNS", catalog -> SchemaTables.describeColumns(getAllTablesAndViews(catalog)));
     TABLES.put("STATISTICS", catalog -> SchemaTables.describeIndexes(getAllTables(catalog)));
     TABLES.put(
-        "TABLE_CONSTRAINTS", catalog -> SchemaTables.describeConstraints(getAllTables(catalog)));
+        "TABLE_CONSTRAINTS", catalog -> ConstraintTables.describeConstraints(getAllTables(catalog)));
     TABLES.put(
         "KEY_COLUMN_USAGE",
-        catalog -> SchemaTables.describeConstraintColumns(getAllTables(catalog)));
-    TABLES.put("PARTITIONS", catalog -> SchemaTables.describePartitions(getAllTables(catalog)));
+        catalog -> ConstraintTables.describeConstraintColumns(getAllTables(catalog)));
+    TABLES.put("CHECK_CONSTRAINTS", catalog -> ConstraintTables.describeChecks(getAllTables(catalog))); TABLES.put("REFERENTIAL_CONSTRAINTS", ConstraintTables::describeForeignKeys); TABLES.put("PARTITIONS", catalog -> SchemaTables.describePartitions(getAllTables(catalog)));
     TABLES.put("SCHEMA_JOBS", InformationSchema::describeJobs);
     TABLES.put("CHARACTER_SETS", _ -> describeCharacterSets());
     TABLES.put("COLLATIONS", _ -> describeCollations());

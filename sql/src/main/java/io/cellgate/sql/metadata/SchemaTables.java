@@ -100,8 +100,7 @@ final class SchemaTables {
             getColumnKey(table, ordinal),
             getExtra(column),
             "select,insert,update,references",
-            column.comment(),
-            "",
+            column.comment(), column.isGenerated() ? CreateStatements.formatExpression(column.getGeneration()) : "",
             null);
       }
     }
@@ -146,55 +145,6 @@ final class SchemaTables {
     return result;
   }
 
-  static MetadataTable describeConstraints(List<TableDefinition> tables) {
-    MetadataTable result =
-        new MetadataTable(
-            "CONSTRAINT_CATALOG CONSTRAINT_SCHEMA CONSTRAINT_NAME TABLE_SCHEMA TABLE_NAME CONSTRAINT_TYPE ENFORCED");
-    for (TableDefinition table : tables) {
-      for (IndexDefinition index : getUniqueKeys(table)) {
-        result.addRow(
-            CATALOG_NAME,
-            table.database(),
-            index.name(),
-            table.database(),
-            table.name(),
-            index.isPrimary() ? "PRIMARY KEY" : "UNIQUE",
-            "YES");
-      }
-    }
-    return result;
-  }
-
-  static MetadataTable describeConstraintColumns(List<TableDefinition> tables) {
-    MetadataTable result =
-        new MetadataTable(
-            """
-            CONSTRAINT_CATALOG CONSTRAINT_SCHEMA CONSTRAINT_NAME TABLE_CATALOG TABLE_SCHEMA TABLE_NAME
-            COLUMN_NAME #ORDINAL_POSITION #POSITION_IN_UNIQUE_CONSTRAINT REFERENCED_TABLE_SCHEMA
-            REFERENCED_TABLE_NAME REFERENCED_COLUMN_NAME
-            """);
-    for (TableDefinition table : tables) {
-      for (IndexDefinition index : getUniqueKeys(table)) {
-        for (int part = 0; part < index.columns().size(); part++) {
-          result.addRow(
-              CATALOG_NAME,
-              table.database(),
-              index.name(),
-              CATALOG_NAME,
-              table.database(),
-              table.name(),
-              table.columns().get(index.columns().get(part)).name(),
-              part + 1,
-              null,
-              null,
-              null,
-              null);
-        }
-      }
-    }
-    return result;
-  }
-
   /** One row per table, which names its shard key. Shards cannot be addressed as partitions. */
   static MetadataTable describePartitions(List<TableDefinition> tables) {
     MetadataTable result =
@@ -217,7 +167,7 @@ final class SchemaTables {
     return result;
   }
 
-  private static List<IndexDefinition> getUniqueKeys(TableDefinition table) {
+  static List<IndexDefinition> getUniqueKeys(TableDefinition table) {
     return RowIdColumn.getVisibleIndexes(table).stream()
         .filter(index -> index.unique() && index.isEstablished())
         .toList();
@@ -262,7 +212,7 @@ final class SchemaTables {
         || column.defaultKind() == DefaultKind.EXPRESSION) {
       attributes.add("DEFAULT_GENERATED");
     }
-    if (column.onUpdateCurrentTimestamp()) {
+    if (column.isGenerated()) { attributes.add(column.defaultKind() + " GENERATED"); } if (column.onUpdateCurrentTimestamp()) {
       attributes.add("on update " + CreateStatements.formatCurrentTimestamp(column.type()));
     }
     return String.join(" ", attributes);

@@ -80,21 +80,21 @@ final class DdlParser {
     }
     refuseSelect();
     List<ColumnSpec> columns = new ArrayList<>();
-    List<KeySpec> keys = new ArrayList<>();
+    List<Alteration> clauses = new ArrayList<>();
     tokens.expect("(");
     do {
       if (elements.isAtKey()) {
-        keys.add(elements.parseKey());
+        elements.parseKeyOrConstraint(clauses::add);
       } else {
-        columns.add(elements.parseColumn(keys::add));
+        columns.add(elements.parseColumn(clauses::add));
       }
     } while (tokens.accept(","));
     tokens.expect(")");
     DdlStatement.Options options = elements.parseOptions();
     String shardColumn = tokens.accept("PARTITION", "BY") ? parseShardColumn() : null;
     refuseSelect();
-    return new DdlStatement.CreateTable(
-        table, ifNotExists, List.copyOf(columns), List.copyOf(keys), options, shardColumn);
+    List<KeySpec> keys = clauses.stream().filter(DdlStatement.AddKey.class::isInstance).map(clause -> ((DdlStatement.AddKey) clause).key()).toList(); clauses.removeIf(DdlStatement.AddKey.class::isInstance); return new DdlStatement.CreateTable(
+        table, ifNotExists, List.copyOf(columns), keys, List.copyOf(clauses), options, shardColumn);
   }
 
   private void refuseSelect() {
@@ -179,13 +179,13 @@ final class DdlParser {
   }
 
   private void parseAlteration(List<Alteration> alterations) {
-    List<KeySpec> columnKeys = new ArrayList<>();
+    List<Alteration> columnClauses = new ArrayList<>();
     if (tokens.accept("ADD")) {
       tokens.refuse("PARTITION", "ADD PARTITION");
       if (elements.isAtKey()) {
-        alterations.add(new DdlStatement.AddKey(elements.parseKey(), false));
+        elements.parseKeyOrConstraint(alterations::add);
       } else {
-        alterations.addAll(parseAddColumns(columnKeys::add));
+        alterations.addAll(parseAddColumns(columnClauses::add));
       }
     } else if (tokens.accept("DROP")) {
       alterations.add(parseDropAlteration());
@@ -193,13 +193,13 @@ final class DdlParser {
       boolean renamed = tokens.advance().equals("CHANGE");
       tokens.accept("COLUMN");
       String oldName = renamed ? tokens.readIdentifier() : null;
-      ColumnSpec column = elements.parseColumn(columnKeys::add);
+      ColumnSpec column = elements.parseColumn(columnClauses::add);
 
       alterations.add(
           new DdlStatement.ChangeColumn(
               oldName == null ? column.name() : oldName, column, parsePosition()));
     } else if (tokens.accept("ALTER")) {
-      alterations.add(parseSetDefault());
+      alterations.add(tokens.acceptAny("CHECK", "CONSTRAINT") ? parseSetEnforced() : parseSetDefault());
     } else if (tokens.accept("RENAME")) {
       alterations.add(parseRenameAlteration());
     } else if (tokens.isAt("ALGORITHM") || tokens.isAt("LOCK")) {
@@ -222,17 +222,17 @@ final class DdlParser {
         throw tokens.createUnsupportedError("ALTER TABLE ... ");
       }
     }
-    columnKeys.forEach(key -> alterations.add(new DdlStatement.AddKey(key, false)));
+    alterations.addAll(columnClauses);
   }
 
-  private List<DdlStatement.AddColumn> parseAddColumns(Consumer<KeySpec> addKey) {
+  private List<DdlStatement.AddColumn> parseAddColumns(Consumer<Alteration> addClause) {
     tokens.accept("COLUMN");
     boolean ifNotExists = acceptIfNotExists();
     if (tokens.isAt("(")) {
       return tokens.readParenthesizedList(
-          () -> new DdlStatement.AddColumn(elements.parseColumn(addKey), ifNotExists, null));
+          () -> new DdlStatement.AddColumn(elements.parseColumn(addClause), ifNotExists, null));
     }
-    ColumnSpec column = elements.parseColumn(addKey);
+    ColumnSpec column = elements.parseColumn(addClause);
     return List.of(new DdlStatement.AddColumn(column, ifNotExists, parsePosition()));
   }
 
@@ -244,8 +244,7 @@ final class DdlParser {
   }
 
   private Alteration parseDropAlteration() {
-    tokens.refuse("FOREIGN", "foreign keys");
-    tokens.refuse("CHECK", "CHECK constraints");
+    if (tokens.accept("FOREIGN", "KEY")) { return new DdlStatement.DropForeignKey(tokens.readIdentifier()); } if (tokens.accept("CHECK")) { return new DdlStatement.DropCheck(tokens.readIdentifier()); }
     tokens.refuse("PRIMARY", "dropping the primary key");
     tokens.refuse("PARTITION", "DROP PARTITION");
     boolean isConstraint = tokens.accept("CONSTRAINT");
@@ -258,7 +257,9 @@ final class DdlParser {
     return new DdlStatement.DropColumn(column);
   }
 
-  private Alteration parseSetDefault() {
+  private Alteration parseSetEnforced() { String name = tokens.readIdentifier(); boolean isEnforced = !tokens.accept("NOT"); tokens.expect("ENFORCED"); return new DdlStatement.SetCheckEnforced(name, isEnforced); }
+
+private Alteration parseSetDefault() {
     tokens.refuse("INDEX", "ALTER INDEX");
     tokens.accept("COLUMN");
     String column = tokens.readIdentifier();

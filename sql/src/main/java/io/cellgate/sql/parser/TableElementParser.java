@@ -1,5 +1,6 @@
 package io.cellgate.sql.parser;
 
+import org.jspecify.annotations.Nullable;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.DdlStatement.ColumnSpec;
@@ -27,14 +28,15 @@ final class TableElementParser {
 
   private final Tokens tokens;
   private final ExpressionParser expressions;
+ private final ConstraintParser constraints;
 
   TableElementParser(Tokens tokens, ExpressionParser expressions) {
     this.tokens = tokens;
-    this.expressions = expressions;
+    this.expressions = expressions; constraints = new ConstraintParser(tokens, expressions);
   }
 
-  /** Parses a column definition, and passes the keys that it declares to {@code addKey}. */
-  ColumnSpec parseColumn(Consumer<KeySpec> addKey) {
+  /** Parses a column definition, and passes its keys and checks to {@code addClause}. */
+ ColumnSpec parseColumn(Consumer<DdlStatement.Alteration> addClause) {
     String name = tokens.readIdentifier();
     tokens.refuse("SERIAL", "SERIAL; use BIGINT UNSIGNED NOT NULL AUTO_INCREMENT");
     TypeName type = new TypeParser(tokens).parseColumnType();
@@ -43,8 +45,7 @@ final class TableElementParser {
     DdlStatement.ColumnDefault defaultValue = null;
     List<Expression> onUpdateArguments = null;
     boolean autoIncrement = false;
-    String comment = "";
-    while (true) {
+    String comment = ""; DdlStatement.Generation generation = null; while (true) {
       if (tokens.accept("NOT", "NULL")) {
         nullable = false;
       } else if (tokens.accept("NULL")) {
@@ -60,9 +61,11 @@ final class TableElementParser {
       } else if (tokens.accept("AUTO_INCREMENT")) {
         autoIncrement = true;
       } else if (tokens.accept("PRIMARY", "KEY") || tokens.accept("KEY")) {
-        addKey.accept(KeySpec.ofColumn(KeyKind.PRIMARY, name));
+        addClause.accept(new DdlStatement.AddKey(KeySpec.ofColumn(KeyKind.PRIMARY, name), false));
       } else if (tokens.accept("UNIQUE", "KEY") || tokens.accept("UNIQUE")) {
-        addKey.accept(KeySpec.ofColumn(KeyKind.UNIQUE, name));
+        addClause.accept(new DdlStatement.AddKey(KeySpec.ofColumn(KeyKind.UNIQUE, name), false));
+ } else if (tokens.isAt("CONSTRAINT") || tokens.isAt("CHECK")) { addClause.accept(constraints.parseCheck(constraints.parseName(), name));
+ } else if (generation == null && (tokens.accept("GENERATED", "ALWAYS", "AS") || tokens.accept("AS"))) { generation = constraints.parseGeneration();
       } else if (tokens.accept("COMMENT")) {
         comment = tokens.readString();
       } else if (tokens.accept("COLLATE")) {
@@ -71,8 +74,9 @@ final class TableElementParser {
         break;
       }
     }
-    tokens.refuse("AS", "generated columns");
-    refuseConstraints();
+    if (tokens.isAt("REFERENCES")) {
+// MySQL 8.4 parses this form and creates no foreign key.
+constraints.parseReferences(null, List.of(name)); }
     TypeName collatedType =
         new TypeName(
             type.name(),
@@ -82,7 +86,7 @@ final class TableElementParser {
             type.characterSet(),
             collation);
     return new ColumnSpec(
-        name, collatedType, nullable, defaultValue, onUpdateArguments, autoIncrement, comment);
+        name, collatedType, nullable, defaultValue, onUpdateArguments, autoIncrement, comment, generation);
   }
 
   /** Every synonym of CURRENT_TIMESTAMP is returned under that name. */
@@ -110,10 +114,11 @@ final class TableElementParser {
     return KEY_PREFIXES.contains(tokens.getKeyword());
   }
 
-  KeySpec parseKey() {
-    String name =
-        tokens.accept("CONSTRAINT") && tokens.isAtIdentifier() ? tokens.readIdentifier() : null;
-    refuseConstraints();
+  /** Parses a key, a check or a foreign key. */
+ void parseKeyOrConstraint(Consumer<DdlStatement.Alteration> addClause) { String name = constraints.parseName();
+ if (tokens.isAt("CHECK")) { addClause.accept(constraints.parseCheck(name, null)); } else if (tokens.isAt("FOREIGN")) { constraints.parseForeignKey(name, addClause); } else { addClause.accept(new DdlStatement.AddKey(parseKey(name), false)); } }
+
+ private KeySpec parseKey(@Nullable String constraintName) {
     KeyKind kind =
         tokens.accept("PRIMARY")
             ? KeyKind.PRIMARY
@@ -121,9 +126,7 @@ final class TableElementParser {
     if (!tokens.acceptAny("KEY", "INDEX") && kind != KeyKind.UNIQUE) {
       throw tokens.createError("KEY");
     }
-    if (tokens.isAtIdentifier()) {
-      name = tokens.readIdentifier();
-    }
+    String name = tokens.isAtIdentifier() ? tokens.readIdentifier() : constraintName;
     KeyParser key = new KeyParser(tokens);
     key.parseOptions();
     return key.parseColumnsAndOptions(kind, name);
@@ -190,12 +193,7 @@ final class TableElementParser {
     return found;
   }
 
-  private void refuseConstraints() {
-    tokens.refuse("FOREIGN", "foreign keys");
-    tokens.refuse("REFERENCES", "foreign keys");
-    tokens.refuse("CHECK", "CHECK constraints");
-    tokens.refuse("CONSTRAINT", "CHECK constraints");
-  }
+  
 
   private static boolean isCurrentTimestamp(Expression.Call call) {
     return Set.of("CURRENT_TIMESTAMP", "NOW", "LOCALTIME", "LOCALTIMESTAMP").contains(call.name());

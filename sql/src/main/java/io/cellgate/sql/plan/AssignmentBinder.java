@@ -1,5 +1,6 @@
 package io.cellgate.sql.plan;
 
+import io.cellgate.sql.SqlError;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.sql.ast.Expression;
@@ -51,7 +52,7 @@ final class AssignmentBinder {
     List<ColumnAssignment> explicit = new ArrayList<>();
     for (Statement.Assignment assignment : assignments) {
       int column = getColumnIndex(assignment.column());
-      explicit.add(new ColumnAssignment(column, bindValue(column, assignment.value(), combined)));
+      if (isAssignable(column, assignment.value())) { explicit.add(new ColumnAssignment(column, bindValue(column, assignment.value(), combined))); }
     }
     List<ColumnAssignment> timestamps =
         IntStream.range(0, table.columns().size())
@@ -60,8 +61,15 @@ final class AssignmentBinder {
                 column -> explicit.stream().noneMatch(assignment -> assignment.column() == column))
             .mapToObj(column -> new ColumnAssignment(column, bindCurrentTimestamp(column)))
             .toList();
-    return new RowUpdate(explicit, timestamps);
-  }
+    List<ColumnAssignment> derived = new ArrayList<>(timestamps);
+ for (int column = 0; column < table.columns().size(); column++) { ColumnDefinition definition = table.columns().get(column);
+  if (definition.isGenerated() && new RowUpdate(explicit, derived).assignsAny(definition.getGeneration().findSourceColumns(table.columns()))) { derived.add(new ColumnAssignment(column, bindDefault(column))); } }
+ return new RowUpdate(explicit, derived); }
+
+ /** Returns false for a generated column, or throws error 3105 unless its {@code value} is DEFAULT. */
+ boolean isAssignable(int column, Expression value) { ColumnDefinition definition = table.columns().get(column);
+  if (definition.isGenerated() && !(value instanceof Default)) { throw SqlError.GENERATED_COLUMN_ASSIGNED.toException("The value specified for generated column '%s' in table '%s' is not allowed.".formatted(definition.name(), table.name())); }
+  return !definition.isGenerated(); }
 
   BoundExpression bindValue(int column, Expression node, NameResolver resolver) {
     return node instanceof Default
@@ -80,7 +88,7 @@ final class AssignmentBinder {
               .bindAssignment(
                   Parser.parseExpression((String) requireNonNull(definition.defaultValue())),
                   definition.type());
-      case NONE, DROPPED -> {
+      case VIRTUAL, STORED -> definition.getGeneration().bind(table.columns(), definition.type(), _ -> {}); case NONE, DROPPED -> {
         if (!definition.hasDefault()) {
           yield Call.of(
               Operator.MISSING_VALUE,

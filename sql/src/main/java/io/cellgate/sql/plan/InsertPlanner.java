@@ -1,5 +1,8 @@
 package io.cellgate.sql.plan;
 
+import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.catalog.ForeignKeyGraph;
+import io.cellgate.sql.schema.TableDefinition;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
@@ -76,7 +79,11 @@ final class InsertPlanner {
         insert.onDuplicateKey().isEmpty()
             ? null
             : assignments.bindUpdate(insert.onDuplicateKey(), this::resolveInUpdate);
-    WriteSource source = planSource();
+    ForeignKeyGraph foreignKeys = binder.getForeignKeys(); TableDefinition definition = table.definition();
+ if (update != null && insert.mode() == Statement.Insert.Mode.IGNORE && update.canChangeAny(foreignKeys.getReferencedColumns(definition))) { throw SqlError.unsupported("INSERT IGNORE whose ON DUPLICATE KEY UPDATE assigns a referenced key; omit IGNORE"); }
+ boolean involvesOtherShards = !definition.getGlobalIndexes().isEmpty() || !foreignKeys.getEdgesToParents(definition).isEmpty()
+  || (insert.mode() == Statement.Insert.Mode.REPLACE && !foreignKeys.getEdgesToChildren(definition).isEmpty())
+  || (update != null && update.canChangeAny(foreignKeys.getReferencedColumns(definition))); WriteSource source = planSource();
     InsertProgram program = new InsertProgram(table, insert.mode(), update);
     EncodedProgram encodedProgram =
         EncodedProgram.of(
@@ -89,9 +96,7 @@ final class InsertPlanner {
             encodedProgram,
             rows,
             valuesCalls.size(),
-            table.definition().getGlobalIndexes().isEmpty()
-                ? null
-                : new EntryProgram(table).encode(),
+            involvesOtherShards ? Operation.RouterTarget.of(table, foreignKeys) : null,
             source,
             insert.query() == null ? 0 : columns.size()));
   }
@@ -247,11 +252,11 @@ final class InsertPlanner {
     for (int index = 0; index < values.size(); index++) {
       int column = columns.get(index);
       assignedColumns.set(column);
-      row.add(
-          new ColumnAssignment(column, assignments.bindValue(column, values.get(index), resolver)));
+      if (assignments.isAssignable(column, values.get(index))) { row.add(
+          new ColumnAssignment(column, assignments.bindValue(column, values.get(index), resolver))); }
     }
     for (int column = 0; column < columnCount; column++) {
-      if (!assignedColumns.get(column) && table.definition().columns().get(column).hasDefault()) {
+      ColumnDefinition definition = table.definition().columns().get(column); if (!assignedColumns.get(column) && definition.hasDefault() && !definition.isGenerated()) {
         row.add(new ColumnAssignment(column, assignments.bindDefault(column)));
       }
     }

@@ -1,5 +1,6 @@
 package io.cellgate.sql.plan;
 
+import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
@@ -102,14 +103,12 @@ final class ModifyPlanner {
     return binder.createPlan(List.of(), Plan.Access.WRITE, operation);
   }
 
-  /** Returns whether the change of a row can move it, or change its entry in a global index. */
+  /** Returns whether the change of a row can move it, change its entry in a global index, or involve a foreign key. */
   private boolean involvesOtherShards(@Nullable RowUpdate update) {
     TableDefinition definition = table.getDefinition();
     List<IndexDefinition> globalIndexes = definition.getGlobalIndexes();
-    if (update == null) {
-      return !globalIndexes.isEmpty();
-    }
-    return update.canChangeAny(List.of(definition.shardKeyColumn()))
+    ForeignKeyGraph foreignKeys = binder.getForeignKeys(); if (update == null) { return !globalIndexes.isEmpty() || !foreignKeys.getEdgesToChildren(definition).isEmpty(); }
+ return update.canChangeAny(foreignKeys.getReferencingColumns(definition)) || update.canChangeAny(foreignKeys.getReferencedColumns(definition)) || update.canChangeAny(List.of(definition.shardKeyColumn()))
         || globalIndexes.stream()
             .anyMatch(index ->
                 update.canChangeAny(index.getSourceColumns(definition))
@@ -146,7 +145,7 @@ final class ModifyPlanner {
             0);
     return new Operation.ModifyInRouter(
         WriteSource.of(new SelectPlanner(rowSelect, binder).createQuery()),
-        List.of(Operation.ModifiedTable.of(table.table(), update, 0)),
+        List.of(Operation.ModifiedTable.of(table.table(), update, 0, List.of(table), binder.getForeignKeys())),
         !keySelect.orderBy().isEmpty() || scan.filters().isEmpty());
   }
 

@@ -1,5 +1,7 @@
 package io.cellgate.sql.plan;
 
+import java.util.Collection;
+import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.operator.PlanNode;
 import io.cellgate.sql.operator.Subquery;
@@ -68,7 +70,7 @@ public sealed interface Operation {
 
   /**
    * INSERT or REPLACE. Each of {@code rows} assigns, in order, every column that is given or has a
-   * default. With an {@code entryProgram}, the router runs {@code program} for all shards.
+ * default, except generated ones. With a {@code routerTarget}, the router runs {@code program} for all shards.
    *
    * @param source gives the values that {@code rows} read: {@code selectedCount} of a SELECT, and
    *     then those of subqueries and other columns, which {@code program} can read too
@@ -78,7 +80,7 @@ public sealed interface Operation {
       EncodedProgram encodedProgram,
       List<List<ColumnAssignment>> rows,
       int valuesCallCount,
-      byte @Nullable [] entryProgram,
+      @Nullable RouterTarget routerTarget,
       @Nullable WriteSource source,
       int selectedCount)
       implements Operation {
@@ -116,10 +118,10 @@ public sealed interface Operation {
    * A table of {@link ModifyInRouter}, whose columns start at value {@code firstValue} of a source
    * row.
    */
-  record ModifiedTable(RowChange change, byte[] entryProgram, int firstValue) {
-    static ModifiedTable of(GuardedTable table, @Nullable RowUpdate update, int firstValue) {
-      return new ModifiedTable(
-          new RowChange(table.definition(), update), new EntryProgram(table).encode(), firstValue);
+  record ModifiedTable(RowChange change, RouterTarget routerTarget, int firstValue) {
+/** {@code targets} are all tables that the statement changes. */
+
+    static ModifiedTable of(GuardedTable table, @Nullable RowUpdate update, int firstValue, Collection<BoundTable> targets, ForeignKeyGraph foreignKeys) { boolean rereadsRows = update == null && targets.stream().anyMatch(target -> foreignKeys.canCascade(target.getDefinition(), table.definition())); return new ModifiedTable(new RowChange(table.definition(), update, rereadsRows), RouterTarget.of(table, foreignKeys), firstValue);
     }
 
     public int getEndValue() {
@@ -147,7 +149,10 @@ public sealed interface Operation {
       boolean locks)
       implements Operation {}
 
-  record Explain(Plan plan) implements Operation {}
+  /** What the router needs to compute the writes to one table. */
+ record RouterTarget(byte[] entryProgram, ForeignKeyGraph foreignKeys) { static RouterTarget of(GuardedTable table, ForeignKeyGraph foreignKeys) { return new RouterTarget(new EntryProgram(table).encode(), foreignKeys); } }
+
+ record Explain(Plan plan) implements Operation {}
 
   record ExplainAnalyze(Tree tree) implements Operation {}
 }

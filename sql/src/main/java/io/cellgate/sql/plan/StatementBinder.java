@@ -1,5 +1,6 @@
 package io.cellgate.sql.plan;
 
+import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Parameter;
 import io.cellgate.sql.ast.Expression.SystemVariable;
@@ -113,7 +114,9 @@ final class StatementBinder {
     return guarded;
   }
 
-  @Nullable String getDatabase() {
+  ForeignKeyGraph getForeignKeys() { return context.catalog().getForeignKeys(); }
+
+@Nullable String getDatabase() {
     return context.database();
   }
 

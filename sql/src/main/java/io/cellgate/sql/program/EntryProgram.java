@@ -1,38 +1,83 @@
 package io.cellgate.sql.program;
 
+import java.util.ArrayList;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import java.util.Collection;
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.sql.schema.ForeignKeyLink;
+import io.cellgate.core.shard.KeyRange;
+import java.util.List;
+import io.cellgate.core.shard.Locking;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
-import java.util.Collection;
-import org.jspecify.annotations.Nullable;
-
+import io.cellgate.sql.catalog.TableGuard;
 /**
- * Locks and changes the keys of one table for a write that the router computes. It outputs the
- * values of the locked keys. The router has assumed that they are absent, so if one is present it
- * changes nothing and returns {@link WriteResult#COMMIT_DEFERRED}.
+ * Locks, reads and changes keys for a write that the router computes, and outputs what it has
+ * read. The router has assumed that each locked key is absent, each parent present and each range
+ * empty. Otherwise it changes nothing and returns {@link WriteResult#COMMIT_DEFERRED}.
  */
 public record EntryProgram(GuardedTable table) implements ShardProgram {
-  /** A key whose value the router does not know yet. */
-  public record KeyLock(byte[] key, boolean isExclusive) {}
+  /** Bounds a read that needs only one entry. The router's own writes can have deleted some. */
+  private static final int EXISTENCE_ENTRY_COUNT = 32;
+
+  private static final byte[] NO_BYTES = {};
+
+  private enum StepKind {
+    LOCK,
+    PARENT,
+    RANGE,
+    WRITE
+  }
+
+  /** One element of a request. All reads precede the writes. */
+  public sealed interface Step {}
+
+  /** A key whose value the router does not know yet. It outputs the value. */
+  public record KeyLock(byte[] key, boolean isExclusive) implements Step {}
+
+  /** A shared lock on the entry of a parent row. It outputs whether that exists. */
+  public record ParentLock(byte[] key) implements Step {}
+
+  /** A locking read of index entries. It outputs a {@link RangePage}, with empty values unless {@code needsValues}. */
+  public record RangeRead(KeyRange range, boolean needsAll, boolean needsValues) implements Step {}
 
   /** {@code value} is null for a deletion. */
-  public record KeyWrite(byte[] key, byte @Nullable [] value) {}
+  public record KeyWrite(byte[] key, byte @Nullable [] value) implements Step {}
 
-  /** {@code lowestGeneratedId} is 0 if no row for this shard has a generated id. */
-  public static byte[] encodeArguments(
-      long idCheckPosition,
-      long lowestGeneratedId,
-      Collection<KeyLock> locks,
-      Collection<KeyWrite> writes) {
-    return new ByteWriter()
-        .writeLong(idCheckPosition)
-        .writeVarLong(lowestGeneratedId)
-        .writeList(
-            locks, (lock, writer) -> writer.writeBytes(lock.key).writeBoolean(lock.isExclusive))
-        .writeList(
-            writes, (write, writer) -> writer.writeBytes(write.key).writeNullableBytes(write.value))
-        .toByteArray();
+  /** The first entries of a range. {@code nextKey} is where the rest starts, or null if there is none. */
+  public record RangePage(List<Map.Entry<byte[], byte[]>> entries, byte @Nullable [] nextKey) {
+    private void writeTo(ByteWriter writer) {
+      writer.writeList(entries, (entry, output) -> output.writeBytes(entry.getKey()).writeBytes(entry.getValue())).writeNullableBytes(nextKey);
+    }
+
+    public static RangePage readFrom(ByteReader reader) {
+      return new RangePage(reader.readList(input -> Map.entry(input.readBytes(), input.readBytes())), reader.readNullableBytes());
+    }
+  }
+
+  /**
+   * Encodes one request.
+   *
+   * @param lowestGeneratedId 0 if no row for this shard has a generated id
+   * @param guards of the other tables that {@code steps} touch
+   */
+  public static byte[] encodeArguments(long idCheckPosition, long lowestGeneratedId, Collection<TableGuard> guards, List<Step> steps) {
+    return new ByteWriter().writeLong(idCheckPosition).writeVarLong(lowestGeneratedId).writeList(guards, TableGuard::writeTo).writeList(steps, EntryProgram::writeStep).toByteArray();
+  }
+
+  private static void writeStep(Step step, ByteWriter writer) {
+    switch (step) {
+      case KeyLock lock -> writer.writeEnum(StepKind.LOCK).writeBytes(lock.key).writeBoolean(lock.isExclusive);
+      case ParentLock lock -> writer.writeEnum(StepKind.PARENT).writeBytes(lock.key);
+      case RangeRead read -> {
+        read.range.writeTo(writer.writeEnum(StepKind.RANGE));
+        writer.writeBoolean(read.needsAll).writeBoolean(read.needsValues);
+      }
+      case KeyWrite write -> writer.writeEnum(StepKind.WRITE).writeBytes(write.key).writeNullableBytes(write.value);
+    }
   }
 
   @Override
@@ -46,25 +91,45 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
     if (lowestGeneratedId > 0) {
       store.requireUnfencedId(lowestGeneratedId);
     }
-    boolean isAnyPresent = false;
+    reader.readList(TableGuard::readFrom).forEach(guard -> guard.require(view));
+
+    StepKind[] kinds = StepKind.values();
+    RangeScanner scanner = new RangeScanner(view);
+    boolean assumptionsHold = true;
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      byte[] value = store.lockKey(reader.readBytes(), reader.readBoolean());
-      output.writeNullableBytes(value);
-      isAnyPresent |= value != null;
-    }
-    if (isAnyPresent) {
-      return WriteResult.COMMIT_DEFERRED;
-    }
-    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      byte[] key = reader.readBytes();
-      byte[] value = reader.readNullableBytes();
-      if (value == null) {
-        store.delete(key);
-      } else {
-        store.put(key, value);
+      switch (reader.readEnum(kinds)) {
+        case LOCK -> {
+          byte[] value = store.lockKey(reader.readBytes(), reader.readBoolean());
+          output.writeNullableBytes(value);
+          assumptionsHold &= value == null;
+        }
+        case PARENT -> {
+          boolean exists = ForeignKeyLink.lockParentEntry(view, reader.readBytes());
+          output.writeBoolean(exists);
+          assumptionsHold &= exists;
+        }
+        case RANGE -> {
+          RangePage page = scanner.readPage(new RangeRead(KeyRange.readFrom(reader), reader.readBoolean(), reader.readBoolean()));
+          page.writeTo(output);
+          assumptionsHold &= page.entries.isEmpty() && page.nextKey == null;
+        }
+        case WRITE -> {
+          if (!assumptionsHold) {
+            return WriteResult.COMMIT_DEFERRED;
+          }
+          writeKey(store, reader.readBytes(), reader.readNullableBytes());
+        }
       }
     }
-    return null;
+    return assumptionsHold ? null : WriteResult.COMMIT_DEFERRED;
+  }
+
+  private static void writeKey(LocalShard store, byte[] key, byte @Nullable [] value) {
+    if (value == null) {
+      store.delete(key);
+    } else {
+      store.put(key, value);
+    }
   }
 
   public byte[] encode() {
@@ -75,5 +140,32 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
 
   static EntryProgram readFrom(ByteReader reader) {
     return new EntryProgram(GuardedTable.readFrom(reader));
+  }
+
+  /** The ranges of one request share the budget of a page, but each advances by at least one key. */
+  private static final class RangeScanner {
+    private final ShardView view;
+    private int cost;
+
+    RangeScanner(ShardView view) {
+      this.view = view;
+    }
+
+    RangePage readPage(RangeRead read) {
+      List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
+      try (Cursor cursor = view.getLockingReader().scan(read.range, false, Locking.SHARED)) {
+        cursor.stopAtTombstones();
+        while (cursor.advance()) {
+          cost += cursor.isTombstone() ? Cursor.TOMBSTONE_COST : 1 + cursor.getValue().length / Cursor.VALUE_BYTES_PER_COST;
+          if (!cursor.isTombstone() && view.getLockingReader().lockRow(cursor.getKey(), Locking.SHARED)) {
+            entries.add(Map.entry(cursor.getKey(), read.needsValues ? cursor.getValue() : NO_BYTES));
+          }
+          if (cost >= MAX_KEYS_PER_PAGE || (!read.needsAll && entries.size() == EXISTENCE_ENTRY_COUNT)) {
+            return new RangePage(entries, KeyRange.getSuccessor(cursor.getKey()));
+          }
+        }
+      }
+      return new RangePage(entries, null);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.cellgate.sql.program;
 
+import io.cellgate.sql.schema.TableConstraints;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
@@ -28,7 +29,7 @@ final class InsertPage {
   private final TableWriter writer;
   private final @Nullable Object[] parameters;
   private final boolean reportsFailure;
-  private final int idColumn;
+  private final int idColumn; private final boolean hasChildTables;
   private final List<InsertResult.Conflict> conflicts = new ArrayList<>();
   private final List<Long> unclaimedIds = new ArrayList<>();
   private InsertResult.@Nullable Failure failure;
@@ -43,7 +44,7 @@ final class InsertPage {
     this.table = program.table().definition();
     this.writer = new TableWriter(table, shards);
     this.parameters = parameters;
-    this.reportsFailure = reportsFailure;
+    this.reportsFailure = reportsFailure; this.hasChildTables = !shards.getForeignKeys().getEdgesToChildren(table).isEmpty();
     this.idColumn = table.findAutoIncrementColumn();
   }
 
@@ -72,7 +73,8 @@ final class InsertPage {
 
   private void writeRow(NewRow newRow) {
     StoredRow row = readRow(newRow.rowBytes());
-    boolean isGenerated = newRow.idSource().compareTo(IdSource.GENERATED) >= 0;
+    // The router has checked the rows of a strict statement.
+ if (!program.isStrict() && ignoreViolation(TableConstraints.findCheckViolation(table, row))) { addSkippedRow(newRow, Action.REJECTED, row, false); return; } boolean isGenerated = newRow.idSource().compareTo(IdSource.GENERATED) >= 0;
     if (isGenerated) {
       writer.getStore(row).requireUnfencedId(readId(row));
     }
@@ -102,7 +104,7 @@ final class InsertPage {
       writer.deleteRow(existingRow);
       deletedCount++;
     }
-    writer.insertRow(row, newRow.rowBytes());
+    if (ignoreViolation(writer.findMissingParent(null, row))) { addSkippedRow(newRow, Action.IGNORED, row, false); return; } writer.insertRow(row, newRow.rowBytes());
     if (deletedCount > 0) {
       conflicts.add(
           new InsertResult.Conflict(
@@ -136,7 +138,7 @@ final class InsertPage {
       addSkippedRow(newRow, Action.UNCHANGED, existingRow, hasEqualIds);
       return;
     }
-    Row updatedRow = Row.of(newValues);
+    Row updatedRow = Row.of(newValues); if (ignoreViolation(TableConstraints.findCheckViolation(table, updatedRow))) { addSkippedRow(newRow, Action.IGNORED, existingRow, hasEqualIds); return; }
     IndexDefinition violated =
         program.isStrict() ? null : writer.findViolatedIndex(oldValues, newValues);
     if (violated != null) {
@@ -144,7 +146,7 @@ final class InsertPage {
       addSkippedRow(newRow, Action.UPDATE_IGNORED, updatedRow, hasEqualIds);
       return;
     }
-    writer.updateRow(oldValues, newValues);
+    if (!program.isStrict() && ignoreViolation(writer.findMissingParent(existingRow, updatedRow))) { addSkippedRow(newRow, Action.UPDATE_IGNORED, updatedRow, hasEqualIds); return; } writer.updateRow(oldValues, newValues);
     addSkippedRow(newRow, Action.UPDATED, updatedRow, hasEqualIds);
     RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
   }
@@ -158,16 +160,13 @@ final class InsertPage {
             || newRow.idSource() == IdSource.CLAIMED_BEFORE_GENERATED;
   }
 
-  private void ignoreOrThrow(DatabaseException duplicateError) {
-    if (program.mode() != Mode.IGNORE) {
-      throw duplicateError;
-    }
-    Warnings.raiseWarning(duplicateError);
-  }
+  /** Returns whether there is a {@code violation}, which only IGNORE survives. */
+ private boolean ignoreViolation(@Nullable DatabaseException violation) { if (violation != null) { ignoreOrThrow(violation); } return violation != null; }
 
-  /** MySQL overwrites a row that conflicts in the last unique key, and counts only a change. */
-  private boolean isReplacedInPlace() {
-    return table.indexes().stream().filter(index -> index.unique() && index.readable()).count()
+ private void ignoreOrThrow(DatabaseException violation) { if (program.mode() != Mode.IGNORE) { throw violation; } Warnings.raiseWarning(violation); }
+
+  /** MySQL overwrites a row that conflicts in the last unique key, and counts only a change, unless a foreign key refers to the table. */
+ private boolean isReplacedInPlace() { return !hasChildTables && table.indexes().stream().filter(index -> index.unique() && index.readable()).count()
         == 1;
   }
 

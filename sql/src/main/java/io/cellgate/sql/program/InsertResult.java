@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record InsertResult(
     List<Conflict> conflicts, List<Long> unclaimedIds, @Nullable Failure failure) {
-  /** What happened to a row that had the key of an existing one. */
+  /** What happened to a row that was not simply inserted. */
   public enum Action {
     IGNORED,
     /** ON DUPLICATE KEY UPDATE left the existing row as it was. */
@@ -24,7 +24,9 @@ public record InsertResult(
     UPDATED,
     /** ON DUPLICATE KEY UPDATE caused a duplicate itself, and IGNORE skipped it. */
     UPDATE_IGNORED,
-    REPLACED
+    REPLACED,
+/** IGNORE skipped a row that violates a CHECK constraint, which does not count as a duplicate. */
+REJECTED
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.cellgate.sql.program;
 
+import io.cellgate.sql.catalog.ForeignKeyGraph;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.shard.Locking;
@@ -30,7 +32,11 @@ final class LocalShard implements ShardSet, EntryStore {
   }
 
   @Override
-  public EntryStore getStore(long shardHash) {
+  public ForeignKeyGraph getForeignKeys() { return ForeignKeyGraph.EMPTY; }
+
+ @Override public List<RemoteStore> getAllStores() { throw new IllegalStateException("a referential action was planned for one shard"); }
+
+ @Override public RemoteStore getStore(long shardHash) {
     throw new IllegalStateException("a write to a global index was planned for one shard");
   }
 

@@ -1,5 +1,8 @@
 package io.cellgate.sql.program;
 
+import io.cellgate.sql.schema.Keys;
+import io.cellgate.sql.schema.ShardHash;
+import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.Warnings;
@@ -11,8 +14,11 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Updates rows that the router has locked and read, or deletes them if {@code update} is null. */
-public record RowChange(TableDefinition table, @Nullable RowUpdate update) {
+/** Updates rows that the router has locked and read, or deletes them if {@code update} is null.
+ *
+ * @param rereadsRows whether a referential action of the statement can change the rows first
+ */
+public record RowChange(TableDefinition table, @Nullable RowUpdate update, boolean rereadsRows) {
   /**
    * A row to change.
    *
@@ -26,7 +32,7 @@ public record RowChange(TableDefinition table, @Nullable RowUpdate update) {
     return update == null
         ? this
         : new RowChange(
-            table, update.mapExpressions(value -> ConstantFolding.fold(value, parameters)));
+            table, update.mapExpressions(value -> ConstantFolding.fold(value, parameters)), rereadsRows);
   }
 
   /** Outputs a {@link WriteResult}, and returns whether the commit must wait for it. */
@@ -40,12 +46,11 @@ public record RowChange(TableDefinition table, @Nullable RowUpdate update) {
     try {
       for (SourceRow row : rows) {
         Warnings.setRowNumber(row.number());
-        if (update == null) {
-          writer.deleteRow(Row.of(row.values()));
+        @Nullable Object[] values = readCurrentValues(shards, row); if (values == null) { continue; } if (update == null) { writer.deleteRow(Row.of(values));
           changedCount++;
         } else if (writer.applyUpdate(
             update,
-            Arrays.copyOf(row.values(), columnCount),
+            values,
             slot -> row.values()[columnCount + slot],
             parameters,
             unclaimedIds)) {
@@ -61,4 +66,11 @@ public record RowChange(TableDefinition table, @Nullable RowUpdate update) {
     new WriteResult(changedCount, rows.size(), unclaimedIds, failure).writeTo(output);
     return failure != null || !unclaimedIds.isEmpty();
   }
+
+ /** Returns null if the row is deleted, or if the write will be computed again. */
+ private @Nullable Object @Nullable [] readCurrentValues(ShardSet shards, SourceRow source) {
+  if (!rereadsRows) { return Arrays.copyOf(source.values(), table.columns().size()); }
+  Row row = Row.of(source.values()); RemoteStore store = shards.getStore(ShardHash.computeHash(table, row)); byte[] primaryKey = Keys.encodeKey(table, table.getPrimaryKey(), row);
+  byte[] rowBytes = store.ensureExclusiveLock(primaryKey) ? store.lockKey(primaryKey, true) : null;
+  return rowBytes == null ? null : new StoredRow(table).reset(rowBytes).getValues(); }
 }

@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  * those before it. The slots after the table's columns are those of the row proposed by INSERT, if
  * any, and then other values.
  *
- * @param timestampAssignments ON UPDATE CURRENT_TIMESTAMP, which applies only if the row changes
+ * @param derivedAssignments ON UPDATE CURRENT_TIMESTAMP and generated columns, which apply only if the row changes
  */
 public record RowUpdate(
-    List<ColumnAssignment> assignments, List<ColumnAssignment> timestampAssignments) {
+    List<ColumnAssignment> assignments, List<ColumnAssignment> derivedAssignments) {
   public boolean assignsAny(List<Integer> columns) {
     return getAllAssignments().anyMatch(assignment -> columns.contains(assignment.column()));
   }
@@ -43,7 +43,7 @@ public record RowUpdate(
             .map(assignment ->
                 new ColumnAssignment(assignment.column(), mapping.apply(assignment.value())))
             .toList(),
-        timestampAssignments);
+        derivedAssignments);
   }
 
   public Stream<BoundExpression> getExpressions() {
@@ -51,7 +51,7 @@ public record RowUpdate(
   }
 
   private Stream<ColumnAssignment> getAllAssignments() {
-    return Stream.concat(assignments.stream(), timestampAssignments.stream());
+    return Stream.concat(assignments.stream(), derivedAssignments.stream());
   }
 
   /** Returns the new values of the row, or null if they equal {@code oldValues}. */
@@ -73,7 +73,7 @@ public record RowUpdate(
     if (Arrays.deepEquals(values, oldValues)) {
       return null;
     }
-    timestampAssignments.forEach(assign);
+    derivedAssignments.forEach(assign);
     return values;
   }
 
@@ -97,7 +97,7 @@ public record RowUpdate(
 
   void writeTo(ByteWriter writer) {
     writer.writeList(assignments, ColumnAssignment::writeTo);
-    writer.writeList(timestampAssignments, ColumnAssignment::writeTo);
+    writer.writeList(derivedAssignments, ColumnAssignment::writeTo);
   }
 
   static RowUpdate readFrom(ByteReader reader) {

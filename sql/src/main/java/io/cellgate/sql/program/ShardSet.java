@@ -1,5 +1,7 @@
 package io.cellgate.sql.program;
 
+import io.cellgate.sql.catalog.ForeignKeyGraph;
+import java.util.List;
 import io.cellgate.sql.catalog.IdCounter;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.schema.TableDefinition;
@@ -9,7 +11,15 @@ import io.cellgate.sql.type.Row;
 public interface ShardSet {
   boolean hasAllShards();
 
-  EntryStore getStore(long shardHash);
+  RemoteStore getStore(long shardHash);
+
+ List<RemoteStore> getAllStores();
+
+ /** Returns the foreign keys to enforce. A write that needs any is planned for the router. */
+ ForeignKeyGraph getForeignKeys();
+
+ /** Throws if the referential actions of the write reach too many rows. */
+ default void countCascadedRow() {}
 
   /** Makes each shard of the write apply {@link IdCounter#requireCheckedRange}. */
   void requireCheckedRange(long idCheckPosition);

@@ -1,5 +1,8 @@
 package io.cellgate.sql.program;
 
+import static java.util.Objects.requireNonNull;
+import io.cellgate.sql.catalog.ForeignKeyGraph;
+import io.cellgate.sql.schema.TableConstraints;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.catalog.DuplicateKeyError;
@@ -24,11 +27,15 @@ import org.jspecify.annotations.Nullable;
 final class TableWriter {
   private final TableDefinition table;
   private final ShardSet shards;
+ private final List<ReferentialActions.Cause> causes;
 
   /** An existing row that has the same values as a new one in a unique index. */
   record Duplicate(IndexDefinition index, byte[] rowBytes) {}
 
-  TableWriter(TableDefinition table, ShardSet shards) {
+  TableWriter(TableDefinition table, ShardSet shards) { this(table, shards, List.of()); }
+
+/** {@code causes} are the referential actions that lead to the writes. */
+ TableWriter(TableDefinition table, ShardSet shards, List<ReferentialActions.Cause> causes) { this.causes = causes;
     this.table = table;
     this.shards = shards;
   }
@@ -54,12 +61,17 @@ final class TableWriter {
     return null;
   }
 
-  /** Writes a row for which {@link #findDuplicate} returned null. */
+  /** Locks the parents of {@code newRow}, and returns error 1452 if one is missing. {@code oldRow} is null for an insert. */
+ @Nullable DatabaseException findMissingParent(@Nullable Row oldRow, Row newRow) {
+  // The parent whose update cascades to this row is written after it.
+  return new ParentChecks(table, shards).findViolation(oldRow, newRow, edge -> !edge.isPending() && (causes.isEmpty() || !edge.link().equals(causes.getLast().edge().link()))); }
+
+ /** Writes a row for which {@link #findDuplicate} and {@link #findMissingParent} returned null. */
   void insertRow(Row row, byte[] rowBytes) {
     EntryStore store = getStore(row);
     byte[] primaryKey = encodePrimaryKey(row);
     store.put(primaryKey, rowBytes);
-    checkPendingDefinition(store, row);
+    checkPendingDefinition(store, null, row);
     for (IndexDefinition index : getSecondaryIndexes()) {
       putEntries(store, index, Keys.encodeKey(table, index, row), primaryKey, row);
     }
@@ -69,6 +81,8 @@ final class TableWriter {
     EntryStore store = getStore(row);
     byte[] primaryKey = encodePrimaryKey(row);
     store.delete(primaryKey);
+// As in InnoDB, the row still has its index entries, so it can be its own child.
+new ReferentialActions(table, shards, causes).applyActions(row, null);
     for (IndexDefinition index : getSecondaryIndexes()) {
       deleteEntries(store, index, Keys.encodeKey(table, index, row), primaryKey, row);
     }
@@ -101,14 +115,13 @@ final class TableWriter {
       @Nullable Object[] parameters,
       List<Long> unclaimedIds) {
     @Nullable Object[] newValues = update.computeValues(table, oldValues, otherValues, parameters);
-    if (newValues != null) {
-      updateRow(oldValues, newValues);
+    if (newValues != null) { TableConstraints.requireChecks(table, Row.of(newValues)); updateRow(oldValues, newValues);
       RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
     }
     return newValues != null;
   }
 
-  /** Changes an existing row, or throws error 1062. */
+  /** Changes an existing row, or throws the error of a unique key or a foreign key. */
   void updateRow(@Nullable Object[] oldValues, @Nullable Object[] newValues) {
     int shardKey = table.shardKeyColumn();
     if (!shards.hasAllShards()
@@ -118,7 +131,9 @@ final class TableWriter {
           "changing the shard key '%s' in ON DUPLICATE KEY UPDATE; use UPDATE"
               .formatted(table.columns().get(shardKey).name()));
     }
-    replaceRow(Row.of(oldValues), Row.of(newValues), RowFormat.encode(table, newValues));
+    Row oldRow = Row.of(oldValues); Row newRow = Row.of(newValues);
+ new ReferentialActions(table, shards, causes).applyActions(oldRow, newRow); replaceRow(oldRow, newRow, RowFormat.encode(table, newValues));
+ DatabaseException missingParent = findMissingParent(oldRow, newRow); if (missingParent != null) { throw missingParent; }
   }
 
   DatabaseException createDuplicateError(IndexDefinition index, Row row) {
@@ -140,7 +155,8 @@ final class TableWriter {
       requireUnusedKey(table.getPrimaryKey(), newRow);
     }
     newStore.put(newPrimaryKey, newRowBytes);
-    checkPendingDefinition(newStore, newRow);
+    // A row that moves can escape the scan of the job.
+checkPendingDefinition(newStore, moves ? null : oldRow, newRow);
     for (IndexDefinition index : getSecondaryIndexes()) {
       byte[] oldKey = Keys.encodeKey(table, index, oldRow);
       byte[] newKey = Keys.encodeKey(table, index, newRow);
@@ -176,7 +192,7 @@ final class TableWriter {
   }
 
   /** A row that does not fit the table's pending definition fails the job, and not the write. */
-  private void checkPendingDefinition(EntryStore store, Row row) {
+  private void checkPendingDefinition(EntryStore store, @Nullable Row oldRow, Row row) {
     PendingDefinition pending = table.pending();
     if (pending == null) {
       return;
@@ -187,10 +203,13 @@ final class TableWriter {
       if (!ColumnConversion.isValueError(error)) {
         throw error;
       }
-      store.put(
-          JobViolations.getKey(table.id(), pending.jobId()), JobViolations.encodeError(error));
-    }
-  }
+      failPendingJob(table, store, error); }
+ DatabaseException missingParent = new ParentChecks(table, shards).findViolation(oldRow, row, ForeignKeyGraph.Edge::isPending);
+ if (missingParent != null) { failPendingJob(table, store, missingParent); } }
+
+ static void failPendingJob(TableDefinition table, EntryStore store, DatabaseException error) { store.put(JobViolations.getKey(table.id(), requireNonNull(table.pending()).jobId()), JobViolations.encodeError(error)); }
+
+ static void requireUndamaged(IndexDefinition index) { if (index.damaged()) { throw SqlError.INDEX_DAMAGED.toException("Index '%s' lost entries in a forced recovery, and cannot check foreign keys until it is rebuilt; see SHOW INDEX".formatted(index.name())); } }
 
   private void requireUnusedKey(IndexDefinition index, Row row) {
     if (index.unique() && index.readable() && lockUniqueKey(index, row, true) != null) {

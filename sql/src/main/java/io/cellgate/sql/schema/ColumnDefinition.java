@@ -1,5 +1,6 @@
 package io.cellgate.sql.schema;
 
+import static java.util.Objects.requireNonNull;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.SqlError;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One column of a table.
  *
  * @param defaultValue the default if {@code defaultKind} is VALUE, already of {@code type}; its
- *     text if that is EXPRESSION
+ *     text if that is EXPRESSION; the {@link RowExpression} of a generated column
  * @param absentValue what rows that were written before ADD COLUMN read as
  * @param storageIndex the position of its value in a {@link RowFormat} row
  * @param conversions the changes of type that gave it a new storage index, oldest first
@@ -33,7 +34,7 @@ public record ColumnDefinition(
     int storageIndex,
     List<ColumnConversion> conversions) {
   public ColumnDefinition {
-    conversions = List.copyOf(conversions);
+    conversions = List.copyOf(conversions); if ((defaultKind == DefaultKind.VIRTUAL || defaultKind == DefaultKind.STORED) && defaultValue instanceof String text) { defaultValue = new RowExpression(text); }
   }
 
   /** Creates a column whose table has yet to assign its storage index. */
@@ -76,10 +77,14 @@ public record ColumnDefinition(
     return Assignment.convert(type, value, name);
   }
 
-  /** Returns whether INSERT may omit this column. An ENUM defaults to its first member. */
+  public boolean isGenerated() { return defaultValue instanceof RowExpression; }
+
+ public RowExpression getGeneration() { return (RowExpression) requireNonNull(defaultValue); }
+
+/** Returns whether INSERT may omit this column. An ENUM defaults to its first member. */
   public boolean hasDefault() {
     return switch (defaultKind) {
-      case VALUE, CURRENT_TIMESTAMP, EXPRESSION -> true;
+      case VALUE, CURRENT_TIMESTAMP, EXPRESSION, VIRTUAL, STORED -> true;
       case NONE -> nullable || autoIncrement || type.kind() == TypeKind.ENUM;
       case DROPPED -> false;
     };
@@ -123,7 +128,7 @@ public record ColumnDefinition(
     writer.writeString(name);
     type.writeTo(writer);
     writer.writeBoolean(nullable).writeEnum(defaultKind);
-    Values.write(writer, defaultValue);
+    Values.write(writer, isGenerated() ? getGeneration().getText() : defaultValue);
     writer.writeBoolean(autoIncrement).writeBoolean(onUpdateCurrentTimestamp).writeString(comment);
     Values.write(writer, absentValue);
   }

@@ -9,5 +9,8 @@ public enum DefaultKind {
   /** After DROP DEFAULT, a nullable column needs a value too. */
   DROPPED,
   /** An expression in parentheses, which is stored as text and evaluated for each row. */
-  EXPRESSION
+  EXPRESSION,
+/** A generated column, whose default value is a {@link RowExpression}. */
+VIRTUAL,
+STORED
 }

@@ -1,0 +1,31 @@
+package io.cellgate.sql.catalog;
+
+import io.cellgate.sql.schema.IndexDefinition;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.ast.DdlStatement.KeyKind;
+import io.cellgate.sql.ast.DdlStatement.KeySpec;
+
+/** MySQL's rules for the index that a foreign key gets if no other index starts with its columns. */
+final class ImplicitIndexes {
+  private ImplicitIndexes() {}
+
+  /** Returns whether an index of {@code table} or one of {@code laterKeys} makes the implicit {@code key} needless. */
+  static boolean isRedundant(KeySpec key, TableDefinition table, List<KeySpec> laterKeys) {
+    return laterKeys.stream().anyMatch(later -> startsWith(later.columns(), key.columns()))
+        || table.indexes().stream().anyMatch(index -> startsWith(getColumnNames(table, index), key.columns()) && !isReplacedBy(key, table, index));
+  }
+
+  static boolean isReplacedBy(KeySpec key, TableDefinition table, IndexDefinition index) {
+    return table.constraints().implicitIndexes().contains(index.name()) && startsWith(key.columns(), getColumnNames(table, index));
+  }
+
+  private static List<String> getColumnNames(TableDefinition table, IndexDefinition index) {
+    return index.columns().stream().map(column -> index.getColumn(table, column).name()).toList();
+  }
+
+  private static boolean startsWith(List<String> names, List<String> prefix) {
+    return names.size() >= prefix.size() && IntStream.range(0, prefix.size()).allMatch(part -> names.get(part).equalsIgnoreCase(prefix.get(part)));
+  }
+}

@@ -1,0 +1,190 @@
+package io.cellgate.sql.execution;
+
+import java.util.ArrayList;
+import io.cellgate.core.codec.ByteKey;
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.sql.program.EntryProgram;
+import io.cellgate.sql.program.GuardedTable;
+import io.cellgate.core.shard.KeyRange;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import io.cellgate.sql.program.RemoteStore;
+import io.cellgate.sql.catalog.TableGuard;
+import java.util.TreeMap;
+import io.cellgate.sql.program.EntryProgram.KeyLock;
+import io.cellgate.sql.program.EntryProgram.KeyWrite;
+import io.cellgate.sql.program.EntryProgram.ParentLock;
+import io.cellgate.sql.program.EntryProgram.RangePage;
+import io.cellgate.sql.program.EntryProgram.RangeRead;
+
+/** The reads that one {@link WriteAttempt} still needs from one shard, and its writes there. */
+final class ShardAttempt implements RemoteStore {
+  private final WriteAttempt attempt;
+  private final ShardReads reads;
+  private final Map<Long, TableGuard> guardsByTableId = new TreeMap<>();
+  private final Map<ByteKey, KeyLock> locks = new LinkedHashMap<>();
+  private final Map<ByteKey, ParentLock> parentLocks = new LinkedHashMap<>();
+
+  /** The unread part of each range, by the start of the whole range. */
+  private final Map<ByteKey, RangeRead> rangeReads = new LinkedHashMap<>();
+
+  private final Map<ByteKey, KeyWrite> writes = new LinkedHashMap<>();
+
+  /** The same as {@link #writes}, once a range has been read. */
+  private @Nullable NavigableMap<byte[], KeyWrite> sortedWrites;
+
+  private long lowestGeneratedId;
+
+  ShardAttempt(WriteAttempt attempt, ShardReads reads) {
+    this.attempt = attempt;
+    this.reads = reads;
+  }
+
+  int getReadCount() {
+    return locks.size() + parentLocks.size() + rangeReads.size();
+  }
+
+  int getWriteCount() {
+    return writes.size();
+  }
+
+  /** Parents come first, so that a writer which waits for a parent holds no lock on its row yet. */
+  List<EntryProgram.Step> listSteps() {
+    List<EntryProgram.Step> steps = new ArrayList<>(parentLocks.values());
+    steps.addAll(locks.values());
+    steps.addAll(rangeReads.values());
+    if (!attempt.isIncomplete()) {
+      steps.addAll(writes.values());
+    }
+    return steps;
+  }
+
+  byte[] encodeArguments(long idCheckPosition, List<EntryProgram.Step> steps) {
+    return EntryProgram.encodeArguments(idCheckPosition, attempt.isIncomplete() ? 0 : lowestGeneratedId, guardsByTableId.values(), steps);
+  }
+
+  /** Records the results of all {@link #listSteps} for later attempts. */
+  void addResults(ByteReader output) {
+    parentLocks.values().forEach(lock -> reads.addParent(lock.key(), output.readBoolean()));
+    locks.values().forEach(lock -> reads.addValue(lock, output.readNullableBytes()));
+    rangeReads.keySet().forEach(start -> reads.addRangePage(start, RangePage.readFrom(output)));
+  }
+
+  @Override
+  public void requireVersion(GuardedTable table) {
+    guardsByTableId.put(table.definition().id(), table.guard());
+  }
+
+  @Override
+  public byte @Nullable [] lockKey(byte[] key, boolean isExclusive) {
+    ByteKey byteKey = new ByteKey(key);
+    KeyWrite write = writes.get(byteKey);
+    if (write != null) {
+      return write.value();
+    }
+    ShardReads.LockedValue locked = reads.findValue(byteKey);
+    if (locked == null) {
+      locks.putIfAbsent(byteKey, new KeyLock(key, isExclusive));
+      return null;
+    }
+    return locked.value();
+  }
+
+  @Override
+  public byte @Nullable [] lockIndexedRow(byte[] primaryKey, boolean isExclusive) {
+    byte[] rowBytes = lockKey(primaryKey, isExclusive);
+    if (rowBytes == null) {
+      if (!attempt.hasAssumptions()) {
+        throw ClusterError.INTERNAL.toException("A unique index has an entry without a row");
+      }
+      attempt.markIncomplete();
+    }
+    return rowBytes;
+  }
+
+  @Override
+  public boolean ensureExclusiveLock(byte[] key) {
+    ByteKey byteKey = new ByteKey(key);
+    ShardReads.LockedValue locked = reads.findValue(byteKey);
+    if (locked != null && locked.isExclusive()) {
+      return true;
+    }
+    locks.put(byteKey, new KeyLock(key, true));
+    attempt.markIncomplete();
+    return false;
+  }
+
+  @Override
+  public boolean lockParentEntry(byte[] key) {
+    ByteKey byteKey = new ByteKey(key);
+    KeyWrite write = writes.get(byteKey);
+    if (write != null) {
+      return write.value() != null;
+    }
+    Boolean exists = reads.findParentExistence(byteKey);
+    if (exists == null) {
+      parentLocks.putIfAbsent(byteKey, new ParentLock(key));
+    }
+    return exists == null || exists;
+  }
+
+  @Override
+  public NavigableMap<byte[], byte[]> readRange(RangeRead read) {
+    KeyRange range = read.range();
+    ByteKey start = new ByteKey(range.start());
+    RangePage known = reads.findRange(start);
+    byte[] nextKey = known == null ? range.start() : known.nextKey();
+    boolean isPartlyRead = known != null && nextKey != null;
+    NavigableMap<byte[], byte[]> entries = new TreeMap<>(KeyRange.KEY_ORDER);
+    // Acting on each partial result of a long range would take quadratic time.
+    if (!isPartlyRead || !read.needsAll()) {
+      if (known != null) {
+        known.entries().forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
+      }
+      range.selectFrom(getSortedWrites()).forEach((key, write) -> entries.compute(key, (_, _) -> write.value()));
+    }
+    if (nextKey != null && (read.needsAll() || entries.isEmpty())) {
+      rangeReads.put(start, new RangeRead(new KeyRange(nextKey, range.end()), read.needsAll(), read.needsValues()));
+      if (isPartlyRead) {
+        attempt.markIncomplete();
+      }
+    }
+    return entries;
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    addWrite(new KeyWrite(key, value));
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    addWrite(new KeyWrite(key, null));
+  }
+
+  @Override
+  public void requireUnfencedId(long id) {
+    lowestGeneratedId = lowestGeneratedId == 0 ? id : Math.min(lowestGeneratedId, id);
+  }
+
+  private void addWrite(KeyWrite write) {
+    writes.put(new ByteKey(write.key()), write);
+    if (sortedWrites != null) {
+      sortedWrites.put(write.key(), write);
+    }
+  }
+
+  private NavigableMap<byte[], KeyWrite> getSortedWrites() {
+    if (sortedWrites == null) {
+      sortedWrites = new TreeMap<>(KeyRange.KEY_ORDER);
+      for (KeyWrite write : writes.values()) {
+        sortedWrites.put(write.key(), write);
+      }
+    }
+    return sortedWrites;
+  }
+}

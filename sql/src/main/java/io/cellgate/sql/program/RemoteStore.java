@@ -1,0 +1,17 @@
+package io.cellgate.sql.program;
+
+import java.util.NavigableMap;
+/** One shard as the router reaches it, with the reads that foreign keys need. */
+public interface RemoteStore extends EntryStore {
+  /** Makes the write fail unless the shard has this version of {@code table}. */
+  void requireVersion(GuardedTable table);
+
+  /** Takes a shared lock on {@code key}, and returns whether it exists. */
+  boolean lockParentEntry(byte[] key);
+
+  /** Returns whether {@code key} is already locked exclusively. If not, it will be when the write is computed again. */
+  boolean ensureExclusiveLock(byte[] key);
+
+  /** Returns the current entries that {@code read} selects, by key. It can omit some if the write will be computed again. */
+  NavigableMap<byte[], byte[]> readRange(EntryProgram.RangeRead read);
+}
