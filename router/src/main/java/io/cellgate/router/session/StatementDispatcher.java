@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.catalog.DdlChecks;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
@@ -18,6 +17,7 @@ import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
+import io.cellgate.sql.catalog.DdlChecks;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.catalog.DdlResult;
 import io.cellgate.sql.catalog.Names;
@@ -419,15 +419,12 @@ final class StatementDispatcher {
             ? create.withCollation(state.getStatementCollation())
             : statement;
     // A dump file turns the key checks off, and can have the larger tables of an earlier release.
-    DdlChecks checks = new DdlChecks(!state.getSettings().hasKeyChecksOff(), state.getSettings().checksForeignKeys);
+    DdlChecks checks =
+        new DdlChecks(
+            !state.getSettings().hasKeyChecksOff(), state.getSettings().checksForeignKeys);
     runningDdl =
         new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
-            .execute(
-                resolved,
-                database,
-                state.getUser(),
-                checks,
-                responder.continueWith(respond));
+            .execute(resolved, database, state.getUser(), checks, responder.continueWith(respond));
   }
 
   private void acknowledgeDdl(DdlStatement statement, DdlResult result) {

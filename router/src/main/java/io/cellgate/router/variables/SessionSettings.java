@@ -36,7 +36,8 @@ public final class SessionSettings {
   public final BitSet readShards;
 
   public final boolean keepsZeroAutoIncrement;
-  public final boolean requiresFullGroupBy; public final boolean checksForeignKeys;
+  public final boolean requiresFullGroupBy;
+  public final boolean checksForeignKeys;
   public final long maxStalenessNanos;
   public final long lockWaitTimeoutNanos;
   public final long selectTimeoutNanos;
@@ -74,7 +75,8 @@ public final class SessionSettings {
         getText(SystemVariables.SQL_MODE).contains(VariableValues.NO_AUTO_VALUE_ON_ZERO);
     requiresFullGroupBy =
         getText(SystemVariables.SQL_MODE).contains(VariableValues.ONLY_FULL_GROUP_BY);
-    checksForeignKeys = getLong(SystemVariables.FOREIGN_KEY_CHECKS) != 0; maxStalenessNanos = VariableValues.parseDurationNanos(getText(SystemVariables.MAX_STALENESS));
+    checksForeignKeys = getLong(SystemVariables.FOREIGN_KEY_CHECKS) != 0;
+    maxStalenessNanos = VariableValues.parseDurationNanos(getText(SystemVariables.MAX_STALENESS));
     lockWaitTimeoutNanos = SECONDS.toNanos(getLong(SystemVariables.LOCK_WAIT_TIMEOUT));
     selectTimeoutNanos = MILLISECONDS.toNanos(getLong(SystemVariables.MAX_EXECUTION_TIME));
     statementTimeoutNanos =
@@ -142,8 +144,7 @@ public final class SessionSettings {
   }
 
   public boolean hasKeyChecksOff() {
-    return getLong(SystemVariables.UNIQUE_CHECKS) == 0
-        && !checksForeignKeys;
+    return getLong(SystemVariables.UNIQUE_CHECKS) == 0 && !checksForeignKeys;
   }
 
   public Duration getIdleTimeout() {

@@ -1,7 +1,7 @@
 package io.cellgate.sql.ast;
 
-import io.cellgate.sql.schema.ForeignKey;
 import io.cellgate.sql.catalog.TableStatistics;
+import io.cellgate.sql.schema.ForeignKey;
 import io.cellgate.sql.schema.IndexOptions;
 import io.cellgate.sql.type.Collation;
 import java.util.List;
@@ -22,7 +22,8 @@ public sealed interface DdlStatement extends Statement {
       TableName table,
       boolean ifNotExists,
       List<ColumnSpec> columns,
-      List<KeySpec> keys, List<Alteration> constraints,
+      List<KeySpec> keys,
+      List<Alteration> constraints,
       Options options,
       @Nullable String shardColumn)
       implements DdlStatement {}
@@ -123,10 +124,12 @@ public sealed interface DdlStatement extends Statement {
       @Nullable Boolean nullable,
       @Nullable ColumnDefault defaultValue,
       @Nullable List<Expression> onUpdateArguments,
-      boolean autoIncrement, String comment, @Nullable Generation generation) {}
+      boolean autoIncrement,
+      String comment,
+      @Nullable Generation generation) {}
 
   /** The AS clause of a generated column. */
- record Generation(String text, boolean stored) {}
+  record Generation(String text, boolean stored) {}
 
   /** {@code expressionText} is null unless {@code value} is in parentheses. */
   record ColumnDefault(Expression value, @Nullable String expressionText) {}
@@ -147,8 +150,8 @@ public sealed interface DdlStatement extends Statement {
     PRIMARY,
     UNIQUE,
     NON_UNIQUE,
-/** The index of a foreign key, which is created unless another one serves. */
-IMPLICIT
+    /** The index of a foreign key, which is created unless another one serves. */
+    IMPLICIT
   }
 
   /** The database and table options that have an effect. Each is null if it is not given. */
@@ -182,17 +185,28 @@ IMPLICIT
   record AddKey(KeySpec key, boolean ifNotExists) implements Alteration {}
 
   /** {@code column} is the column whose definition has the constraint, if any. */
-  record AddCheck(@Nullable String name, String text, boolean enforced, @Nullable String column) implements Alteration {}
+  record AddCheck(@Nullable String name, String text, boolean enforced, @Nullable String column)
+      implements Alteration {}
 
   record DropCheck(String name) implements Alteration {}
 
   record SetCheckEnforced(String name, boolean enforced) implements Alteration {}
 
-  record AddForeignKey(@Nullable String name, List<String> columns, TableName parent, List<String> parentColumns, ForeignKey.Action onDelete, ForeignKey.Action onUpdate) implements Alteration {}
+  record AddForeignKey(
+      @Nullable String name,
+      List<String> columns,
+      TableName parent,
+      List<String> parentColumns,
+      ForeignKey.Action onDelete,
+      ForeignKey.Action onUpdate)
+      implements Alteration {}
 
   record DropForeignKey(String name) implements Alteration {}
 
-  /** {@code isConstraint} is for DROP CONSTRAINT, which names a unique key, a check or a foreign key. */
+  /**
+   * {@code isConstraint} is for DROP CONSTRAINT, which names a unique key, a check or a foreign
+   * key.
+   */
   record DropKey(String name, boolean ifExists, boolean isConstraint) implements Alteration {}
 
   record RenameKey(String name, String newName) implements Alteration {}

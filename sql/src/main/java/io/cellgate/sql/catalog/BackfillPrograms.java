@@ -1,6 +1,5 @@
 package io.cellgate.sql.catalog;
 
-import io.cellgate.sql.schema.ForeignKeyLink;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Cursor;
@@ -9,6 +8,7 @@ import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.schema.ForeignKeyLink;
 import io.cellgate.sql.schema.GlobalEntry;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
@@ -49,7 +49,8 @@ final class BackfillPrograms {
       }
       arguments
           .writeBytes(reader.readBytes())
-          .writeNullableBytes(reader.readNullableBytes()).writeString(reader.readString());
+          .writeNullableBytes(reader.readNullableBytes())
+          .writeString(reader.readString());
     }
     return argumentsByShard.entrySet().stream()
         .map(entry ->
@@ -112,14 +113,23 @@ final class BackfillPrograms {
     ByteReader reader = new ByteReader(arguments);
     TableGuard.readFrom(reader).require(view);
     while (reader.getRemaining() > 0) {
-      byte[] key = reader.readBytes(); byte[] value = reader.readNullableBytes(); String message = reader.readString(); if (value == null && !ForeignKeyLink.lockParentEntry(view, key)) { throw SqlError.NO_REFERENCED_ROW.toException(message); } if (value != null && !putUnlessOccupied(view, key, value)) { throw SqlError.DUPLICATE_KEY.toException(message); }
+      byte[] key = reader.readBytes();
+      byte[] value = reader.readNullableBytes();
+      String message = reader.readString();
+      if (value == null && !ForeignKeyLink.lockParentEntry(view, key)) {
+        throw SqlError.NO_REFERENCED_ROW.toException(message);
+      }
+      if (value != null && !putUnlessOccupied(view, key, value)) {
+        throw SqlError.DUPLICATE_KEY.toException(message);
+      }
     }
     return null;
   }
 
   /**
    * Indexes the newest version of each listed row that still exists. It outputs the table's guard
-   * and the rows' {@link GlobalEntry}s, which the same transaction must write, and without a value the entries of the parents that it must lock.
+   * and the rows' {@link GlobalEntry}s, which the same transaction must write, and without a value
+   * the entries of the parents that it must lock.
    */
   static byte @Nullable [] writeEntries(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
@@ -141,7 +151,10 @@ final class BackfillPrograms {
         for (IndexDefinition index : indexes) {
           writeEntry(view, table, index, row, primaryKey);
           outputGlobalEntry(table, index, row, output);
-        } if (job.checksParents() && job.findPendingDefinition(table) != null) { table.getPendingLinks().forEach(link -> outputParentEntry(table, link, row, output)); }
+        }
+        if (job.checksParents() && job.findPendingDefinition(table) != null) {
+          table.getPendingLinks().forEach(link -> outputParentEntry(table, link, row, output));
+        }
       }
     }
     return null;
@@ -171,10 +184,17 @@ final class BackfillPrograms {
     }
   }
 
-  private static void outputParentEntry(TableDefinition table, ForeignKeyLink link, Row row, ByteWriter output) { Object[] values = link.readChildValues(table, row);
- if (values != null) { ForeignKeyLink.ParentEntry entry = link.locateParent(table, values); output.writeLong(entry.shardHash()).writeBytes(entry.key()).writeNullableBytes(null); output.writeString(link.key().createMissingParentError(table).getMessage()); } }
+  private static void outputParentEntry(
+      TableDefinition table, ForeignKeyLink link, Row row, ByteWriter output) {
+    Object[] values = link.readChildValues(table, row);
+    if (values != null) {
+      ForeignKeyLink.ParentEntry entry = link.locateParent(table, values);
+      output.writeLong(entry.shardHash()).writeBytes(entry.key()).writeNullableBytes(null);
+      output.writeString(link.key().createMissingParentError(table).getMessage());
+    }
+  }
 
- /** Returns false if {@code key} has another value. */
+  /** Returns false if {@code key} has another value. */
   private static boolean putUnlessOccupied(ShardView view, byte[] key, byte[] value) {
     byte[] existing = view.getForUpdate(key);
     if (existing == null) {

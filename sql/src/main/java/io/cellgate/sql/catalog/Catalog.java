@@ -30,7 +30,7 @@ public final class Catalog {
   private final long generation;
   private final long position;
   private final CatalogObjects objects;
- private final ForeignKeyGraph foreignKeys;
+  private final ForeignKeyGraph foreignKeys;
   private final Map<SchemaJob, Long> doneRowCounts = new HashMap<>();
   private final Map<String, NavigableMap<String, TableDefinition>> tablesByDatabase =
       new HashMap<>();
@@ -47,7 +47,8 @@ public final class Catalog {
       tablesByDatabase
           .computeIfAbsent(definition.database(), _ -> new TreeMap<>())
           .put(definition.name(), definition);
-    } foreignKeys = new ForeignKeyGraph(this, objects.tables.values());
+    }
+    foreignKeys = new ForeignKeyGraph(this, objects.tables.values());
   }
 
   /** Returns the catalog of a new cluster, which the first DDL transaction stores. */
@@ -149,9 +150,11 @@ public final class Catalog {
     return table;
   }
 
-  public ForeignKeyGraph getForeignKeys() { return foreignKeys; }
+  public ForeignKeyGraph getForeignKeys() {
+    return foreignKeys;
+  }
 
-/** Returns the guard of {@code table}, which came from this catalog. */
+  /** Returns the guard of {@code table}, which came from this catalog. */
   public TableGuard getGuard(TableDefinition table) {
     return requireNonNull(findTableById(table.id())).getGuard();
   }

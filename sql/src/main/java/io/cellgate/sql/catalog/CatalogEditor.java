@@ -1,6 +1,7 @@
 package io.cellgate.sql.catalog;
 
 import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import java.util.ArrayList;
@@ -64,16 +65,20 @@ final class CatalogEditor {
           table.definition().id(),
           (_, statistics) -> statistics.moveColumns(previous.definition(), table.definition()));
     }
-    objects.putTable(table); new RelatedTables(this, true).updateRelatives(previous == null ? null : previous.definition(), table.definition());
+    objects.putTable(table);
+    new RelatedTables(this, true)
+        .updateRelatives(previous == null ? null : previous.definition(), table.definition());
     if (builder.resetsAutoIncrement()) {
       resetCounterIds.add(table.definition().id());
     }
   }
 
   /** Fails the plans and open transactions that rely on the present version of a table. */
-void raiseVersion(long tableId) { objects.putTable(requireNonNull(objects.tables.get(tableId)).withVersion(generation)); }
+  void raiseVersion(long tableId) {
+    objects.putTable(requireNonNull(objects.tables.get(tableId)).withVersion(generation));
+  }
 
-/** Returns the arguments of {@link IdCounter#reset} for each counter that this edit restarts. */
+  /** Returns the arguments of {@link IdCounter#reset} for each counter that this edit restarts. */
   List<byte[]> encodeCounterResets() {
     List<byte[]> resets = new ArrayList<>();
     objects.tables.forEach((id, table) -> {

@@ -13,6 +13,7 @@ import io.cellgate.sql.schema.ColumnConversion;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.sql.schema.PendingDefinition;
+import io.cellgate.sql.schema.RowExpression;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
@@ -82,7 +83,16 @@ final class ColumnBuilder {
       throw SqlError.INVALID_ON_UPDATE.toException(
           "Invalid ON UPDATE clause for '" + name + "' column");
     }
-    setDefault(spec.defaultValue());
+    DdlStatement.Generation generation = spec.generation();
+    if (generation == null) {
+      setDefault(spec.defaultValue());
+    } else if (autoIncrement || onUpdateCurrentTimestamp || spec.defaultValue() != null) {
+      throw createGeneratedUsageError(
+          autoIncrement ? "AUTO_INCREMENT" : onUpdateCurrentTimestamp ? "ON UPDATE" : "DEFAULT");
+    } else {
+      defaultKind = generation.stored() ? DefaultKind.STORED : DefaultKind.VIRTUAL;
+      defaultValue = new RowExpression(generation.text());
+    }
   }
 
   static Collation resolveCollation(DdlStatement.Options options, Collation inherited) {
@@ -111,6 +121,7 @@ final class ColumnBuilder {
   }
 
   ColumnBuilder setDefault(DdlStatement.@Nullable ColumnDefault clause) {
+    requireNotGenerated();
     defaultValue = null;
     if (clause == null) {
       defaultKind = DefaultKind.NONE;
@@ -144,6 +155,7 @@ final class ColumnBuilder {
   }
 
   ColumnBuilder dropDefault() {
+    requireNotGenerated();
     defaultValue = null;
     // MySQL lets an INSERT omit any ENUM.
     defaultKind = nullable && type.kind() != TypeKind.ENUM ? DefaultKind.DROPPED : DefaultKind.NONE;
@@ -166,8 +178,12 @@ final class ColumnBuilder {
               DefaultExpressions.evaluateOnce(
                   (String) requireNonNull(defaultValue), type, statementTime);
           case NONE, DROPPED -> nullable ? null : getImplicitDefault();
+          case VIRTUAL, STORED -> null;
         };
-    absentValue = defaultKind == DefaultKind.VALUE ? value : build().convertValue(value);
+    absentValue =
+        defaultKind == DefaultKind.VALUE || defaultValue instanceof RowExpression
+            ? value
+            : build().convertValue(value);
     return this;
   }
 
@@ -257,6 +273,17 @@ final class ColumnBuilder {
         && (arguments.isEmpty()
             ? type.scale() == 0
             : arguments.equals(List.of(Literal.ofLong(type.scale()))));
+  }
+
+  private void requireNotGenerated() {
+    if (defaultValue instanceof RowExpression) {
+      throw createGeneratedUsageError("DEFAULT");
+    }
+  }
+
+  private static DatabaseException createGeneratedUsageError(String attribute) {
+    return SqlError.CLAUSE_NOT_ALLOWED.toException(
+        "Incorrect usage of " + attribute + " and generated column");
   }
 
   private static boolean isInteger(SqlType type) {

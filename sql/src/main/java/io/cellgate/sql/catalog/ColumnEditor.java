@@ -75,7 +75,8 @@ final class ColumnEditor {
     if (columns.size() == firstVisibleColumn) {
       throw SqlError.DROP_ALL_COLUMNS.toException(
           "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
-    } new GeneratedColumnEditor(original, columns).discardStaleValues(allocateStorageIndex);
+    }
+    new GeneratedColumnEditor(original, columns).discardStaleValues(allocateStorageIndex);
     return columns;
   }
 

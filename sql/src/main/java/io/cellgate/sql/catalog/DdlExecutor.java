@@ -68,7 +68,6 @@ public final class DdlExecutor {
     return execute(statement, currentDatabase, currentUser, DdlChecks.ALL, callback);
   }
 
-  
   public Cancellable execute(
       DdlStatement statement,
       @Nullable String currentDatabase,
@@ -78,9 +77,7 @@ public final class DdlExecutor {
     DdlOperation operation = new DdlOperation(cluster, loop);
     LocalDateTime statementTime = LocalDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MICROS);
     Function<CatalogEditor, StatementEditor> createEditor =
-        editor ->
-            new StatementEditor(
-                editor, currentDatabase, currentUser, statementTime, checks);
+        editor -> new StatementEditor(editor, currentDatabase, currentUser, statementTime, checks);
     Consumer<Commit<StatementEdit>> onCommit =
         commit -> {
           StatementEdit edit = commit.result();
@@ -206,7 +203,9 @@ public final class DdlExecutor {
                 Callback.of(commit -> callback.onSuccess(commit.position()), callback::onFailure));
     CatalogTable table = cache.getCatalog().findTableById(job.tableId());
     boolean writesGlobalEntries =
-        job.checksParents() || (table != null && table.definition().getGlobalIndexes().stream().anyMatch(job::includes));
+        job.checksParents()
+            || (table != null
+                && table.definition().getGlobalIndexes().stream().anyMatch(job::includes));
     new IndexBackfill(
             operation,
             job,

@@ -1,21 +1,23 @@
 package io.cellgate.sql.catalog;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
+
+import io.cellgate.sql.program.GuardedTable;
+import io.cellgate.sql.schema.ForeignKey;
+import io.cellgate.sql.schema.ForeignKeyLink;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import io.cellgate.sql.schema.ForeignKey;
-import io.cellgate.sql.schema.ForeignKeyLink;
-import io.cellgate.sql.program.GuardedTable;
 import java.util.HashMap;
-import io.cellgate.sql.schema.IndexDefinition;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import io.cellgate.sql.schema.TableDefinition;
+
 /** The foreign keys of one catalog, by child table and by parent table. Immutable. */
 public final class ForeignKeyGraph {
   /** What a write sees on a node, or while {@code foreign_key_checks} is 0. */
@@ -28,15 +30,19 @@ public final class ForeignKeyGraph {
    * One foreign key with its tables.
    *
    * @param parent null if the table does not exist
-   * @param isPending whether a schema job is validating it. A violation then fails the job, and not the write
+   * @param isPending whether a schema job is validating it. A violation then fails the job, and not
+   *     the write
    */
-  public record Edge(ForeignKeyLink link, GuardedTable child, @Nullable GuardedTable parent, boolean isPending) {
+  public record Edge(
+      ForeignKeyLink link, GuardedTable child, @Nullable GuardedTable parent, boolean isPending) {
     public IndexDefinition getChildIndex() {
       return child.definition().getIndex(link.childIndexId());
     }
 
     public IndexDefinition getParentIndex() {
-      return requireNonNull(parent).definition().getIndex(requireNonNull(link.parentKey()).indexId());
+      return requireNonNull(parent)
+          .definition()
+          .getIndex(requireNonNull(link.parentKey()).indexId());
     }
   }
 
@@ -46,13 +52,28 @@ public final class ForeignKeyGraph {
     for (CatalogTable table : tables) {
       TableDefinition child = table.definition();
       for (ForeignKey key : child.constraints().foreignKeys()) {
-        addEdge(catalog, table, ForeignKeyLink.resolve(key, child, catalog.findTable(key.parentDatabase(), key.parentTable())), false);
+        addEdge(
+            catalog,
+            table,
+            ForeignKeyLink.resolve(
+                key, child, catalog.findTable(key.parentDatabase(), key.parentTable())),
+            false);
       }
       child.getPendingLinks().forEach(link -> addEdge(catalog, table, link, true));
     }
     // InnoDB's orders, which decide the error of a write that violates several keys.
-    edgesByChildId.values().forEach(edges -> edges.sort(Comparator.comparingInt(edge -> edge.child.definition().indexes().indexOf(edge.getChildIndex()))));
-    edgesByParentId.values().forEach(edges -> edges.sort(Comparator.comparing(edge -> edge.child.definition().database() + "/" + edge.link.key().name())));
+    edgesByChildId
+        .values()
+        .forEach(edges ->
+            edges.sort(
+                Comparator.comparingInt(
+                    edge -> edge.child.definition().indexes().indexOf(edge.getChildIndex()))));
+    edgesByParentId
+        .values()
+        .forEach(edges ->
+            edges.sort(
+                Comparator.comparing(
+                    edge -> edge.child.definition().database() + "/" + edge.link.key().name())));
   }
 
   public List<Edge> getEdgesToParents(TableDefinition child) {
@@ -66,32 +87,64 @@ public final class ForeignKeyGraph {
   /** Returns the columns of {@code child} whose change needs a check of a parent. */
   public List<Integer> getReferencingColumns(TableDefinition child) {
     return getEdgesToParents(child).stream()
-        .flatMap(edge -> edge.isPending ? Stream.concat(edge.getChildIndex().getSourceColumns(child).stream(), child.getPrimaryKey().columns().stream()) : edge.link.key().columns().stream().map(child::findColumn))
+        .flatMap(edge ->
+            edge.isPending
+                ? Stream.concat(
+                    edge.getChildIndex().getSourceColumns(child).stream(),
+                    child.getPrimaryKey().columns().stream())
+                : edge.link.key().columns().stream().map(child::findColumn))
         .toList();
   }
 
   public List<Integer> getReferencedColumns(TableDefinition parent) {
-    return getEdgesToChildren(parent).stream().flatMap(edge -> edge.getParentIndex().columns().stream()).toList();
+    return getEdgesToChildren(parent).stream()
+        .flatMap(edge -> edge.getParentIndex().columns().stream())
+        .toList();
   }
 
-  /** Returns the edges whose actions can follow, at any depth, from a DELETE of rows of {@code parent}. */
- private List<Edge> findDeleteActions(TableDefinition parent) {
-  List<Edge> edges = new ArrayList<>(getEdgesToChildren(parent)); edges.removeIf(edge -> !edge.link.key().onDelete().changesChildren());
-  Set<Long> visitedIds = new HashSet<>();
-  for (int index = 0; index < edges.size(); index++) { TableDefinition child = edges.get(index).child.definition();
-   if (visitedIds.add(child.id())) { getEdgesToChildren(child).stream().filter(edge -> edge.link.key().onDelete().changesChildren() || edge.link.key().onUpdate().changesChildren()).forEach(edges::add); } }
-  return edges; }
+  /**
+   * Returns the edges whose actions can follow, at any depth, from a DELETE of rows of {@code
+   * parent}.
+   */
+  private List<Edge> findDeleteActions(TableDefinition parent) {
+    List<Edge> edges = new ArrayList<>(getEdgesToChildren(parent));
+    edges.removeIf(edge -> !edge.link.key().onDelete().changesChildren());
+    Set<Long> visitedIds = new HashSet<>();
+    for (int index = 0; index < edges.size(); index++) {
+      TableDefinition child = edges.get(index).child.definition();
+      if (visitedIds.add(child.id())) {
+        getEdgesToChildren(child).stream()
+            .filter(edge ->
+                edge.link.key().onDelete().changesChildren()
+                    || edge.link.key().onUpdate().changesChildren())
+            .forEach(edges::add);
+      }
+    }
+    return edges;
+  }
 
- /** Returns whether a DELETE of rows of {@code parent} can change rows of {@code table}. */
- public boolean canCascade(TableDefinition parent, TableDefinition table) { return findDeleteActions(parent).stream().anyMatch(edge -> edge.child.definition().id() == table.id()); }
+  /** Returns whether a DELETE of rows of {@code parent} can change rows of {@code table}. */
+  public boolean canCascade(TableDefinition parent, TableDefinition table) {
+    return findDeleteActions(parent).stream()
+        .anyMatch(edge -> edge.child.definition().id() == table.id());
+  }
 
- private void addEdge(Catalog catalog, CatalogTable child, ForeignKeyLink link, boolean isPending) {
+  private void addEdge(
+      Catalog catalog, CatalogTable child, ForeignKeyLink link, boolean isPending) {
     ForeignKeyLink.ParentKey parentKey = link.parentKey();
     CatalogTable parent = parentKey == null ? null : catalog.findTableById(parentKey.tableId());
-    if (isPending && (parent == null || parent.findIndex(requireNonNull(parentKey).indexId()) == null || child.findIndex(link.childIndexId()) == null)) {
+    if (isPending
+        && (parent == null
+            || parent.findIndex(requireNonNull(parentKey).indexId()) == null
+            || child.findIndex(link.childIndexId()) == null)) {
       return; // Other DDL has removed an index or the parent, so the job cannot complete.
     }
-    Edge edge = new Edge(link, new GuardedTable(child.definition(), child.getGuard()), parent == null ? null : new GuardedTable(parent.definition(), parent.getGuard()), isPending);
+    Edge edge =
+        new Edge(
+            link,
+            new GuardedTable(child.definition(), child.getGuard()),
+            parent == null ? null : new GuardedTable(parent.definition(), parent.getGuard()),
+            isPending);
     edgesByChildId.computeIfAbsent(child.definition().id(), _ -> new ArrayList<>()).add(edge);
     if (parent != null) {
       edgesByParentId.computeIfAbsent(parent.definition().id(), _ -> new ArrayList<>()).add(edge);

@@ -1,12 +1,13 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
-import java.util.function.IntSupplier;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.TableDefinition;
+import java.util.List;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
 /** Carries the generated columns of a table through the column clauses of an ALTER TABLE. */
 final class GeneratedColumnEditor {
   private final TableDefinition original;
@@ -29,15 +30,20 @@ final class GeneratedColumnEditor {
       if (previous == null || (!previous.isGenerated() && !column.isGenerated())) {
         continue;
       }
-      if ((previous.defaultKind() == DefaultKind.VIRTUAL) != (column.defaultKind() == DefaultKind.VIRTUAL)) {
+      if ((previous.defaultKind() == DefaultKind.VIRTUAL)
+          != (column.defaultKind() == DefaultKind.VIRTUAL)) {
         throw ExpressionRules.createUnsupportedActionError("Changing the STORED status");
       }
       if (!column.isGenerated()) {
-        throw SqlError.unsupported("making the generated column '%s' an ordinary one; add a column and fill it with UPDATE".formatted(previous.name()));
+        throw SqlError.unsupported(
+            "making the generated column '%s' an ordinary one; add a column and fill it with UPDATE"
+                .formatted(previous.name()));
       }
       if (!keepsValues(previous, column)) {
         if (!previous.name().equalsIgnoreCase(column.name())) {
-          throw SqlError.unsupported("renaming the generated column '%s' while its values change; use two statements".formatted(previous.name()));
+          throw SqlError.unsupported(
+              "renaming the generated column '%s' while its values change; use two statements"
+                  .formatted(previous.name()));
         }
         columns.set(index, column.withStorage(allocateStorageIndex.getAsInt(), List.of()));
       }
@@ -51,9 +57,16 @@ final class GeneratedColumnEditor {
     boolean keepsValues = previous.type().equals(column.type());
     for (int sourceIndex : column.getGeneration().findSourceColumns(original.columns())) {
       ColumnDefinition source = original.columns().get(sourceIndex);
-      ColumnDefinition successor = columns.stream().filter(other -> other.name().equalsIgnoreCase(source.name())).findFirst()
-          .orElseThrow(() -> SqlError.COLUMN_USED_BY_GENERATED.toException("Column '" + source.name() + "' has a generated column dependency."));
-      keepsValues &= successor.storageIndex() == source.storageIndex() && successor.type().equals(source.type());
+      ColumnDefinition successor =
+          columns.stream()
+              .filter(other -> other.name().equalsIgnoreCase(source.name()))
+              .findFirst()
+              .orElseThrow(() ->
+                  SqlError.COLUMN_USED_BY_GENERATED.toException(
+                      "Column '" + source.name() + "' has a generated column dependency."));
+      keepsValues &=
+          successor.storageIndex() == source.storageIndex()
+              && successor.type().equals(source.type());
     }
     return keepsValues;
   }

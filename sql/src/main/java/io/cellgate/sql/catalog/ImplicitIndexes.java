@@ -1,24 +1,32 @@
 package io.cellgate.sql.catalog;
 
-import io.cellgate.sql.schema.IndexDefinition;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.cellgate.sql.schema.TableDefinition;
-import io.cellgate.sql.ast.DdlStatement.KeyKind;
 import io.cellgate.sql.ast.DdlStatement.KeySpec;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.TableDefinition;
+import java.util.List;
+import java.util.stream.IntStream;
 
-/** MySQL's rules for the index that a foreign key gets if no other index starts with its columns. */
+/**
+ * MySQL's rules for the index that a foreign key gets if no other index starts with its columns.
+ */
 final class ImplicitIndexes {
   private ImplicitIndexes() {}
 
-  /** Returns whether an index of {@code table} or one of {@code laterKeys} makes the implicit {@code key} needless. */
+  /**
+   * Returns whether an index of {@code table} or one of {@code laterKeys} makes the implicit {@code
+   * key} needless.
+   */
   static boolean isRedundant(KeySpec key, TableDefinition table, List<KeySpec> laterKeys) {
     return laterKeys.stream().anyMatch(later -> startsWith(later.columns(), key.columns()))
-        || table.indexes().stream().anyMatch(index -> startsWith(getColumnNames(table, index), key.columns()) && !isReplacedBy(key, table, index));
+        || table.indexes().stream()
+            .anyMatch(index ->
+                startsWith(getColumnNames(table, index), key.columns())
+                    && !isReplacedBy(key, table, index));
   }
 
   static boolean isReplacedBy(KeySpec key, TableDefinition table, IndexDefinition index) {
-    return table.constraints().implicitIndexes().contains(index.name()) && startsWith(key.columns(), getColumnNames(table, index));
+    return table.constraints().implicitIndexes().contains(index.name())
+        && startsWith(key.columns(), getColumnNames(table, index));
   }
 
   private static List<String> getColumnNames(TableDefinition table, IndexDefinition index) {
@@ -26,6 +34,8 @@ final class ImplicitIndexes {
   }
 
   private static boolean startsWith(List<String> names, List<String> prefix) {
-    return names.size() >= prefix.size() && IntStream.range(0, prefix.size()).allMatch(part -> names.get(part).equalsIgnoreCase(prefix.get(part)));
+    return names.size() >= prefix.size()
+        && IntStream.range(0, prefix.size())
+            .allMatch(part -> names.get(part).equalsIgnoreCase(prefix.get(part)));
   }
 }

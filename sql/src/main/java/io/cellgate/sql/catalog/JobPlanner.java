@@ -3,8 +3,10 @@ package io.cellgate.sql.catalog;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.schema.CheckConstraint;
 import io.cellgate.sql.schema.ColumnConversion;
 import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.ForeignKeyLink;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.PendingDefinition;
 import io.cellgate.sql.schema.TableDefinition;
@@ -20,9 +22,18 @@ final class JobPlanner {
   private final CatalogTable altered;
   private final List<IndexDefinition> newIndexes;
   private final boolean rewritesRows;
+  private final List<ForeignKeyLink> links;
 
-  /** {@code altered} is the result of applying {@code statement} to {@code table}. */
-  JobPlanner(DdlStatement.AlterTable statement, CatalogTable table, CatalogTable altered) {
+  /**
+   * {@code altered} is the result of applying {@code statement} to {@code table}, and {@code links}
+   * are its foreign keys to validate.
+   */
+  JobPlanner(
+      DdlStatement.AlterTable statement,
+      CatalogTable table,
+      CatalogTable altered,
+      List<ForeignKeyLink> links) {
+    this.links = links;
     this.statement = statement;
     this.table = table;
     this.altered = altered;
@@ -91,12 +102,12 @@ final class JobPlanner {
     List<Integer> indexIds = newIndexes.stream().map(IndexDefinition::id).toList();
     PendingDefinition pending =
         needsPendingDefinition()
-            ? new PendingDefinition(altered.nextIndexId(), indexIds, altered.definition())
+            ? new PendingDefinition(altered.nextIndexId(), indexIds, altered.definition(), links)
             : null;
     SchemaJob job =
         pending == null
             ? SchemaJob.ofIndexes(tableId, newIndexes)
-            : new SchemaJob(tableId, pending.jobId(), indexIds, rewritesRows);
+            : new SchemaJob(tableId, pending.jobId(), indexIds, rewritesRows, !links.isEmpty());
     List<String> droppedKeys =
         statement.getClauses(DdlStatement.DropKey.class).stream()
             .map(DdlStatement.DropKey::name)
@@ -118,6 +129,8 @@ final class JobPlanner {
   private boolean needsPendingDefinition() {
     TableDefinition target = altered.definition();
     return rewritesRows
+        || !links.isEmpty()
+        || needsExpressionCheck()
         || needsRowCheck()
         || newIndexes.stream()
             .flatMap(index -> index.columns().stream().map(target.columns()::get))
@@ -134,6 +147,26 @@ final class JobPlanner {
             findSource(column)
                 .map(source -> !column.acceptsAllValuesOf(source))
                 .orElseGet(() -> PendingDefinition.lacksInitialValue(column)));
+  }
+
+  /**
+   * Returns whether a generated column or an enforced check is new, or reads other values than
+   * before.
+   */
+  private boolean needsExpressionCheck() {
+    TableDefinition target = altered.definition();
+    return target.columns().stream()
+            .anyMatch(column -> column.isGenerated() && findSource(column).isEmpty())
+        || target.constraints().checks().stream()
+            .filter(CheckConstraint::enforced)
+            .anyMatch(check ->
+                !table.definition().constraints().checks().contains(check)
+                    || check.condition().findSourceColumns(target.columns()).stream()
+                        .map(target.columns()::get)
+                        .anyMatch(column ->
+                            findSource(column)
+                                .filter(source -> source.type().equals(column.type()))
+                                .isEmpty()));
   }
 
   private Optional<ColumnDefinition> findSource(ColumnDefinition alteredColumn) {

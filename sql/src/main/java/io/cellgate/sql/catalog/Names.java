@@ -9,9 +9,11 @@ public final class Names {
 
   private Names() {}
 
-  public static String quoteIdentifier(String name) { return "`" + name.replace("`", "``") + "`"; }
+  public static String quoteIdentifier(String name) {
+    return "`" + name.replace("`", "``") + "`";
+  }
 
-/** Throws error 1059 if {@code name} is too long. */
+  /** Throws error 1059 if {@code name} is too long. */
   public static void checkLength(String name) {
     if (name.codePointCount(0, name.length()) > MAX_NAME_LENGTH) {
       throw SqlError.IDENTIFIER_TOO_LONG.toException(

@@ -1,22 +1,24 @@
 package io.cellgate.sql.catalog;
 
 import static java.util.Objects.requireNonNull;
-import io.cellgate.sql.schema.CheckConstraint;
-import java.util.stream.Collectors;
-import io.cellgate.sql.schema.ColumnDefinition;
+
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.schema.CheckConstraint;
+import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.ForeignKey;
 import io.cellgate.sql.schema.ForeignKeyLink;
-import java.util.function.Function;
 import io.cellgate.sql.schema.IndexDefinition;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import io.cellgate.sql.SqlError;
-import java.util.stream.Stream;
 import io.cellgate.sql.schema.TableConstraints;
 import io.cellgate.sql.schema.TableDefinition;
+import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Checks and applies what DDL on one table means for the constraints of the others. */
 final class RelatedTables {
   private final CatalogEditor editor;
@@ -30,11 +32,18 @@ final class RelatedTables {
     this.checksForeignKeys = checksForeignKeys;
   }
 
-  /** Checks {@code table} before it is stored. {@code addedKeys} are the foreign keys that its statement defines. */
+  /**
+   * Checks {@code table} before it is stored. {@code addedKeys} are the foreign keys that its
+   * statement defines.
+   */
   void checkTable(TableDefinition table, List<ForeignKey> addedKeys) {
     CatalogTable previous = editor.getObjects().tables.get(table.id());
-    requireUniqueNames(table, constraints -> constraints.checks().stream().map(CheckConstraint::name),
-        name -> SqlError.DUPLICATE_CHECK.toException("Duplicate check constraint name '" + name + "'."));
+    requireUniqueNames(
+        table,
+        constraints -> constraints.checks().stream().map(CheckConstraint::name),
+        name ->
+            SqlError.DUPLICATE_CHECK.toException(
+                "Duplicate check constraint name '" + name + "'."));
     for (ForeignKey key : table.constraints().foreignKeys()) {
       boolean isAdded = addedKeys.contains(key);
       ForeignKeyRules.checkChild(key, table);
@@ -46,31 +55,51 @@ final class RelatedTables {
       if (parent != null) {
         checkParent(key, table, parent, isAdded || parent.id() != table.id() ? null : previous);
       } else if (isAdded && checksForeignKeys) {
-        throw SqlError.UNKNOWN_REFERENCED_TABLE.toException("Failed to open the referenced table '" + key.parentTable() + "'");
+        throw SqlError.UNKNOWN_REFERENCED_TABLE.toException(
+            "Failed to open the referenced table '" + key.parentTable() + "'");
       }
     }
-    requireUniqueNames(table, constraints -> constraints.foreignKeys().stream().map(ForeignKey::name),
-        name -> SqlError.DUPLICATE_FOREIGN_KEY.toException("Duplicate foreign key constraint name '" + name + "'"));
+    requireUniqueNames(
+        table,
+        constraints -> constraints.foreignKeys().stream().map(ForeignKey::name),
+        name ->
+            SqlError.DUPLICATE_FOREIGN_KEY.toException(
+                "Duplicate foreign key constraint name '" + name + "'"));
     if (previous != null) {
       for (Reference reference : findReferences(previous.definition())) {
-        checkParent(ConstraintEditor.followParent(reference.key, reference.child, previous.definition(), table), reference.child, table, previous);
+        checkParent(
+            ConstraintEditor.followParent(
+                reference.key, reference.child, previous.definition(), table),
+            reference.child,
+            table,
+            previous);
       }
     }
     if (previous == null || !hasSameName(previous.definition(), table)) {
-      findReferences(table).forEach(reference -> checkParent(reference.key, reference.child, table, null));
+      findReferences(table)
+          .forEach(reference -> checkParent(reference.key, reference.child, table, null));
     }
   }
 
   /** Returns the links of {@code addedKeys} that a schema job must validate. */
   List<ForeignKeyLink> resolveLinks(TableDefinition table, List<ForeignKey> addedKeys) {
-    return checksForeignKeys ? addedKeys.stream().map(key -> ForeignKeyLink.resolve(key, table, findParent(key, table))).toList() : List.of();
+    return checksForeignKeys
+        ? addedKeys.stream()
+            .map(key -> ForeignKeyLink.resolve(key, table, findParent(key, table)))
+            .toList()
+        : List.of();
   }
 
   /** Call this once all tables of a statement, such as {@code table}, are removed. */
   void checkDropped(TableDefinition table) {
     List<Reference> references = checksForeignKeys ? findReferences(table) : List.of();
     if (!references.isEmpty()) {
-      throw SqlError.DROP_REFERENCED_TABLE.toException("Cannot drop table '%s' referenced by a foreign key constraint '%s' on table '%s'.".formatted(table.name(), references.getFirst().key.name(), references.getFirst().child.name()));
+      throw SqlError.DROP_REFERENCED_TABLE.toException(
+          "Cannot drop table '%s' referenced by a foreign key constraint '%s' on table '%s'."
+              .formatted(
+                  table.name(),
+                  references.getFirst().key.name(),
+                  references.getFirst().child.name()));
     }
   }
 
@@ -78,7 +107,9 @@ final class RelatedTables {
     List<Reference> references = checksForeignKeys ? findReferences(table) : List.of();
     if (!references.isEmpty()) {
       Reference first = references.getFirst();
-      throw SqlError.TRUNCATE_REFERENCED_TABLE.toException("Cannot truncate a table referenced in a foreign key constraint (`%s`.`%s`, CONSTRAINT `%s`)".formatted(first.child.database(), first.child.name(), first.key.name()));
+      throw SqlError.TRUNCATE_REFERENCED_TABLE.toException(
+          "Cannot truncate a table referenced in a foreign key constraint (`%s`.`%s`, CONSTRAINT `%s`)"
+              .formatted(first.child.database(), first.child.name(), first.key.name()));
     }
   }
 
@@ -89,9 +120,12 @@ final class RelatedTables {
   void updateRelatives(@Nullable TableDefinition previous, TableDefinition table) {
     if (previous != null) {
       for (Reference reference : findReferences(previous)) {
-        ForeignKey followed = ConstraintEditor.followParent(reference.key, reference.child, previous, table);
+        ForeignKey followed =
+            ConstraintEditor.followParent(reference.key, reference.child, previous, table);
         if (!followed.equals(reference.key)) {
-          TableBuilder child = new TableBuilder(requireNonNull(editor.getObjects().tables.get(reference.child.id())));
+          TableBuilder child =
+              new TableBuilder(
+                  requireNonNull(editor.getObjects().tables.get(reference.child.id())));
           child.getConstraints().replaceForeignKey(reference.key, followed);
           editor.putTable(child);
         }
@@ -102,14 +136,27 @@ final class RelatedTables {
     }
     for (ForeignKey key : table.constraints().foreignKeys()) {
       TableDefinition parent = findParent(key, table);
-      if (parent != null && (previous == null || !previous.constraints().foreignKeys().contains(key))) {
+      if (parent != null
+          && (previous == null || !previous.constraints().foreignKeys().contains(key))) {
         editor.raiseVersion(parent.id());
       }
-    } for (ForeignKeyLink link : table.getPendingLinks()) { if (previous == null || !previous.getPendingLinks().contains(link)) { editor.raiseVersion(requireNonNull(link.parentKey()).tableId()); } }
+    }
+    for (ForeignKeyLink link : table.getPendingLinks()) {
+      if (previous == null || !previous.getPendingLinks().contains(link)) {
+        editor.raiseVersion(requireNonNull(link.parentKey()).tableId());
+      }
+    }
   }
 
-  /** {@code previousParent} is null unless the key existed before, and the statement alters its parent. */
-  private void checkParent(ForeignKey key, TableDefinition child, TableDefinition parent, @Nullable CatalogTable previousParent) {
+  /**
+   * {@code previousParent} is null unless the key existed before, and the statement alters its
+   * parent.
+   */
+  private void checkParent(
+      ForeignKey key,
+      TableDefinition child,
+      TableDefinition parent,
+      @Nullable CatalogTable previousParent) {
     ForeignKeyRules.checkParentColumns(key, child, parent);
     IndexDefinition index = ForeignKeyLink.findParentIndex(key, parent);
     if (previousParent != null) {
@@ -117,36 +164,55 @@ final class RelatedTables {
       requireIndex(index, previousParent, parent);
     } else if (index == null) {
       throw SqlError.NO_REFERENCED_UNIQUE_KEY.toException(
-          "Failed to add the foreign key constraint. Missing unique key for constraint '%s' in the referenced table '%s'".formatted(key.name(), parent.name()));
+          "Failed to add the foreign key constraint. Missing unique key for constraint '%s' in the referenced table '%s'"
+              .formatted(key.name(), parent.name()));
     } else if (!index.isEstablished()) {
-      throw SqlError.unsupported("a foreign key to index '%s' before that is built; add the index first".formatted(index.name()));
+      throw SqlError.unsupported(
+          "a foreign key to index '%s' before that is built; add the index first"
+              .formatted(index.name()));
     }
   }
 
   /** An index that another statement is building can still fail, so it is no substitute. */
-  private static void requireIndex(@Nullable IndexDefinition index, CatalogTable previous, TableDefinition table) {
+  private static void requireIndex(
+      @Nullable IndexDefinition index, CatalogTable previous, TableDefinition table) {
     if (index == null || (!index.isEstablished() && index.id() < previous.nextIndexId())) {
-      String name = previous.definition().indexes().stream()
-          .filter(old -> table.indexes().stream().noneMatch(kept -> kept.id() == old.id()))
-          .map(IndexDefinition::name).collect(Collectors.joining("', '"));
-      throw SqlError.INDEX_NEEDED_BY_FOREIGN_KEY.toException("Cannot drop index '" + name + "': needed in a foreign key constraint");
+      String name =
+          previous.definition().indexes().stream()
+              .filter(old -> table.indexes().stream().noneMatch(kept -> kept.id() == old.id()))
+              .map(IndexDefinition::name)
+              .collect(Collectors.joining("', '"));
+      throw SqlError.INDEX_NEEDED_BY_FOREIGN_KEY.toException(
+          "Cannot drop index '" + name + "': needed in a foreign key constraint");
     }
   }
 
   /** A conversion or a new expression could turn a child into an orphan. */
-  private void requireSameValues(ForeignKey key, List<String> columnNames, TableDefinition previous, TableDefinition table) {
+  private void requireSameValues(
+      ForeignKey key, List<String> columnNames, TableDefinition previous, TableDefinition table) {
     for (String name : columnNames) {
       ColumnDefinition column = table.columns().get(table.findColumn(name));
       int source = previous.findColumnById(column.getId());
-      if (checksForeignKeys && (source < 0 || previous.columns().get(source).storageIndex() != column.storageIndex() || previous.getColumnType(source).collation() != column.type().collation())) {
-        throw SqlError.FOREIGN_KEY_COLUMN_CHANGED.toException("Cannot change column '%s': used in a foreign key constraint '%s'".formatted(name, key.name()));
+      if (checksForeignKeys
+          && (source < 0
+              || previous.columns().get(source).storageIndex() != column.storageIndex()
+              || previous.getColumnType(source).collation() != column.type().collation())) {
+        throw SqlError.FOREIGN_KEY_COLUMN_CHANGED.toException(
+            "Cannot change column '%s': used in a foreign key constraint '%s'"
+                .formatted(name, key.name()));
       }
     }
   }
 
-  private void requireUniqueNames(TableDefinition table, Function<TableConstraints, Stream<String>> listNames, Function<String, DatabaseException> createError) {
+  private void requireUniqueNames(
+      TableDefinition table,
+      Function<TableConstraints, Stream<String>> listNames,
+      Function<String, DatabaseException> createError) {
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    listOtherTables(table).filter(other -> other.database().equals(table.database())).flatMap(other -> listNames.apply(other.constraints())).forEach(names::add);
+    listOtherTables(table)
+        .filter(other -> other.database().equals(table.database()))
+        .flatMap(other -> listNames.apply(other.constraints()))
+        .forEach(names::add);
     for (String name : listNames.apply(table.constraints()).toList()) {
       if (!names.add(name)) {
         throw createError.apply(name);
@@ -155,17 +221,24 @@ final class RelatedTables {
   }
 
   private @Nullable TableDefinition findParent(ForeignKey key, TableDefinition child) {
-    return key.refersTo(child) ? child : listOtherTables(child).filter(key::refersTo).findFirst().orElse(null);
+    return key.refersTo(child)
+        ? child
+        : listOtherTables(child).filter(key::refersTo).findFirst().orElse(null);
   }
 
   private List<Reference> findReferences(TableDefinition parent) {
     return listOtherTables(parent)
-        .flatMap(child -> child.constraints().foreignKeys().stream().filter(key -> key.refersTo(parent)).map(key -> new Reference(child, key)))
+        .flatMap(child ->
+            child.constraints().foreignKeys().stream()
+                .filter(key -> key.refersTo(parent))
+                .map(key -> new Reference(child, key)))
         .toList();
   }
 
   private Stream<TableDefinition> listOtherTables(TableDefinition table) {
-    return editor.getObjects().tables.values().stream().map(CatalogTable::definition).filter(other -> other.id() != table.id());
+    return editor.getObjects().tables.values().stream()
+        .map(CatalogTable::definition)
+        .filter(other -> other.id() != table.id());
   }
 
   private static boolean hasSameName(TableDefinition first, TableDefinition second) {

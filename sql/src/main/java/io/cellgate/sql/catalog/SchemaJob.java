@@ -17,12 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param id that of its pending definition, or else of its first index
  * @param checksParents whether it validates new foreign keys
  */
-record SchemaJob(long tableId, int id, List<Integer> indexIds, boolean rewritesRows, boolean checksParents) {
+record SchemaJob(
+    long tableId, int id, List<Integer> indexIds, boolean rewritesRows, boolean checksParents) {
   static SchemaJob ofIndexes(long tableId, List<IndexDefinition> indexes) {
     return new SchemaJob(
         tableId,
         indexes.getFirst().id(),
-        indexes.stream().map(IndexDefinition::id).toList(), false, false);
+        indexes.stream().map(IndexDefinition::id).toList(),
+        false,
+        false);
   }
 
   boolean includes(IndexDefinition index) {
@@ -73,7 +76,8 @@ record SchemaJob(long tableId, int id, List<Integer> indexIds, boolean rewritesR
     writer.writeVarLong(tableId).writeVarInt(id);
     writer
         .writeList(indexIds, (indexId, output) -> output.writeVarInt(indexId))
-        .writeBoolean(rewritesRows).writeBoolean(checksParents);
+        .writeBoolean(rewritesRows)
+        .writeBoolean(checksParents);
   }
 
   static SchemaJob readFrom(ByteReader reader) {
@@ -81,6 +85,7 @@ record SchemaJob(long tableId, int id, List<Integer> indexIds, boolean rewritesR
         reader.readVarLong(),
         reader.readVarInt(),
         reader.readList(ByteReader::readVarInt),
-        reader.readBoolean(), reader.readBoolean());
+        reader.readBoolean(),
+        reader.readBoolean());
   }
 }

@@ -1,11 +1,11 @@
 package io.cellgate.sql.catalog;
 
-import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.TableName;
+import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
@@ -27,14 +27,17 @@ final class StatementEditor {
   private final ViewEditor views;
   private long affectedRows;
 
-  private final DdlChecks checks; private final RelatedTables relatedTables;
+  private final DdlChecks checks;
+  private final RelatedTables relatedTables;
 
   StatementEditor(
       CatalogEditor editor,
       @Nullable String currentDatabase,
       String currentUser,
       LocalDateTime statementTime,
-      DdlChecks checks) { this.checks = checks; this.relatedTables = new RelatedTables(editor, checks.foreignKeys());
+      DdlChecks checks) {
+    this.checks = checks;
+    this.relatedTables = new RelatedTables(editor, checks.foreignKeys());
     this.statementTime = statementTime;
     this.editor = editor;
     this.objects = editor.getObjects();
@@ -68,7 +71,8 @@ final class StatementEditor {
         if (isCreatable(create.table(), create.ifNotExists())) {
           TableBuilder copy = TableBuilder.createEmptyCopy(source, editor.allocateTableId());
           copy.rename(resolveDatabase(create.table().database()), create.table().name());
-          copy.getConstraints().detachCopy(create.table().name()); putCheckedTable(copy);
+          copy.getConstraints().detachCopy(create.table().name());
+          putCheckedTable(copy);
         }
       }
       case DdlStatement.DropTables drop ->
@@ -83,7 +87,8 @@ final class StatementEditor {
               drop.ifExists(),
               name -> views.dropView(resolveDatabase(name.database()), name.name()));
       case DdlStatement.TruncateTable truncate -> {
-        CatalogTable table = getTable(truncate.table()); relatedTables.checkTruncated(table.definition());
+        CatalogTable table = getTable(truncate.table());
+        relatedTables.checkTruncated(table.definition());
         objects.tables.remove(table.definition().id());
         editor.putTable(TableBuilder.createEmptyCopy(table, editor.allocateTableId()));
       }
@@ -142,17 +147,28 @@ final class StatementEditor {
     if (isCreatable(create.table(), create.ifNotExists())) {
       Database database = editor.getDatabase(resolveDatabase(create.table().database()));
       TableBuilder builder = TableBuilder.createTable(editor.allocateTableId(), database, create);
-      builder.setChecksSizes(checks.tableSizes()); putCheckedTable(builder);
+      builder.setChecksSizes(checks.tableSizes());
+      putCheckedTable(builder);
     }
   }
 
-  private void putCheckedTable(TableBuilder builder) { relatedTables.checkTable(builder.build(editor.getGeneration()).definition(), builder.getAddedForeignKeys()); editor.putTable(builder); }
+  private void putCheckedTable(TableBuilder builder) {
+    relatedTables.checkTable(
+        builder.build(editor.getGeneration()).definition(), builder.getAddedForeignKeys());
+    editor.putTable(builder);
+  }
 
- /** Runs {@code dropTables}, which may drop a parent only together with its children. */
- private void checkDrops(Runnable dropTables) { List<TableDefinition> tables = objects.tables.values().stream().map(CatalogTable::definition).toList(); dropTables.run();
- tables.stream().filter(table -> !objects.tables.containsKey(table.id())).forEach(relatedTables::checkDropped); }
+  /** Runs {@code dropTables}, which may drop a parent only together with its children. */
+  private void checkDrops(Runnable dropTables) {
+    List<TableDefinition> tables =
+        objects.tables.values().stream().map(CatalogTable::definition).toList();
+    dropTables.run();
+    tables.stream()
+        .filter(table -> !objects.tables.containsKey(table.id()))
+        .forEach(relatedTables::checkDropped);
+  }
 
- private boolean isCreatable(TableName name, boolean ifNotExists) {
+  private boolean isCreatable(TableName name, boolean ifNotExists) {
     if (ifNotExists && isNameUsed(name)) {
       Warnings.raiseNote(SqlError.TABLE_EXISTS, "Table '" + name.name() + "' already exists");
       return false;
@@ -213,7 +229,8 @@ final class StatementEditor {
     }
     TableBuilder builder = new TableBuilder(getTable(rename.source()));
     checkUnusedName(rename.target());
-    builder.rename(resolveDatabase(rename.target().database()), rename.target().name()); putCheckedTable(builder);
+    builder.rename(resolveDatabase(rename.target().database()), rename.target().name());
+    putCheckedTable(builder);
   }
 
   private Optional<SchemaJob> alterTable(DdlStatement.AlterTable alter) {
@@ -227,7 +244,13 @@ final class StatementEditor {
     }
     CatalogTable altered = builder.build(editor.getGeneration());
     views.checkAlteration(table, altered);
-    relatedTables.checkTable(altered.definition(), builder.getAddedForeignKeys()); JobPlanner planner = new JobPlanner(alter, table, altered, relatedTables.resolveLinks(altered.definition(), builder.getAddedForeignKeys()));
+    relatedTables.checkTable(altered.definition(), builder.getAddedForeignKeys());
+    JobPlanner planner =
+        new JobPlanner(
+            alter,
+            table,
+            altered,
+            relatedTables.resolveLinks(altered.definition(), builder.getAddedForeignKeys()));
     planner.requireNoConflict();
     if (planner.needsJob()) {
       return Optional.of(planner.startJob(editor, currentDatabase, statementTime));
@@ -243,7 +266,7 @@ final class StatementEditor {
       return job; // An earlier attempt or another router has committed.
     }
     // A new index can replace an implicit one.
-if (!hasOtherClauses(alter) && staged.definition().constraints().implicitIndexes().isEmpty()) {
+    if (!hasOtherClauses(alter) && staged.definition().constraints().implicitIndexes().isEmpty()) {
       return editor.completeIndexes(job);
     }
     if (!staged.equals(findTable(alter.table()))) {
@@ -254,13 +277,21 @@ if (!hasOtherClauses(alter) && staged.definition().constraints().implicitIndexes
     CatalogTable table = unstaged.build(staged.version());
     TableBuilder builder = applyClauses(alter, table);
     builder.requireNewVersion();
-    new JobPlanner(alter, table, builder.build(table.version()), List.of()).requireSameChecks(job.findPendingDefinition(staged.definition()));
+    new JobPlanner(alter, table, builder.build(table.version()), List.of())
+        .requireSameChecks(job.findPendingDefinition(staged.definition()));
     StagedIndexes.adoptIndexes(
         builder, table, staged.definition().indexes().stream().filter(job::includes).toList());
-    CatalogTable altered = builder.build(editor.getGeneration()); views.checkAlteration(table, altered);
- // The checks that depend on foreign_key_checks ran when the job started.
- new RelatedTables(editor, false).checkTable(altered.definition(), builder.getAddedForeignKeys());
- if (job.checksParents() && !relatedTables.resolveLinks(altered.definition(), builder.getAddedForeignKeys()).equals(staged.definition().getPendingLinks())) { throw StagedIndexes.createChangedError(staged); }
+    CatalogTable altered = builder.build(editor.getGeneration());
+    views.checkAlteration(table, altered);
+    // The checks that depend on foreign_key_checks ran when the job started.
+    new RelatedTables(editor, false)
+        .checkTable(altered.definition(), builder.getAddedForeignKeys());
+    if (job.checksParents()
+        && !relatedTables
+            .resolveLinks(altered.definition(), builder.getAddedForeignKeys())
+            .equals(staged.definition().getPendingLinks())) {
+      throw StagedIndexes.createChangedError(staged);
+    }
     editor.putTable(builder);
     return job;
   }
@@ -301,7 +332,10 @@ if (!hasOtherClauses(alter) && staged.definition().constraints().implicitIndexes
 
     for (DdlStatement.Alteration alteration : alter.alterations()) {
       switch (alteration) {
-        case DdlStatement.DropKey drop -> builder.dropKey(drop); case DdlStatement.DropCheck drop -> builder.getConstraints().dropCheck(drop.name()); case DdlStatement.DropForeignKey drop -> builder.getConstraints().dropForeignKey(drop.name());
+        case DdlStatement.DropKey drop -> builder.dropKey(drop);
+        case DdlStatement.DropCheck drop -> builder.getConstraints().dropCheck(drop.name());
+        case DdlStatement.DropForeignKey drop ->
+            builder.getConstraints().dropForeignKey(drop.name());
         case DdlStatement.RenameTo(TableName target) -> {
           CatalogTable existing = findTable(target);
           if (existing == null || existing.definition().id() != table.definition().id()) {
@@ -322,8 +356,13 @@ if (!hasOtherClauses(alter) && staged.definition().constraints().implicitIndexes
     builder.renameKeys(alter.getClauses(DdlStatement.RenameKey.class));
     builder.alterColumns(alter.alterations(), statementTime);
     List<DdlStatement.AddKey> addedKeys = alter.getClauses(DdlStatement.AddKey.class);
- builder.addKeys(addedKeys.stream().map(DdlStatement.AddKey::key).toList(), addedKeys.stream().anyMatch(DdlStatement.AddKey::ifNotExists)); builder.addConstraints(alter.alterations());
- alter.getClauses(DdlStatement.SetCheckEnforced.class).forEach(builder.getConstraints()::setEnforced);
+    builder.addKeys(
+        addedKeys.stream().map(DdlStatement.AddKey::key).toList(),
+        addedKeys.stream().anyMatch(DdlStatement.AddKey::ifNotExists));
+    builder.addConstraints(alter.alterations());
+    alter
+        .getClauses(DdlStatement.SetCheckEnforced.class)
+        .forEach(builder.getConstraints()::setEnforced);
     builder.checkDuplicateIndexes();
     return builder;
   }

@@ -1,8 +1,5 @@
 package io.cellgate.sql.catalog;
 
-import io.cellgate.sql.schema.ForeignKey;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.ClusterError;
@@ -14,18 +11,20 @@ import io.cellgate.sql.ast.DdlStatement.ColumnSpec;
 import io.cellgate.sql.ast.DdlStatement.KeyKind;
 import io.cellgate.sql.ast.DdlStatement.KeySpec;
 import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.ForeignKey;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.PendingDefinition;
-import io.cellgate.sql.schema.TableConstraints;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +41,10 @@ final class TableBuilder {
 
   private final List<StatementJob> jobs = new ArrayList<>();
 
-  private final ConstraintEditor constraints; private final Set<String> implicitIndexes = new HashSet<>();
+  private final ConstraintEditor constraints;
+  private final Set<String> implicitIndexes = new HashSet<>();
 
- private List<ForeignKey> addedForeignKeys = List.of();
+  private List<ForeignKey> addedForeignKeys = List.of();
   private @Nullable PendingDefinition pending;
   private int storageIndexCount;
   private String database;
@@ -79,7 +79,8 @@ final class TableBuilder {
     columns.addAll(template.columns());
     indexes.addAll(template.indexes());
     storageIndexCount = template.storageIndexCount();
-    constraints = new ConstraintEditor(template); implicitIndexes.addAll(template.constraints().implicitIndexes());
+    constraints = new ConstraintEditor(template);
+    implicitIndexes.addAll(template.constraints().implicitIndexes());
     pending = template.pending();
   }
 
@@ -125,7 +126,8 @@ final class TableBuilder {
     builder.indexes.add(builder.createIndex(IndexDefinition.PRIMARY_ID, "PRIMARY", primaryKey));
     List<KeySpec> secondaryKeys = new ArrayList<>(create.keys());
     secondaryKeys.remove(primaryKey);
-    builder.addKeys(secondaryKeys, false); builder.addConstraints(create.constraints());
+    builder.addKeys(secondaryKeys, false);
+    builder.addConstraints(create.constraints());
     builder.markReadable(_ -> true);
     builder.sortIndexes();
     TableRules.checkAutoIncrement(builder.createDefinition());
@@ -141,7 +143,8 @@ final class TableBuilder {
   }
 
   void rename(String newDatabase, String newName) {
-    constraints.renameTable(createDefinition(), newDatabase, newName); database = newDatabase;
+    constraints.renameTable(createDefinition(), newDatabase, newName);
+    database = newDatabase;
     name = newName;
   }
 
@@ -168,7 +171,8 @@ final class TableBuilder {
         new ColumnEditor(template, collation, clauses, this::allocateStorageIndex)
             .computeColumns(statementTime));
     TableDefinition altered = createDefinition();
-    constraints.followColumns(altered); IndexMapping mapping = new IndexMapping(template, altered);
+    constraints.followColumns(altered);
+    IndexMapping mapping = new IndexMapping(template, altered);
     indexes.clear();
     for (IndexDefinition index : altered.indexes()) {
       mapping.mapIndex(index, () -> nextIndexId++).ifPresent(indexes::add);
@@ -185,12 +189,18 @@ final class TableBuilder {
     }
   }
 
-ConstraintEditor getConstraints() { return constraints; }
+  ConstraintEditor getConstraints() {
+    return constraints;
+  }
 
- /** Adds the checks and foreign keys among {@code clauses}, after all columns and keys. */
- void addConstraints(List<DdlStatement.Alteration> clauses) { addedForeignKeys = constraints.addConstraints(clauses, createDefinition()); }
+  /** Adds the checks and foreign keys among {@code clauses}, after all columns and keys. */
+  void addConstraints(List<DdlStatement.Alteration> clauses) {
+    addedForeignKeys = constraints.addConstraints(clauses, createDefinition());
+  }
 
- List<ForeignKey> getAddedForeignKeys() { return addedForeignKeys; }
+  List<ForeignKey> getAddedForeignKeys() {
+    return addedForeignKeys;
+  }
 
   /** As in MySQL, each clause names an index as it was before the statement. */
   void renameKeys(List<DdlStatement.RenameKey> renames) {
@@ -262,12 +272,18 @@ ConstraintEditor getConstraints() { return constraints; }
   }
 
   void addKeys(List<KeySpec> keys, boolean ifNotExists) {
- for (int number = 0; number < keys.size(); number++) { KeySpec key = keys.get(number);
-  TableDefinition table = createDefinitionWithoutUnfinishedIndexes();
-  if (key.kind() != KeyKind.IMPLICIT || !ImplicitIndexes.isRedundant(key, table, keys.subList(number + 1, keys.size()))) {
-   indexes.removeIf(index -> ImplicitIndexes.isReplacedBy(key, table, index)); addKey(key, ifNotExists); } } }
+    for (int number = 0; number < keys.size(); number++) {
+      KeySpec key = keys.get(number);
+      TableDefinition table = createDefinitionWithoutUnfinishedIndexes();
+      if (key.kind() != KeyKind.IMPLICIT
+          || !ImplicitIndexes.isRedundant(key, table, keys.subList(number + 1, keys.size()))) {
+        indexes.removeIf(index -> ImplicitIndexes.isReplacedBy(key, table, index));
+        addKey(key, ifNotExists);
+      }
+    }
+  }
 
- /**
+  /**
    * Adds a write-only index. It replaces one of the same name that is unfinished, or damaged and
    * equal.
    */
@@ -294,11 +310,20 @@ ConstraintEditor getConstraints() { return constraints; }
     }
     IndexDefinition index = createIndex(nextIndexId++, indexName, key);
     indexes.add(isRebuild ? index.withState(index.id(), false, true) : index);
-    if (key.kind() == KeyKind.IMPLICIT) { implicitIndexes.add(indexName); } else { implicitIndexes.remove(indexName); } TableRules.checkIndexCount(indexes.size());
+    if (key.kind() == KeyKind.IMPLICIT) {
+      implicitIndexes.add(indexName);
+    } else {
+      implicitIndexes.remove(indexName);
+    }
+    TableRules.checkIndexCount(indexes.size());
   }
 
   void dropKey(DdlStatement.DropKey drop) {
-    IndexDefinition index = findIndex(drop.name()); if (drop.isConstraint() && constraints.dropConstraint(drop.name(), index != null && index.unique())) { return; }
+    IndexDefinition index = findIndex(drop.name());
+    if (drop.isConstraint()
+        && constraints.dropConstraint(drop.name(), index != null && index.unique())) {
+      return;
+    }
     if (index != null && index.isPrimary()) {
       throw SqlError.unsupported("dropping the primary key");
     }
@@ -357,7 +382,8 @@ ConstraintEditor getConstraints() { return constraints; }
   CatalogTable build(long version) {
     failJobsOfRemovedIndexes();
     TableDefinition definition = createDefinition();
-    TableRules.checkTable(definition); ExpressionRules.checkTable(definition);
+    TableRules.checkTable(definition);
+    ExpressionRules.checkTable(definition);
     if (checksSizes) {
       TableSizeLimits.checkSizes(definition, template);
     }
@@ -387,9 +413,11 @@ ConstraintEditor getConstraints() { return constraints; }
   }
 
   /** Another statement's build can still fail, so its index is no substitute for a required one. */
-private TableDefinition createDefinitionWithoutUnfinishedIndexes() { return createDefinition(indexes.stream().filter(index -> !isUnfinished(index)).toList()); }
+  private TableDefinition createDefinitionWithoutUnfinishedIndexes() {
+    return createDefinition(indexes.stream().filter(index -> !isUnfinished(index)).toList());
+  }
 
-private TableDefinition createDefinition() {
+  private TableDefinition createDefinition() {
     return createDefinition(indexes);
   }
 
@@ -403,7 +431,13 @@ private TableDefinition createDefinition() {
         shardKeyColumn,
         collation,
         comment,
-        storageIndexCount, constraints.build(selectedIndexes.stream().map(IndexDefinition::name).filter(implicitIndexes::contains).toList()), pending);
+        storageIndexCount,
+        constraints.build(
+            selectedIndexes.stream()
+                .map(IndexDefinition::name)
+                .filter(implicitIndexes::contains)
+                .toList()),
+        pending);
   }
 
   private void sortIndexes() {

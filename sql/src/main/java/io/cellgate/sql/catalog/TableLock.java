@@ -36,7 +36,8 @@ public record TableLock(long tableId, long ownerId, long expiryPosition) {
           lock.ownerId == change.ownerId() ? tables.isEmpty() : lock.expiryPosition <= position;
       CatalogTable table = editor.getObjects().tables.get(lock.tableId);
       if (isReleased && table != null) {
-        editor.getObjects().locks.remove(lock.tableId); editor.raiseVersion(lock.tableId);
+        editor.getObjects().locks.remove(lock.tableId);
+        editor.raiseVersion(lock.tableId);
       }
     }
     for (CatalogTable table : tables) {
@@ -48,15 +49,14 @@ public record TableLock(long tableId, long ownerId, long expiryPosition) {
       if (held == null && change.isRenewal()) {
         throw createNotLockedError(table.definition().name());
       }
-      if (held == null) { editor.raiseVersion(tableId);
+      if (held == null) {
+        editor.raiseVersion(tableId);
       }
       editor
           .getObjects()
           .putLock(new TableLock(tableId, change.ownerId(), position + LEASE.toNanos()));
     }
   }
-
-  
 
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(tableId).writeLong(ownerId).writeVarLong(expiryPosition);

@@ -1,6 +1,5 @@
 package io.cellgate.sql.catalog;
 
-import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
@@ -12,6 +11,7 @@ import io.cellgate.sql.plan.PlanContext;
 import io.cellgate.sql.plan.Planner;
 import io.cellgate.sql.plan.ResultColumn;
 import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import java.util.ArrayList;
@@ -237,7 +237,8 @@ final class ViewEditor {
               name,
               result.type(),
               result.nullable(),
-              source.isGenerated() ? DefaultKind.NONE : source.defaultKind(), source.isGenerated() ? null : source.defaultValue(),
+              source.isGenerated() ? DefaultKind.NONE : source.defaultKind(),
+              source.isGenerated() ? null : source.defaultValue(),
               false,
               false,
               source.comment(),

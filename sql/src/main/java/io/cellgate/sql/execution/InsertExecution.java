@@ -30,9 +30,8 @@ final class InsertExecution extends WriteExecution {
   private final Operation.Insert insert;
   private final InsertProgram program;
 
-/** Null if each shard can write its rows alone. */
-private final Operation.@Nullable RouterTarget routerTarget;
-
+  /** Null if each shard can write its rows alone. */
+  private final Operation.@Nullable RouterTarget routerTarget;
 
   private final @Nullable SourceRows source;
   private List<@Nullable Object[]> sourceRows = List.of();
@@ -52,7 +51,11 @@ private final Operation.@Nullable RouterTarget routerTarget;
       Operation.Insert insert, ExecutionContext context, Callback<StatementResult> callback) {
     super(insert.program().table().definition(), context, callback);
     this.insert = insert;
-    program = insert.program(); routerTarget = context.environment().checksForeignKeys() || !table.getGlobalIndexes().isEmpty() ? insert.routerTarget() : null;
+    program = insert.program();
+    routerTarget =
+        context.environment().checksForeignKeys() || !table.getGlobalIndexes().isEmpty()
+            ? insert.routerTarget()
+            : null;
     outcome = new InsertOutcome(0, null);
     source = insert.source() == null ? null : new SourceRows(insert.source(), this);
     warnings.setStrict(program.isStrict());
@@ -92,9 +95,7 @@ private final Operation.@Nullable RouterTarget routerTarget;
       deferCommit();
     } else if (ids != null && ids.needsVerification()) {
       deferCommit();
-    } else if (context.commit()
-        && (shardCount > 1 || routerTarget != null)
-        && program.isPlain()) {
+    } else if (context.commit() && (shardCount > 1 || routerTarget != null) && program.isPlain()) {
       tryCommitDirectly(createResult());
     }
     return true;
@@ -164,7 +165,8 @@ private final Operation.@Nullable RouterTarget routerTarget;
     Map<Integer, List<InsertProgram.NewRow>> rowsByShard = new TreeMap<>();
     for (int index = 0; index < rows.rows().size(); index++) {
       @Nullable Object[] values = rows.rows().get(index);
-      int shard = routerTarget != null
+      int shard =
+          routerTarget != null
               ? ALL_SHARDS
               : ShardHash.getShard(
                   shardKeyType, values[table.shardKeyColumn()], context.getShardCount());
@@ -213,7 +215,8 @@ private final Operation.@Nullable RouterTarget routerTarget;
       addRequest(shard, insert.encodedProgram(), arguments);
     } else {
       memory.addBytes(arguments.length);
-      addRouterWrite(routerTarget,
+      addRouterWrite(
+          routerTarget,
           program.isStrict(),
           (shards, output) -> program.writeRows(shards, arguments, output));
     }

@@ -91,13 +91,18 @@ final class InsertOutcome {
     long writtenCount = rowCount;
     long deletedCount = 0;
     long updatedCount = 0;
-    long matchedCount = 0; long rejectedCount = 0;
+    long matchedCount = 0;
+    long rejectedCount = 0;
     for (Conflict conflict : conflictsByIndex.values()) {
       Action action = conflict.action();
       writtenCount -= action == Action.UPDATED || action == Action.REPLACED ? 0 : 1;
       deletedCount += conflict.deletedCount();
       updatedCount += action == Action.UPDATED ? 1 : 0;
-      rejectedCount += action == Action.REJECTED ? 1 : 0; matchedCount += action == Action.REJECTED || action == Action.IGNORED || action == Action.REPLACED ? 0 : 1;
+      rejectedCount += action == Action.REJECTED ? 1 : 0;
+      matchedCount +=
+          action == Action.REJECTED || action == Action.IGNORED || action == Action.REPLACED
+              ? 0
+              : 1;
     }
     long generatedId = ids == null ? 0 : ids.findFirstGeneratedId(this);
     long insertId = generatedId;
@@ -110,7 +115,8 @@ final class InsertOutcome {
               ? ids.getId(rowCount - 1)
               : lastConflict.id();
     }
-    long ignoredCount = rowCount - writtenCount - rejectedCount; StatementResult.InsertCounts counts =
+    long ignoredCount = rowCount - writtenCount - rejectedCount;
+    StatementResult.InsertCounts counts =
         !program.isStrict()
             ? new StatementResult.InsertCounts(
                 hasQuery ? rowCount - rejectedCount : rowCount, ignoredCount, ignoredCount)

@@ -1,8 +1,5 @@
 package io.cellgate.sql.execution;
 
-import io.cellgate.sql.schema.GeneratedColumns;
-import io.cellgate.sql.schema.TableConstraints;
-import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
@@ -10,6 +7,9 @@ import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.ColumnAssignment;
 import io.cellgate.sql.program.InsertResult;
 import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.GeneratedColumns;
+import io.cellgate.sql.schema.TableConstraints;
+import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.spill.QueryMemory;
 import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
@@ -34,7 +34,8 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
       ExecutionContext context,
       List<@Nullable Object[]> sourceRows,
       QueryMemory memory) {
-    TableDefinition table = insert.program().table().definition(); List<ColumnDefinition> columns = table.columns();
+    TableDefinition table = insert.program().table().definition();
+    List<ColumnDefinition> columns = table.columns();
     // MySQL warns when it parses the statement, so not when it executes a prepared one.
     for (int call = 0;
         call < insert.valuesCallCount() && !context.environment().isPrepared();
@@ -58,7 +59,12 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
               convertValue(columns.get(assignment.column()), value, context.environment());
         }
         if (assignments.size() < values.length) {
-          fillOmittedColumns(columns, assignments, values); GeneratedColumns.fillValues(columns, values); } if (insert.program().isStrict()) { TableConstraints.requireChecks(table, Row.of(values)); }
+          fillOmittedColumns(columns, assignments, values);
+          GeneratedColumns.fillValues(columns, values);
+        }
+        if (insert.program().isStrict()) {
+          TableConstraints.requireChecks(table, Row.of(values));
+        }
       } catch (DatabaseException e) {
         if (rows.isEmpty() || !InsertResult.isRowError(e)) {
           throw e;

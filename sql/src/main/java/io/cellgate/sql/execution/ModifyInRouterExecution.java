@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ModifyInRouterExecution extends WriteExecution {
   private static final int MAX_RANGES_PER_PAGE = 8192;
 
-private final Operation.ModifyInRouter modify;
+  private final Operation.ModifyInRouter modify;
   private final SourceRows source;
 
   ModifyInRouterExecution(
@@ -75,8 +75,13 @@ private final Operation.ModifyInRouter modify;
         rows.size() > 1 ? target.change().foldConstants(context.parameters()) : target.change();
     PageLimits limits = context.getPageLimits(1);
     // Each foreign key that refers to the table can cost one range per row and shard.
- int rangesPerRow = target.routerTarget().foreignKeys().getEdgesToChildren(change.table()).size() * context.getShardCount();
- int pageRowCount = Math.min(Math.ceilDiv(limits.keyCount(), change.table().indexes().size()), Math.ceilDiv(MAX_RANGES_PER_PAGE, Math.max(1, rangesPerRow)));
+    int rangesPerRow =
+        target.routerTarget().foreignKeys().getEdgesToChildren(change.table()).size()
+            * context.getShardCount();
+    int pageRowCount =
+        Math.min(
+            Math.ceilDiv(limits.keyCount(), change.table().indexes().size()),
+            Math.ceilDiv(MAX_RANGES_PER_PAGE, Math.max(1, rangesPerRow)));
     for (List<RowChange.SourceRow> page :
         splitIntoPages(
             rows, pageRowCount, limits.byteCount(), row -> SourceRows.computeBytes(row.values()))) {

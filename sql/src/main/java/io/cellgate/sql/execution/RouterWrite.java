@@ -1,33 +1,31 @@
 package io.cellgate.sql.execution;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import io.cellgate.sql.catalog.ForeignKeyGraph;
-import io.cellgate.sql.plan.Operation;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
-import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.Warnings;
+import io.cellgate.sql.catalog.ForeignKeyGraph;
+import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.ShardSet;
 import io.cellgate.sql.program.WriteResult;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One page of a write whose rows each involve several shards, as those of a table with a global
- * index or a foreign key do. The router computes it as a node would, in {@link WriteAttempt}s. The shards lock and read
- * what an attempt has assumed, and apply its writes in the same batch. If an assumption
- * is wrong, the writes are undone and the next attempt knows the values. Locks stay, so each
- * attempt knows more than the one before. See journal/global-indexes.md.
+ * index or a foreign key do. The router computes it as a node would, in {@link WriteAttempt}s. The
+ * shards lock and read what an attempt has assumed, and apply its writes in the same batch. If an
+ * assumption is wrong, the writes are undone and the next attempt knows the values. Locks stay, so
+ * each attempt knows more than the one before. See journal/global-indexes.md.
  */
 final class RouterWrite {
   /** The logic of a shard program. Returns whether the commit must wait for its output. */
@@ -40,29 +38,50 @@ final class RouterWrite {
   private final Operation.RouterTarget target;
   private final boolean isStrict;
   private final Computation computation;
-  private final Map<Integer, ShardReads> readsByShard = new HashMap<>(); private @Nullable RunningAttempt running;
+  private final Map<Integer, ShardReads> readsByShard = new HashMap<>();
+  private @Nullable RunningAttempt running;
   private long lockedBytes;
 
-  
   RouterWrite(
-      StepwiseExecution execution, Operation.RouterTarget target, boolean isStrict, Computation computation) {
+      StepwiseExecution execution,
+      Operation.RouterTarget target,
+      boolean isStrict,
+      Computation computation) {
     this.execution = execution;
     this.target = target;
     this.isStrict = isStrict;
     this.computation = computation;
   }
 
-/** Returns the requests that perform the write if all its assumptions hold, or else none. */
- List<ShardRequest> createOptimisticRequests() { WriteAttempt attempt = createAttempt(); Page page = compute(attempt);
-  List<List<ShardRequest>> batches = attempt.createBatches(target.entryProgram());
-  return page == null || page.continuation() != null || batches.size() != 1 ? List.of() : batches.getFirst(); }
+  /** Returns the requests that perform the write if all its assumptions hold, or else none. */
+  List<ShardRequest> createOptimisticRequests() {
+    WriteAttempt attempt = createAttempt();
+    Page page = compute(attempt);
+    List<List<ShardRequest>> batches = attempt.createBatches(target.entryProgram());
+    return page == null || page.continuation() != null || batches.size() != 1
+        ? List.of()
+        : batches.getFirst();
+  }
 
- /** Sends the next batch of an attempt. After its last, passes the page that a node would return to {@code onPage} if the attempt holds. */
- void sendNextBatch(boolean isLast, Consumer<Page> onPage) {
-  if (running == null) { running = new RunningAttempt(); }
-  running.sendNextBatch(isLast, onPage); }
+  /**
+   * Sends the next batch of an attempt. After its last, passes the page that a node would return to
+   * {@code onPage} if the attempt holds.
+   */
+  void sendNextBatch(boolean isLast, Consumer<Page> onPage) {
+    if (running == null) {
+      running = new RunningAttempt();
+    }
+    running.sendNextBatch(isLast, onPage);
+  }
 
- private WriteAttempt createAttempt() { return new WriteAttempt(execution.context.getShardCount(), execution.context.environment().checksForeignKeys() ? target.foreignKeys() : ForeignKeyGraph.EMPTY, readsByShard); }
+  private WriteAttempt createAttempt() {
+    return new WriteAttempt(
+        execution.context.getShardCount(),
+        execution.context.environment().checksForeignKeys()
+            ? target.foreignKeys()
+            : ForeignKeyGraph.EMPTY,
+        readsByShard);
+  }
 
   /** Returns null if {@code attempt} is incomplete. */
   private @Nullable Page compute(WriteAttempt attempt) {
@@ -70,9 +89,11 @@ final class RouterWrite {
     Warnings warnings = new Warnings().setStrict(isStrict);
     try {
       boolean defersCommit = warnings.callCollecting(() -> computation.writeRows(attempt, output));
-      warnings.writeTrailer(output); if (attempt.needsSeveralBatches() && attempt.hasAssumptions()) {
-// Undoing so many writes would cost more than a round of reads.
-attempt.markIncomplete(); }
+      warnings.writeTrailer(output);
+      if (attempt.needsSeveralBatches() && attempt.hasAssumptions()) {
+        // Undoing so many writes would cost more than a round of reads.
+        attempt.markIncomplete();
+      }
       return attempt.isIncomplete()
           ? null
           : new Page(output.toByteArray(), defersCommit ? WriteResult.COMMIT_DEFERRED : null);
@@ -91,25 +112,53 @@ attempt.markIncomplete(); }
     onPage.accept(page);
   }
 
- private final class RunningAttempt {
-  private final WriteAttempt attempt = createAttempt();
-  private final @Nullable Page page = compute(attempt);
-  private final Deque<List<ShardRequest>> batches = new ArrayDeque<>(attempt.createBatches(target.entryProgram()));
-  private final int savepoint = execution.context.getTransaction().createSavepoint();
-  private final Map<Integer, ByteWriter> outputsByShard = new TreeMap<>();
-  private boolean assumptionsHold = true;
+  private final class RunningAttempt {
+    private final WriteAttempt attempt = createAttempt();
+    private final @Nullable Page page = compute(attempt);
+    private final Deque<List<ShardRequest>> batches =
+        new ArrayDeque<>(attempt.createBatches(target.entryProgram()));
+    private final int savepoint = execution.context.getTransaction().createSavepoint();
+    private final Map<Integer, ByteWriter> outputsByShard = new TreeMap<>();
+    private boolean assumptionsHold = true;
 
-  void sendNextBatch(boolean isLast, Consumer<Page> onPage) {
-   if (batches.isEmpty()) { finish(requireNonNull(page), onPage); return; }
-   List<ShardRequest> requests = batches.removeFirst();
-   execution.sendBatch(requests, isLast && batches.isEmpty() && assumptionsHold && page != null && page.continuation() == null, replies -> {
-    for (int index = 0; index < replies.size(); index++) { addReply(requests.get(index).shard(), replies.get(index)); }
-    if (batches.isEmpty()) { endAttempt(onPage); } }); }
+    void sendNextBatch(boolean isLast, Consumer<Page> onPage) {
+      if (batches.isEmpty()) {
+        finish(requireNonNull(page), onPage);
+        return;
+      }
+      List<ShardRequest> requests = batches.removeFirst();
+      execution.sendBatch(
+          requests,
+          isLast
+              && batches.isEmpty()
+              && assumptionsHold
+              && page != null
+              && page.continuation() == null,
+          replies -> {
+            for (int index = 0; index < replies.size(); index++) {
+              addReply(requests.get(index).shard(), replies.get(index));
+            }
+            if (batches.isEmpty()) {
+              endAttempt(onPage);
+            }
+          });
+    }
 
-  private void addReply(int shard, Page reply) { assumptionsHold &= reply.continuation() == null;
-   outputsByShard.computeIfAbsent(shard, _ -> new ByteWriter()).writeRaw(reply.output()); lockedBytes += reply.output().length; execution.memory.addBytes(reply.output().length); }
+    private void addReply(int shard, Page reply) {
+      assumptionsHold &= reply.continuation() == null;
+      outputsByShard.computeIfAbsent(shard, _ -> new ByteWriter()).writeRaw(reply.output());
+      lockedBytes += reply.output().length;
+      execution.memory.addBytes(reply.output().length);
+    }
 
-  private void endAttempt(Consumer<Page> onPage) { running = null;
-   if (assumptionsHold && page != null) { finish(page, onPage); } else { outputsByShard.forEach((shard, output) -> attempt.addResults(shard, output.toByteArray())); execution.context.getTransaction().rollbackTo(savepoint); } }
- }
+    private void endAttempt(Consumer<Page> onPage) {
+      running = null;
+      if (assumptionsHold && page != null) {
+        finish(page, onPage);
+      } else {
+        outputsByShard.forEach((shard, output) -> attempt.addResults(shard, output.toByteArray()));
+        execution.context.getTransaction().rollbackTo(savepoint);
+      }
+    }
+  }
 }

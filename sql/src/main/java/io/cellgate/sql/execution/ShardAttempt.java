@@ -1,25 +1,25 @@
 package io.cellgate.sql.execution;
 
-import java.util.ArrayList;
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.error.ClusterError;
-import io.cellgate.sql.program.EntryProgram;
-import io.cellgate.sql.program.GuardedTable;
 import io.cellgate.core.shard.KeyRange;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import io.cellgate.sql.program.RemoteStore;
 import io.cellgate.sql.catalog.TableGuard;
-import java.util.TreeMap;
+import io.cellgate.sql.program.EntryProgram;
 import io.cellgate.sql.program.EntryProgram.KeyLock;
 import io.cellgate.sql.program.EntryProgram.KeyWrite;
 import io.cellgate.sql.program.EntryProgram.ParentLock;
 import io.cellgate.sql.program.EntryProgram.RangePage;
 import io.cellgate.sql.program.EntryProgram.RangeRead;
+import io.cellgate.sql.program.GuardedTable;
+import io.cellgate.sql.program.RemoteStore;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The reads that one {@link WriteAttempt} still needs from one shard, and its writes there. */
 final class ShardAttempt implements RemoteStore {
@@ -64,7 +64,11 @@ final class ShardAttempt implements RemoteStore {
   }
 
   byte[] encodeArguments(long idCheckPosition, List<EntryProgram.Step> steps) {
-    return EntryProgram.encodeArguments(idCheckPosition, attempt.isIncomplete() ? 0 : lowestGeneratedId, guardsByTableId.values(), steps);
+    return EntryProgram.encodeArguments(
+        idCheckPosition,
+        attempt.isIncomplete() ? 0 : lowestGeneratedId,
+        guardsByTableId.values(),
+        steps);
   }
 
   /** Records the results of all {@link #listSteps} for later attempts. */
@@ -145,10 +149,14 @@ final class ShardAttempt implements RemoteStore {
       if (known != null) {
         known.entries().forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
       }
-      range.selectFrom(getSortedWrites()).forEach((key, write) -> entries.compute(key, (_, _) -> write.value()));
+      range
+          .selectFrom(getSortedWrites())
+          .forEach((key, write) -> entries.compute(key, (_, _) -> write.value()));
     }
     if (nextKey != null && (read.needsAll() || entries.isEmpty())) {
-      rangeReads.put(start, new RangeRead(new KeyRange(nextKey, range.end()), read.needsAll(), read.needsValues()));
+      rangeReads.put(
+          start,
+          new RangeRead(new KeyRange(nextKey, range.end()), read.needsAll(), read.needsValues()));
       if (isPartlyRead) {
         attempt.markIncomplete();
       }

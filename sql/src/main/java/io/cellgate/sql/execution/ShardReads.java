@@ -4,9 +4,12 @@ import io.cellgate.core.codec.ByteKey;
 import io.cellgate.sql.program.EntryProgram;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
-/** What the attempts of one {@link RouterWrite} have read on one shard. Their locks keep it true. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the attempts of one {@link RouterWrite} have read on one shard. Their locks keep it true.
+ */
 final class ShardReads {
   private final Map<ByteKey, LockedValue> valuesByKey = new HashMap<>();
   private final Map<ByteKey, Boolean> existenceByParentKey = new HashMap<>();
@@ -29,7 +32,8 @@ final class ShardReads {
   }
 
   void addValue(EntryProgram.KeyLock lock, byte @Nullable [] value) {
-    valuesByKey.put(new ByteKey(lock.key()), new LockedValue(value, lock.isExclusive() || value == null));
+    valuesByKey.put(
+        new ByteKey(lock.key()), new LockedValue(value, lock.isExclusive() || value == null));
   }
 
   void addParent(byte[] key, boolean exists) {
@@ -37,6 +41,12 @@ final class ShardReads {
   }
 
   void addRangePage(ByteKey rangeStart, EntryProgram.RangePage page) {
-    pagesByRangeStart.merge(rangeStart, page, (earlier, later) -> new EntryProgram.RangePage(Stream.concat(earlier.entries().stream(), later.entries().stream()).toList(), later.nextKey()));
+    pagesByRangeStart.merge(
+        rangeStart,
+        page,
+        (earlier, later) ->
+            new EntryProgram.RangePage(
+                Stream.concat(earlier.entries().stream(), later.entries().stream()).toList(),
+                later.nextKey()));
   }
 }

@@ -39,9 +39,11 @@ public interface StatementEnvironment {
   }
 
   /** Returns the value of {@code foreign_key_checks}. */
-default boolean checksForeignKeys() { return true; }
+  default boolean checksForeignKeys() {
+    return true;
+  }
 
-void setLastInsertId(long id);
+  void setLastInsertId(long id);
 
   /** Returns the row limit of a SELECT without LIMIT, or {@link Long#MAX_VALUE}. */
   long getSelectLimit();

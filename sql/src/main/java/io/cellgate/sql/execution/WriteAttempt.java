@@ -1,26 +1,30 @@
 package io.cellgate.sql.execution;
 
-import java.util.ArrayList;
 import io.cellgate.core.codec.ByteReader;
-import io.cellgate.sql.program.EntryProgram;
-import io.cellgate.sql.catalog.ForeignKeyGraph;
-import io.cellgate.sql.catalog.IdCounter;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.cellgate.sql.program.RemoteStore;
-import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
-import io.cellgate.sql.program.ShardSet;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.catalog.ForeignKeyGraph;
+import io.cellgate.sql.catalog.IdCounter;
+import io.cellgate.sql.program.EntryProgram;
+import io.cellgate.sql.program.RemoteStore;
+import io.cellgate.sql.program.ShardSet;
+import io.cellgate.sql.schema.ShardHash;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+
 /**
  * One computation of a write in the router. For what the router has not read yet it makes the
  * assumptions of {@link EntryProgram}, and collects those reads and the writes for each shard.
  */
 final class WriteAttempt implements ShardSet {
-  /** Above what the rows of one page need on a shard, unless they have many foreign keys or children. */
+  /**
+   * Above what the rows of one page need on a shard, unless they have many foreign keys or
+   * children.
+   */
   private static final int MAX_UNSPLIT_STEPS = 6 * ShardProgram.MAX_KEYS_PER_PAGE;
 
   /** Bounds the time for which one computation occupies the router's event loop. */
@@ -64,7 +68,9 @@ final class WriteAttempt implements ShardSet {
   @Override
   public void countCascadedRow() {
     if (++cascadedRowCount > MAX_CASCADED_ROWS) {
-      throw SqlError.unsupported("a cascade to more than %d rows at once; change the child rows first, in batches".formatted(MAX_CASCADED_ROWS));
+      throw SqlError.unsupported(
+          "a cascade to more than %d rows at once; change the child rows first, in batches"
+              .formatted(MAX_CASCADED_ROWS));
     }
   }
 
@@ -79,7 +85,8 @@ final class WriteAttempt implements ShardSet {
 
   /** Returns whether a shard has more work than one request may have. */
   boolean needsSeveralBatches() {
-    return attemptsByShard.values().stream().anyMatch(shard -> shard.getReadCount() + shard.getWriteCount() > MAX_UNSPLIT_STEPS);
+    return attemptsByShard.values().stream()
+        .anyMatch(shard -> shard.getReadCount() + shard.getWriteCount() > MAX_UNSPLIT_STEPS);
   }
 
   /** Returns whether the writes are void even if all assumptions hold. */
@@ -96,12 +103,20 @@ final class WriteAttempt implements ShardSet {
     int maxStepCount = needsSeveralBatches() ? ShardProgram.MAX_KEYS_PER_PAGE : MAX_UNSPLIT_STEPS;
     List<List<ShardRequest>> batches = new ArrayList<>(1);
     attemptsByShard.forEach((shard, attempt) -> {
-      List<List<EntryProgram.Step>> pages = WriteExecution.splitIntoPages(attempt.listSteps(), maxStepCount, Long.MAX_VALUE, _ -> 0);
+      List<List<EntryProgram.Step>> pages =
+          WriteExecution.splitIntoPages(attempt.listSteps(), maxStepCount, Long.MAX_VALUE, _ -> 0);
       for (int index = 0; index < pages.size(); index++) {
         if (index == batches.size()) {
           batches.add(new ArrayList<>());
         }
-        batches.get(index).add(new ShardRequest(shard, program, attempt.encodeArguments(idCheckPosition, pages.get(index)), null));
+        batches
+            .get(index)
+            .add(
+                new ShardRequest(
+                    shard,
+                    program,
+                    attempt.encodeArguments(idCheckPosition, pages.get(index)),
+                    null));
       }
     });
     return batches;
@@ -113,6 +128,8 @@ final class WriteAttempt implements ShardSet {
   }
 
   private ShardAttempt getShardAttempt(int shard) {
-    return attemptsByShard.computeIfAbsent(shard, _ -> new ShardAttempt(this, readsByShard.computeIfAbsent(shard, _ -> new ShardReads())));
+    return attemptsByShard.computeIfAbsent(
+        shard,
+        _ -> new ShardAttempt(this, readsByShard.computeIfAbsent(shard, _ -> new ShardReads())));
   }
 }

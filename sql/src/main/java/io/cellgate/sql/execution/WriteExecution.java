@@ -1,6 +1,5 @@
 package io.cellgate.sql.execution;
 
-import io.cellgate.sql.plan.Operation;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -8,6 +7,7 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.plan.EncodedProgram;
+import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.KeySpan;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.program.ScanArguments;
@@ -106,7 +106,8 @@ abstract class WriteExecution extends StepwiseExecution {
             .encode());
   }
 
-  final void addRouterWrite(Operation.RouterTarget target, boolean isStrict, RouterWrite.Computation computation) {
+  final void addRouterWrite(
+      Operation.RouterTarget target, boolean isStrict, RouterWrite.Computation computation) {
     routerWrites.add(new RouterWrite(this, target, isStrict, computation));
   }
 

@@ -1,18 +1,18 @@
 package io.cellgate.sql.metadata;
 
-import io.cellgate.sql.schema.CheckConstraint;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
-import io.cellgate.sql.catalog.Names;
-import io.cellgate.sql.parser.Parser;
-import io.cellgate.sql.schema.RowExpression;
 import io.cellgate.sql.catalog.Database;
+import io.cellgate.sql.catalog.Names;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.parser.Keywords;
+import io.cellgate.sql.parser.Parser;
+import io.cellgate.sql.schema.CheckConstraint;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.IndexOptions;
+import io.cellgate.sql.schema.RowExpression;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
@@ -44,12 +44,16 @@ final class CreateStatements {
 
   static String formatTable(TableDefinition table, long autoIncrementStart) {
     String elements =
-        Stream.of( table.columns().stream()
+        Stream.of(
+                table.columns().stream()
                     .skip(RowIdColumn.getFirstVisibleColumn(table))
                     .map(column -> formatColumn(column, table.collation())),
                 RowIdColumn.getVisibleIndexes(table).stream()
                     .filter(IndexDefinition::isEstablished)
-                    .map(index -> formatIndex(table, index)), table.constraints().foreignKeys().stream().map(key -> key.toSql(table.database())), table.constraints().checks().stream().map(CreateStatements::formatCheck)).flatMap(lines -> lines)
+                    .map(index -> formatIndex(table, index)),
+                table.constraints().foreignKeys().stream().map(key -> key.toSql(table.database())),
+                table.constraints().checks().stream().map(CreateStatements::formatCheck))
+            .flatMap(lines -> lines)
             .collect(Collectors.joining(",\n  "));
     StringBuilder text =
         new StringBuilder(
@@ -83,7 +87,8 @@ final class CreateStatements {
       return (String) column.defaultValue();
     }
     return switch (column.defaultValue()) {
-      case null -> null; case RowExpression _ -> null;
+      case null -> null;
+      case RowExpression _ -> null;
       case byte[] bytes ->
           bytes.length == 0 ? "" : "0x" + HexFormat.of().withUpperCase().formatHex(bytes);
       // The shortest digits of the largest FLOAT exceed it when they are read as a DOUBLE.
@@ -122,7 +127,12 @@ final class CreateStatements {
           .append(" COLLATE ")
           .append(type.collation().getName());
     }
-    if (column.isGenerated()) { text.append(" GENERATED ALWAYS AS (%s) %s".formatted(formatExpression(column.getGeneration()), column.defaultKind())); } if (!column.nullable()) {
+    if (column.isGenerated()) {
+      text.append(
+          " GENERATED ALWAYS AS (%s) %s"
+              .formatted(formatExpression(column.getGeneration()), column.defaultKind()));
+    }
+    if (!column.nullable()) {
       text.append(" NOT NULL");
     } else if (type.kind() == TypeKind.TIMESTAMP) {
       text.append(" NULL");
@@ -141,7 +151,8 @@ final class CreateStatements {
               || EnumSet.of(TypeKind.TEXT, TypeKind.BLOB, TypeKind.JSON).contains(type.kind());
       text.append(" DEFAULT ").append(isExpression ? "(" + value + ")" : value);
     } else if (column.nullable()
-        && column.hasDefault() && !column.isGenerated()
+        && column.hasDefault()
+        && !column.isGenerated()
         && type.kind() != TypeKind.TEXT
         && type.kind() != TypeKind.BLOB) {
       text.append(" DEFAULT NULL");
@@ -159,12 +170,25 @@ final class CreateStatements {
   }
 
   /** Returns the text as it was written, in the parentheses that MySQL puts around an operator. */
- static String formatExpression(RowExpression expression) { Expression root = Parser.parseExpression(expression.getText());
- return root instanceof Expression.Call || root instanceof Expression.Cast || root instanceof Expression.Column || root instanceof Literal ? expression.getText() : "(" + expression.getText() + ")"; }
+  static String formatExpression(RowExpression expression) {
+    Expression root = Parser.parseExpression(expression.getText());
+    return root instanceof Expression.Call
+            || root instanceof Expression.Cast
+            || root instanceof Expression.Column
+            || root instanceof Literal
+        ? expression.getText()
+        : "(" + expression.getText() + ")";
+  }
 
- private static String formatCheck(CheckConstraint check) { return "CONSTRAINT %s CHECK (%s)%s".formatted(quoteIdentifier(check.name()), formatExpression(check.condition()), check.enforced() ? "" : " /*!80016 NOT ENFORCED */"); }
+  private static String formatCheck(CheckConstraint check) {
+    return "CONSTRAINT %s CHECK (%s)%s"
+        .formatted(
+            quoteIdentifier(check.name()),
+            formatExpression(check.condition()),
+            check.enforced() ? "" : " /*!80016 NOT ENFORCED */");
+  }
 
- private static String formatIndex(TableDefinition table, IndexDefinition index) {
+  private static String formatIndex(TableDefinition table, IndexDefinition index) {
     String prefix =
         index.isPrimary()
             ? "PRIMARY KEY"

@@ -25,7 +25,6 @@ final class InformationSchema {
   /** The columns of the tables for features that cellgate lacks, which have no rows. */
   private static final Map<String, String> EMPTY_TABLES =
       Map.of(
-          
           "COLUMN_STATISTICS",
           "SCHEMA_NAME TABLE_NAME COLUMN_NAME HISTOGRAM",
           "COLUMN_PRIVILEGES",
@@ -51,7 +50,6 @@ final class InformationSchema {
           #NUMERIC_SCALE #DATETIME_PRECISION CHARACTER_SET_NAME COLLATION_NAME DTD_IDENTIFIER
           ROUTINE_TYPE
           """,
-          
           "ROUTINES",
           """
           SPECIFIC_NAME ROUTINE_CATALOG ROUTINE_SCHEMA ROUTINE_NAME ROUTINE_TYPE DATA_TYPE
@@ -77,11 +75,15 @@ final class InformationSchema {
     TABLES.put("COLUMNS", catalog -> SchemaTables.describeColumns(getAllTablesAndViews(catalog)));
     TABLES.put("STATISTICS", catalog -> SchemaTables.describeIndexes(getAllTables(catalog)));
     TABLES.put(
-        "TABLE_CONSTRAINTS", catalog -> ConstraintTables.describeConstraints(getAllTables(catalog)));
+        "TABLE_CONSTRAINTS",
+        catalog -> ConstraintTables.describeConstraints(getAllTables(catalog)));
     TABLES.put(
         "KEY_COLUMN_USAGE",
         catalog -> ConstraintTables.describeConstraintColumns(getAllTables(catalog)));
-    TABLES.put("CHECK_CONSTRAINTS", catalog -> ConstraintTables.describeChecks(getAllTables(catalog))); TABLES.put("REFERENTIAL_CONSTRAINTS", ConstraintTables::describeForeignKeys); TABLES.put("PARTITIONS", catalog -> SchemaTables.describePartitions(getAllTables(catalog)));
+    TABLES.put(
+        "CHECK_CONSTRAINTS", catalog -> ConstraintTables.describeChecks(getAllTables(catalog)));
+    TABLES.put("REFERENTIAL_CONSTRAINTS", ConstraintTables::describeForeignKeys);
+    TABLES.put("PARTITIONS", catalog -> SchemaTables.describePartitions(getAllTables(catalog)));
     TABLES.put("SCHEMA_JOBS", InformationSchema::describeJobs);
     TABLES.put("CHARACTER_SETS", _ -> describeCharacterSets());
     TABLES.put("COLLATIONS", _ -> describeCollations());

@@ -100,7 +100,8 @@ final class SchemaTables {
             getColumnKey(table, ordinal),
             getExtra(column),
             "select,insert,update,references",
-            column.comment(), column.isGenerated() ? CreateStatements.formatExpression(column.getGeneration()) : "",
+            column.comment(),
+            column.isGenerated() ? CreateStatements.formatExpression(column.getGeneration()) : "",
             null);
       }
     }
@@ -212,7 +213,10 @@ final class SchemaTables {
         || column.defaultKind() == DefaultKind.EXPRESSION) {
       attributes.add("DEFAULT_GENERATED");
     }
-    if (column.isGenerated()) { attributes.add(column.defaultKind() + " GENERATED"); } if (column.onUpdateCurrentTimestamp()) {
+    if (column.isGenerated()) {
+      attributes.add(column.defaultKind() + " GENERATED");
+    }
+    if (column.onUpdateCurrentTimestamp()) {
       attributes.add("on update " + CreateStatements.formatCurrentTimestamp(column.type()));
     }
     return String.join(" ", attributes);

@@ -1,14 +1,15 @@
 package io.cellgate.sql.parser;
 
-import java.util.function.Consumer;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.schema.ForeignKey;
 import io.cellgate.sql.schema.IndexOptions;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import io.cellgate.sql.SqlError;
-import io.cellgate.sql.ast.TableName;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Parses CHECK constraints, foreign keys and the expressions of generated columns. */
 final class ConstraintParser {
   private final Tokens tokens;
@@ -33,8 +34,9 @@ final class ConstraintParser {
   }
 
   /** Parses what follows the AS of a generated column. */
-DdlStatement.Generation parseGeneration() {
-    return new DdlStatement.Generation(parseExpressionText(), !tokens.accept("VIRTUAL") && tokens.accept("STORED"));
+  DdlStatement.Generation parseGeneration() {
+    return new DdlStatement.Generation(
+        parseExpressionText(), !tokens.accept("VIRTUAL") && tokens.accept("STORED"));
   }
 
   /** Passes the foreign key, and the index that it may need, to {@code addClause}. */
@@ -42,20 +44,35 @@ DdlStatement.Generation parseGeneration() {
     tokens.expect("FOREIGN", "KEY");
     String indexName = tokens.isAtIdentifier() ? tokens.readIdentifier() : null;
     List<String> columns = tokens.readParenthesizedList(tokens::readIdentifier);
-    addClause.accept(new DdlStatement.AddKey(new DdlStatement.KeySpec(DdlStatement.KeyKind.IMPLICIT, name == null ? indexName : name, columns, IndexOptions.NONE, false), false));
+    addClause.accept(
+        new DdlStatement.AddKey(
+            new DdlStatement.KeySpec(
+                DdlStatement.KeyKind.IMPLICIT,
+                name == null ? indexName : name,
+                columns,
+                IndexOptions.NONE,
+                false),
+            false));
     addClause.accept(parseReferences(name, columns));
   }
 
   DdlStatement.AddForeignKey parseReferences(@Nullable String name, List<String> columns) {
     tokens.expect("REFERENCES");
     TableName parent = tokens.readTableName();
-    List<String> parentColumns = tokens.isAt("(") ? tokens.readParenthesizedList(tokens::readIdentifier) : List.of();
+    List<String> parentColumns =
+        tokens.isAt("(") ? tokens.readParenthesizedList(tokens::readIdentifier) : List.of();
     if (!tokens.accept("MATCH", "SIMPLE")) {
       tokens.refuse("MATCH", "MATCH FULL or MATCH PARTIAL, which MySQL does not enforce");
     }
     ForeignKey.Action onDelete = parseAction("DELETE");
     ForeignKey.Action onUpdate = parseAction("UPDATE");
-    return new DdlStatement.AddForeignKey(name, columns, parent, parentColumns, onDelete == ForeignKey.Action.NO_ACTION ? parseAction("DELETE") : onDelete, onUpdate);
+    return new DdlStatement.AddForeignKey(
+        name,
+        columns,
+        parent,
+        parentColumns,
+        onDelete == ForeignKey.Action.NO_ACTION ? parseAction("DELETE") : onDelete,
+        onUpdate);
   }
 
   private ForeignKey.Action parseAction(String event) {
@@ -83,18 +100,23 @@ DdlStatement.Generation parseGeneration() {
       tokens.expect(")");
     }
     if (text.indexOf('\uFFFD') >= 0) {
-      throw SqlError.unsupported("a stored expression that is not UTF-8; use a hexadecimal literal");
+      throw SqlError.unsupported(
+          "a stored expression that is not UTF-8; use a hexadecimal literal");
     }
     return text;
   }
 
-  /** Returns how many of the next opening parentheses close together with the first. A subquery keeps its own. */
+  /**
+   * Returns how many of the next opening parentheses close together with the first. A subquery
+   * keeps its own.
+   */
   private int countEnclosingParentheses() {
     int depth = 0;
     while (tokens.getKeyword(depth).equals("(")) {
       depth++;
     }
-    int enclosingCount = Set.of("SELECT", "WITH").contains(tokens.getKeyword(depth)) ? depth - 1 : depth;
+    int enclosingCount =
+        Set.of("SELECT", "WITH").contains(tokens.getKeyword(depth)) ? depth - 1 : depth;
     for (int distance = depth; depth > 0 && !tokens.getType(distance).isTerminator(); distance++) {
       String keyword = tokens.getKeyword(distance);
       if (keyword.equals(")")) {

@@ -93,7 +93,13 @@ final class DdlParser {
     DdlStatement.Options options = elements.parseOptions();
     String shardColumn = tokens.accept("PARTITION", "BY") ? parseShardColumn() : null;
     refuseSelect();
-    List<KeySpec> keys = clauses.stream().filter(DdlStatement.AddKey.class::isInstance).map(clause -> ((DdlStatement.AddKey) clause).key()).toList(); clauses.removeIf(DdlStatement.AddKey.class::isInstance); return new DdlStatement.CreateTable(
+    List<KeySpec> keys =
+        clauses.stream()
+            .filter(DdlStatement.AddKey.class::isInstance)
+            .map(clause -> ((DdlStatement.AddKey) clause).key())
+            .toList();
+    clauses.removeIf(DdlStatement.AddKey.class::isInstance);
+    return new DdlStatement.CreateTable(
         table, ifNotExists, List.copyOf(columns), keys, List.copyOf(clauses), options, shardColumn);
   }
 
@@ -199,7 +205,8 @@ final class DdlParser {
           new DdlStatement.ChangeColumn(
               oldName == null ? column.name() : oldName, column, parsePosition()));
     } else if (tokens.accept("ALTER")) {
-      alterations.add(tokens.acceptAny("CHECK", "CONSTRAINT") ? parseSetEnforced() : parseSetDefault());
+      alterations.add(
+          tokens.acceptAny("CHECK", "CONSTRAINT") ? parseSetEnforced() : parseSetDefault());
     } else if (tokens.accept("RENAME")) {
       alterations.add(parseRenameAlteration());
     } else if (tokens.isAt("ALGORITHM") || tokens.isAt("LOCK")) {
@@ -244,7 +251,12 @@ final class DdlParser {
   }
 
   private Alteration parseDropAlteration() {
-    if (tokens.accept("FOREIGN", "KEY")) { return new DdlStatement.DropForeignKey(tokens.readIdentifier()); } if (tokens.accept("CHECK")) { return new DdlStatement.DropCheck(tokens.readIdentifier()); }
+    if (tokens.accept("FOREIGN", "KEY")) {
+      return new DdlStatement.DropForeignKey(tokens.readIdentifier());
+    }
+    if (tokens.accept("CHECK")) {
+      return new DdlStatement.DropCheck(tokens.readIdentifier());
+    }
     tokens.refuse("PRIMARY", "dropping the primary key");
     tokens.refuse("PARTITION", "DROP PARTITION");
     boolean isConstraint = tokens.accept("CONSTRAINT");
@@ -257,9 +269,14 @@ final class DdlParser {
     return new DdlStatement.DropColumn(column);
   }
 
-  private Alteration parseSetEnforced() { String name = tokens.readIdentifier(); boolean isEnforced = !tokens.accept("NOT"); tokens.expect("ENFORCED"); return new DdlStatement.SetCheckEnforced(name, isEnforced); }
+  private Alteration parseSetEnforced() {
+    String name = tokens.readIdentifier();
+    boolean isEnforced = !tokens.accept("NOT");
+    tokens.expect("ENFORCED");
+    return new DdlStatement.SetCheckEnforced(name, isEnforced);
+  }
 
-private Alteration parseSetDefault() {
+  private Alteration parseSetDefault() {
     tokens.refuse("INDEX", "ALTER INDEX");
     tokens.accept("COLUMN");
     String column = tokens.readIdentifier();

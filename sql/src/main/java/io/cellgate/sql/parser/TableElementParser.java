@@ -1,6 +1,5 @@
 package io.cellgate.sql.parser;
 
-import org.jspecify.annotations.Nullable;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.DdlStatement.ColumnSpec;
@@ -12,6 +11,7 @@ import io.cellgate.sql.ast.TypeName;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Parses column definitions, keys and table options. */
 final class TableElementParser {
@@ -28,15 +28,16 @@ final class TableElementParser {
 
   private final Tokens tokens;
   private final ExpressionParser expressions;
- private final ConstraintParser constraints;
+  private final ConstraintParser constraints;
 
   TableElementParser(Tokens tokens, ExpressionParser expressions) {
     this.tokens = tokens;
-    this.expressions = expressions; constraints = new ConstraintParser(tokens, expressions);
+    this.expressions = expressions;
+    constraints = new ConstraintParser(tokens, expressions);
   }
 
   /** Parses a column definition, and passes its keys and checks to {@code addClause}. */
- ColumnSpec parseColumn(Consumer<DdlStatement.Alteration> addClause) {
+  ColumnSpec parseColumn(Consumer<DdlStatement.Alteration> addClause) {
     String name = tokens.readIdentifier();
     tokens.refuse("SERIAL", "SERIAL; use BIGINT UNSIGNED NOT NULL AUTO_INCREMENT");
     TypeName type = new TypeParser(tokens).parseColumnType();
@@ -45,7 +46,9 @@ final class TableElementParser {
     DdlStatement.ColumnDefault defaultValue = null;
     List<Expression> onUpdateArguments = null;
     boolean autoIncrement = false;
-    String comment = ""; DdlStatement.Generation generation = null; while (true) {
+    String comment = "";
+    DdlStatement.Generation generation = null;
+    while (true) {
       if (tokens.accept("NOT", "NULL")) {
         nullable = false;
       } else if (tokens.accept("NULL")) {
@@ -64,8 +67,11 @@ final class TableElementParser {
         addClause.accept(new DdlStatement.AddKey(KeySpec.ofColumn(KeyKind.PRIMARY, name), false));
       } else if (tokens.accept("UNIQUE", "KEY") || tokens.accept("UNIQUE")) {
         addClause.accept(new DdlStatement.AddKey(KeySpec.ofColumn(KeyKind.UNIQUE, name), false));
- } else if (tokens.isAt("CONSTRAINT") || tokens.isAt("CHECK")) { addClause.accept(constraints.parseCheck(constraints.parseName(), name));
- } else if (generation == null && (tokens.accept("GENERATED", "ALWAYS", "AS") || tokens.accept("AS"))) { generation = constraints.parseGeneration();
+      } else if (tokens.isAt("CONSTRAINT") || tokens.isAt("CHECK")) {
+        addClause.accept(constraints.parseCheck(constraints.parseName(), name));
+      } else if (generation == null
+          && (tokens.accept("GENERATED", "ALWAYS", "AS") || tokens.accept("AS"))) {
+        generation = constraints.parseGeneration();
       } else if (tokens.accept("COMMENT")) {
         comment = tokens.readString();
       } else if (tokens.accept("COLLATE")) {
@@ -75,8 +81,9 @@ final class TableElementParser {
       }
     }
     if (tokens.isAt("REFERENCES")) {
-// MySQL 8.4 parses this form and creates no foreign key.
-constraints.parseReferences(null, List.of(name)); }
+      // MySQL 8.4 parses this form and creates no foreign key.
+      constraints.parseReferences(null, List.of(name));
+    }
     TypeName collatedType =
         new TypeName(
             type.name(),
@@ -86,7 +93,14 @@ constraints.parseReferences(null, List.of(name)); }
             type.characterSet(),
             collation);
     return new ColumnSpec(
-        name, collatedType, nullable, defaultValue, onUpdateArguments, autoIncrement, comment, generation);
+        name,
+        collatedType,
+        nullable,
+        defaultValue,
+        onUpdateArguments,
+        autoIncrement,
+        comment,
+        generation);
   }
 
   /** Every synonym of CURRENT_TIMESTAMP is returned under that name. */
@@ -115,10 +129,18 @@ constraints.parseReferences(null, List.of(name)); }
   }
 
   /** Parses a key, a check or a foreign key. */
- void parseKeyOrConstraint(Consumer<DdlStatement.Alteration> addClause) { String name = constraints.parseName();
- if (tokens.isAt("CHECK")) { addClause.accept(constraints.parseCheck(name, null)); } else if (tokens.isAt("FOREIGN")) { constraints.parseForeignKey(name, addClause); } else { addClause.accept(new DdlStatement.AddKey(parseKey(name), false)); } }
+  void parseKeyOrConstraint(Consumer<DdlStatement.Alteration> addClause) {
+    String name = constraints.parseName();
+    if (tokens.isAt("CHECK")) {
+      addClause.accept(constraints.parseCheck(name, null));
+    } else if (tokens.isAt("FOREIGN")) {
+      constraints.parseForeignKey(name, addClause);
+    } else {
+      addClause.accept(new DdlStatement.AddKey(parseKey(name), false));
+    }
+  }
 
- private KeySpec parseKey(@Nullable String constraintName) {
+  private KeySpec parseKey(@Nullable String constraintName) {
     KeyKind kind =
         tokens.accept("PRIMARY")
             ? KeyKind.PRIMARY
@@ -192,8 +214,6 @@ constraints.parseReferences(null, List.of(name)); }
     }
     return found;
   }
-
-  
 
   private static boolean isCurrentTimestamp(Expression.Call call) {
     return Set.of("CURRENT_TIMESTAMP", "NOW", "LOCALTIME", "LOCALTIMESTAMP").contains(call.name());

@@ -1,8 +1,8 @@
 package io.cellgate.sql.plan;
 
-import io.cellgate.sql.SqlError;
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Default;
 import io.cellgate.sql.ast.Literal;
@@ -52,7 +52,9 @@ final class AssignmentBinder {
     List<ColumnAssignment> explicit = new ArrayList<>();
     for (Statement.Assignment assignment : assignments) {
       int column = getColumnIndex(assignment.column());
-      if (isAssignable(column, assignment.value())) { explicit.add(new ColumnAssignment(column, bindValue(column, assignment.value(), combined))); }
+      if (isAssignable(column, assignment.value())) {
+        explicit.add(new ColumnAssignment(column, bindValue(column, assignment.value(), combined)));
+      }
     }
     List<ColumnAssignment> timestamps =
         IntStream.range(0, table.columns().size())
@@ -62,14 +64,29 @@ final class AssignmentBinder {
             .mapToObj(column -> new ColumnAssignment(column, bindCurrentTimestamp(column)))
             .toList();
     List<ColumnAssignment> derived = new ArrayList<>(timestamps);
- for (int column = 0; column < table.columns().size(); column++) { ColumnDefinition definition = table.columns().get(column);
-  if (definition.isGenerated() && new RowUpdate(explicit, derived).assignsAny(definition.getGeneration().findSourceColumns(table.columns()))) { derived.add(new ColumnAssignment(column, bindDefault(column))); } }
- return new RowUpdate(explicit, derived); }
+    for (int column = 0; column < table.columns().size(); column++) {
+      ColumnDefinition definition = table.columns().get(column);
+      if (definition.isGenerated()
+          && new RowUpdate(explicit, derived)
+              .assignsAny(definition.getGeneration().findSourceColumns(table.columns()))) {
+        derived.add(new ColumnAssignment(column, bindDefault(column)));
+      }
+    }
+    return new RowUpdate(explicit, derived);
+  }
 
- /** Returns false for a generated column, or throws error 3105 unless its {@code value} is DEFAULT. */
- boolean isAssignable(int column, Expression value) { ColumnDefinition definition = table.columns().get(column);
-  if (definition.isGenerated() && !(value instanceof Default)) { throw SqlError.GENERATED_COLUMN_ASSIGNED.toException("The value specified for generated column '%s' in table '%s' is not allowed.".formatted(definition.name(), table.name())); }
-  return !definition.isGenerated(); }
+  /**
+   * Returns false for a generated column, or throws error 3105 unless its {@code value} is DEFAULT.
+   */
+  boolean isAssignable(int column, Expression value) {
+    ColumnDefinition definition = table.columns().get(column);
+    if (definition.isGenerated() && !(value instanceof Default)) {
+      throw SqlError.GENERATED_COLUMN_ASSIGNED.toException(
+          "The value specified for generated column '%s' in table '%s' is not allowed."
+              .formatted(definition.name(), table.name()));
+    }
+    return !definition.isGenerated();
+  }
 
   BoundExpression bindValue(int column, Expression node, NameResolver resolver) {
     return node instanceof Default
@@ -88,7 +105,9 @@ final class AssignmentBinder {
               .bindAssignment(
                   Parser.parseExpression((String) requireNonNull(definition.defaultValue())),
                   definition.type());
-      case VIRTUAL, STORED -> definition.getGeneration().bind(table.columns(), definition.type(), _ -> {}); case NONE, DROPPED -> {
+      case VIRTUAL, STORED ->
+          definition.getGeneration().bind(table.columns(), definition.type(), _ -> {});
+      case NONE, DROPPED -> {
         if (!definition.hasDefault()) {
           yield Call.of(
               Operator.MISSING_VALUE,

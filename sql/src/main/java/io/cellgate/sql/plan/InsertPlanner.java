@@ -1,8 +1,5 @@
 package io.cellgate.sql.plan;
 
-import io.cellgate.sql.schema.ColumnDefinition;
-import io.cellgate.sql.catalog.ForeignKeyGraph;
-import io.cellgate.sql.schema.TableDefinition;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
@@ -13,14 +10,16 @@ import io.cellgate.sql.ast.Expression.InsertedValue;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableSource;
+import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.program.ColumnAssignment;
-import io.cellgate.sql.program.EntryProgram;
 import io.cellgate.sql.program.GuardedTable;
 import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.RowUpdate;
+import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -79,11 +78,22 @@ final class InsertPlanner {
         insert.onDuplicateKey().isEmpty()
             ? null
             : assignments.bindUpdate(insert.onDuplicateKey(), this::resolveInUpdate);
-    ForeignKeyGraph foreignKeys = binder.getForeignKeys(); TableDefinition definition = table.definition();
- if (update != null && insert.mode() == Statement.Insert.Mode.IGNORE && update.canChangeAny(foreignKeys.getReferencedColumns(definition))) { throw SqlError.unsupported("INSERT IGNORE whose ON DUPLICATE KEY UPDATE assigns a referenced key; omit IGNORE"); }
- boolean involvesOtherShards = !definition.getGlobalIndexes().isEmpty() || !foreignKeys.getEdgesToParents(definition).isEmpty()
-  || (insert.mode() == Statement.Insert.Mode.REPLACE && !foreignKeys.getEdgesToChildren(definition).isEmpty())
-  || (update != null && update.canChangeAny(foreignKeys.getReferencedColumns(definition))); WriteSource source = planSource();
+    ForeignKeyGraph foreignKeys = binder.getForeignKeys();
+    TableDefinition definition = table.definition();
+    if (update != null
+        && insert.mode() == Statement.Insert.Mode.IGNORE
+        && update.canChangeAny(foreignKeys.getReferencedColumns(definition))) {
+      throw SqlError.unsupported(
+          "INSERT IGNORE whose ON DUPLICATE KEY UPDATE assigns a referenced key; omit IGNORE");
+    }
+    boolean involvesOtherShards =
+        !definition.getGlobalIndexes().isEmpty()
+            || !foreignKeys.getEdgesToParents(definition).isEmpty()
+            || (insert.mode() == Statement.Insert.Mode.REPLACE
+                && !foreignKeys.getEdgesToChildren(definition).isEmpty())
+            || (update != null
+                && update.canChangeAny(foreignKeys.getReferencedColumns(definition)));
+    WriteSource source = planSource();
     InsertProgram program = new InsertProgram(table, insert.mode(), update);
     EncodedProgram encodedProgram =
         EncodedProgram.of(
@@ -252,11 +262,15 @@ final class InsertPlanner {
     for (int index = 0; index < values.size(); index++) {
       int column = columns.get(index);
       assignedColumns.set(column);
-      if (assignments.isAssignable(column, values.get(index))) { row.add(
-          new ColumnAssignment(column, assignments.bindValue(column, values.get(index), resolver))); }
+      if (assignments.isAssignable(column, values.get(index))) {
+        row.add(
+            new ColumnAssignment(
+                column, assignments.bindValue(column, values.get(index), resolver)));
+      }
     }
     for (int column = 0; column < columnCount; column++) {
-      ColumnDefinition definition = table.definition().columns().get(column); if (!assignedColumns.get(column) && definition.hasDefault() && !definition.isGenerated()) {
+      ColumnDefinition definition = table.definition().columns().get(column);
+      if (!assignedColumns.get(column) && definition.hasDefault() && !definition.isGenerated()) {
         row.add(new ColumnAssignment(column, assignments.bindDefault(column)));
       }
     }

@@ -117,7 +117,13 @@ final class JoinedModifyPlanner {
         throw SqlError.unsupported(
             "assigning an AUTO_INCREMENT column in an UPDATE of several tables");
       }
-      if (assignmentsByTable.size() > 1 && update.canChangeAny(binder.getForeignKeys().getReferencedColumns(table.getDefinition()))) { throw SqlError.unsupported("assigning a referenced key in an UPDATE of several tables; update each table alone"); } updatesByTable.put(table, update);
+      if (assignmentsByTable.size() > 1
+          && update.canChangeAny(
+              binder.getForeignKeys().getReferencedColumns(table.getDefinition()))) {
+        throw SqlError.unsupported(
+            "assigning a referenced key in an UPDATE of several tables; update each table alone");
+      }
+      updatesByTable.put(table, update);
     });
   }
 
@@ -174,7 +180,13 @@ final class JoinedModifyPlanner {
     List<Select.Item> items = new ArrayList<>();
     List<Operation.ModifiedTable> modified = new ArrayList<>();
     updatesByTable.forEach((table, update) -> {
-      modified.add(Operation.ModifiedTable.of(table.table(), update, items.size(), updatesByTable.keySet(), binder.getForeignKeys()));
+      modified.add(
+          Operation.ModifiedTable.of(
+              table.table(),
+              update,
+              items.size(),
+              updatesByTable.keySet(),
+              binder.getForeignKeys()));
       table
           .getColumns()
           .forEach(column ->

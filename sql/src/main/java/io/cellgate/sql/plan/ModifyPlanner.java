@@ -1,6 +1,5 @@
 package io.cellgate.sql.plan;
 
-import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
@@ -8,6 +7,7 @@ import io.cellgate.sql.ast.Expression.Column;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableSource;
+import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.program.AccessPath;
 import io.cellgate.sql.program.ModifyProgram;
@@ -103,12 +103,20 @@ final class ModifyPlanner {
     return binder.createPlan(List.of(), Plan.Access.WRITE, operation);
   }
 
-  /** Returns whether the change of a row can move it, change its entry in a global index, or involve a foreign key. */
+  /**
+   * Returns whether the change of a row can move it, change its entry in a global index, or involve
+   * a foreign key.
+   */
   private boolean involvesOtherShards(@Nullable RowUpdate update) {
     TableDefinition definition = table.getDefinition();
     List<IndexDefinition> globalIndexes = definition.getGlobalIndexes();
-    ForeignKeyGraph foreignKeys = binder.getForeignKeys(); if (update == null) { return !globalIndexes.isEmpty() || !foreignKeys.getEdgesToChildren(definition).isEmpty(); }
- return update.canChangeAny(foreignKeys.getReferencingColumns(definition)) || update.canChangeAny(foreignKeys.getReferencedColumns(definition)) || update.canChangeAny(List.of(definition.shardKeyColumn()))
+    ForeignKeyGraph foreignKeys = binder.getForeignKeys();
+    if (update == null) {
+      return !globalIndexes.isEmpty() || !foreignKeys.getEdgesToChildren(definition).isEmpty();
+    }
+    return update.canChangeAny(foreignKeys.getReferencingColumns(definition))
+        || update.canChangeAny(foreignKeys.getReferencedColumns(definition))
+        || update.canChangeAny(List.of(definition.shardKeyColumn()))
         || globalIndexes.stream()
             .anyMatch(index ->
                 update.canChangeAny(index.getSourceColumns(definition))
@@ -145,7 +153,9 @@ final class ModifyPlanner {
             0);
     return new Operation.ModifyInRouter(
         WriteSource.of(new SelectPlanner(rowSelect, binder).createQuery()),
-        List.of(Operation.ModifiedTable.of(table.table(), update, 0, List.of(table), binder.getForeignKeys())),
+        List.of(
+            Operation.ModifiedTable.of(
+                table.table(), update, 0, List.of(table), binder.getForeignKeys())),
         !keySelect.orderBy().isEmpty() || scan.filters().isEmpty());
   }
 

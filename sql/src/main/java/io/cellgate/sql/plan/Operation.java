@@ -1,6 +1,5 @@
 package io.cellgate.sql.plan;
 
-import java.util.Collection;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.operator.PlanNode;
@@ -15,6 +14,7 @@ import io.cellgate.sql.program.RowUpdate;
 import io.cellgate.sql.program.SelectProgram;
 import io.cellgate.sql.program.SortKey;
 import io.cellgate.sql.program.TableScan;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.stream.Stream;
@@ -70,7 +70,8 @@ public sealed interface Operation {
 
   /**
    * INSERT or REPLACE. Each of {@code rows} assigns, in order, every column that is given or has a
- * default, except generated ones. With a {@code routerTarget}, the router runs {@code program} for all shards.
+   * default, except generated ones. With a {@code routerTarget}, the router runs {@code program}
+   * for all shards.
    *
    * @param source gives the values that {@code rows} read: {@code selectedCount} of a SELECT, and
    *     then those of subqueries and other columns, which {@code program} can read too
@@ -119,9 +120,22 @@ public sealed interface Operation {
    * row.
    */
   record ModifiedTable(RowChange change, RouterTarget routerTarget, int firstValue) {
-/** {@code targets} are all tables that the statement changes. */
-
-    static ModifiedTable of(GuardedTable table, @Nullable RowUpdate update, int firstValue, Collection<BoundTable> targets, ForeignKeyGraph foreignKeys) { boolean rereadsRows = update == null && targets.stream().anyMatch(target -> foreignKeys.canCascade(target.getDefinition(), table.definition())); return new ModifiedTable(new RowChange(table.definition(), update, rereadsRows), RouterTarget.of(table, foreignKeys), firstValue);
+    /** {@code targets} are all tables that the statement changes. */
+    static ModifiedTable of(
+        GuardedTable table,
+        @Nullable RowUpdate update,
+        int firstValue,
+        Collection<BoundTable> targets,
+        ForeignKeyGraph foreignKeys) {
+      boolean rereadsRows =
+          update == null
+              && targets.stream()
+                  .anyMatch(
+                      target -> foreignKeys.canCascade(target.getDefinition(), table.definition()));
+      return new ModifiedTable(
+          new RowChange(table.definition(), update, rereadsRows),
+          RouterTarget.of(table, foreignKeys),
+          firstValue);
     }
 
     public int getEndValue() {
@@ -150,9 +164,13 @@ public sealed interface Operation {
       implements Operation {}
 
   /** What the router needs to compute the writes to one table. */
- record RouterTarget(byte[] entryProgram, ForeignKeyGraph foreignKeys) { static RouterTarget of(GuardedTable table, ForeignKeyGraph foreignKeys) { return new RouterTarget(new EntryProgram(table).encode(), foreignKeys); } }
+  record RouterTarget(byte[] entryProgram, ForeignKeyGraph foreignKeys) {
+    static RouterTarget of(GuardedTable table, ForeignKeyGraph foreignKeys) {
+      return new RouterTarget(new EntryProgram(table).encode(), foreignKeys);
+    }
+  }
 
- record Explain(Plan plan) implements Operation {}
+  record Explain(Plan plan) implements Operation {}
 
   record ExplainAnalyze(Tree tree) implements Operation {}
 }

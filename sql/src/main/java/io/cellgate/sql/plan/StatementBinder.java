@@ -1,6 +1,5 @@
 package io.cellgate.sql.plan;
 
-import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Parameter;
 import io.cellgate.sql.ast.Expression.SystemVariable;
@@ -9,6 +8,7 @@ import io.cellgate.sql.ast.LockFunction;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.ast.TableSource;
+import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.catalog.TableGuard;
 import io.cellgate.sql.catalog.TableStatistics;
 import io.cellgate.sql.catalog.View;
@@ -114,9 +114,11 @@ final class StatementBinder {
     return guarded;
   }
 
-  ForeignKeyGraph getForeignKeys() { return context.catalog().getForeignKeys(); }
+  ForeignKeyGraph getForeignKeys() {
+    return context.catalog().getForeignKeys();
+  }
 
-@Nullable String getDatabase() {
+  @Nullable String getDatabase() {
     return context.database();
   }
 

@@ -1,23 +1,24 @@
 package io.cellgate.sql.program;
 
-import java.util.ArrayList;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
-import java.util.Collection;
 import io.cellgate.core.shard.Cursor;
-import io.cellgate.sql.schema.ForeignKeyLink;
 import io.cellgate.core.shard.KeyRange;
-import java.util.List;
 import io.cellgate.core.shard.Locking;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.catalog.TableGuard;
+import io.cellgate.sql.schema.ForeignKeyLink;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Locks, reads and changes keys for a write that the router computes, and outputs what it has
- * read. The router has assumed that each locked key is absent, each parent present and each range
- * empty. Otherwise it changes nothing and returns {@link WriteResult#COMMIT_DEFERRED}.
+ * Locks, reads and changes keys for a write that the router computes, and outputs what it has read.
+ * The router has assumed that each locked key is absent, each parent present and each range empty.
+ * Otherwise it changes nothing and returns {@link WriteResult#COMMIT_DEFERRED}.
  */
 public record EntryProgram(GuardedTable table) implements ShardProgram {
   /** Bounds a read that needs only one entry. The router's own writes can have deleted some. */
@@ -41,20 +42,32 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
   /** A shared lock on the entry of a parent row. It outputs whether that exists. */
   public record ParentLock(byte[] key) implements Step {}
 
-  /** A locking read of index entries. It outputs a {@link RangePage}, with empty values unless {@code needsValues}. */
+  /**
+   * A locking read of index entries. It outputs a {@link RangePage}, with empty values unless
+   * {@code needsValues}.
+   */
   public record RangeRead(KeyRange range, boolean needsAll, boolean needsValues) implements Step {}
 
   /** {@code value} is null for a deletion. */
   public record KeyWrite(byte[] key, byte @Nullable [] value) implements Step {}
 
-  /** The first entries of a range. {@code nextKey} is where the rest starts, or null if there is none. */
+  /**
+   * The first entries of a range. {@code nextKey} is where the rest starts, or null if there is
+   * none.
+   */
   public record RangePage(List<Map.Entry<byte[], byte[]>> entries, byte @Nullable [] nextKey) {
     private void writeTo(ByteWriter writer) {
-      writer.writeList(entries, (entry, output) -> output.writeBytes(entry.getKey()).writeBytes(entry.getValue())).writeNullableBytes(nextKey);
+      writer
+          .writeList(
+              entries,
+              (entry, output) -> output.writeBytes(entry.getKey()).writeBytes(entry.getValue()))
+          .writeNullableBytes(nextKey);
     }
 
     public static RangePage readFrom(ByteReader reader) {
-      return new RangePage(reader.readList(input -> Map.entry(input.readBytes(), input.readBytes())), reader.readNullableBytes());
+      return new RangePage(
+          reader.readList(input -> Map.entry(input.readBytes(), input.readBytes())),
+          reader.readNullableBytes());
     }
   }
 
@@ -64,19 +77,30 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
    * @param lowestGeneratedId 0 if no row for this shard has a generated id
    * @param guards of the other tables that {@code steps} touch
    */
-  public static byte[] encodeArguments(long idCheckPosition, long lowestGeneratedId, Collection<TableGuard> guards, List<Step> steps) {
-    return new ByteWriter().writeLong(idCheckPosition).writeVarLong(lowestGeneratedId).writeList(guards, TableGuard::writeTo).writeList(steps, EntryProgram::writeStep).toByteArray();
+  public static byte[] encodeArguments(
+      long idCheckPosition,
+      long lowestGeneratedId,
+      Collection<TableGuard> guards,
+      List<Step> steps) {
+    return new ByteWriter()
+        .writeLong(idCheckPosition)
+        .writeVarLong(lowestGeneratedId)
+        .writeList(guards, TableGuard::writeTo)
+        .writeList(steps, EntryProgram::writeStep)
+        .toByteArray();
   }
 
   private static void writeStep(Step step, ByteWriter writer) {
     switch (step) {
-      case KeyLock lock -> writer.writeEnum(StepKind.LOCK).writeBytes(lock.key).writeBoolean(lock.isExclusive);
+      case KeyLock lock ->
+          writer.writeEnum(StepKind.LOCK).writeBytes(lock.key).writeBoolean(lock.isExclusive);
       case ParentLock lock -> writer.writeEnum(StepKind.PARENT).writeBytes(lock.key);
       case RangeRead read -> {
         read.range.writeTo(writer.writeEnum(StepKind.RANGE));
         writer.writeBoolean(read.needsAll).writeBoolean(read.needsValues);
       }
-      case KeyWrite write -> writer.writeEnum(StepKind.WRITE).writeBytes(write.key).writeNullableBytes(write.value);
+      case KeyWrite write ->
+          writer.writeEnum(StepKind.WRITE).writeBytes(write.key).writeNullableBytes(write.value);
     }
   }
 
@@ -109,7 +133,10 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
           assumptionsHold &= exists;
         }
         case RANGE -> {
-          RangePage page = scanner.readPage(new RangeRead(KeyRange.readFrom(reader), reader.readBoolean(), reader.readBoolean()));
+          RangePage page =
+              scanner.readPage(
+                  new RangeRead(
+                      KeyRange.readFrom(reader), reader.readBoolean(), reader.readBoolean()));
           page.writeTo(output);
           assumptionsHold &= page.entries.isEmpty() && page.nextKey == null;
         }
@@ -142,7 +169,9 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
     return new EntryProgram(GuardedTable.readFrom(reader));
   }
 
-  /** The ranges of one request share the budget of a page, but each advances by at least one key. */
+  /**
+   * The ranges of one request share the budget of a page, but each advances by at least one key.
+   */
   private static final class RangeScanner {
     private final ShardView view;
     private int cost;
@@ -156,11 +185,17 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
       try (Cursor cursor = view.getLockingReader().scan(read.range, false, Locking.SHARED)) {
         cursor.stopAtTombstones();
         while (cursor.advance()) {
-          cost += cursor.isTombstone() ? Cursor.TOMBSTONE_COST : 1 + cursor.getValue().length / Cursor.VALUE_BYTES_PER_COST;
-          if (!cursor.isTombstone() && view.getLockingReader().lockRow(cursor.getKey(), Locking.SHARED)) {
-            entries.add(Map.entry(cursor.getKey(), read.needsValues ? cursor.getValue() : NO_BYTES));
+          cost +=
+              cursor.isTombstone()
+                  ? Cursor.TOMBSTONE_COST
+                  : 1 + cursor.getValue().length / Cursor.VALUE_BYTES_PER_COST;
+          if (!cursor.isTombstone()
+              && view.getLockingReader().lockRow(cursor.getKey(), Locking.SHARED)) {
+            entries.add(
+                Map.entry(cursor.getKey(), read.needsValues ? cursor.getValue() : NO_BYTES));
           }
-          if (cost >= MAX_KEYS_PER_PAGE || (!read.needsAll && entries.size() == EXISTENCE_ENTRY_COUNT)) {
+          if (cost >= MAX_KEYS_PER_PAGE
+              || (!read.needsAll && entries.size() == EXISTENCE_ENTRY_COUNT)) {
             return new RangePage(entries, KeyRange.getSuccessor(cursor.getKey()));
           }
         }

@@ -1,6 +1,5 @@
 package io.cellgate.sql.program;
 
-import io.cellgate.sql.schema.TableConstraints;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
@@ -13,6 +12,7 @@ import io.cellgate.sql.program.InsertProgram.NewRow;
 import io.cellgate.sql.program.InsertResult.Action;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.StoredRow;
+import io.cellgate.sql.schema.TableConstraints;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
@@ -29,7 +29,8 @@ final class InsertPage {
   private final TableWriter writer;
   private final @Nullable Object[] parameters;
   private final boolean reportsFailure;
-  private final int idColumn; private final boolean hasChildTables;
+  private final int idColumn;
+  private final boolean hasChildTables;
   private final List<InsertResult.Conflict> conflicts = new ArrayList<>();
   private final List<Long> unclaimedIds = new ArrayList<>();
   private InsertResult.@Nullable Failure failure;
@@ -44,7 +45,8 @@ final class InsertPage {
     this.table = program.table().definition();
     this.writer = new TableWriter(table, shards);
     this.parameters = parameters;
-    this.reportsFailure = reportsFailure; this.hasChildTables = !shards.getForeignKeys().getEdgesToChildren(table).isEmpty();
+    this.reportsFailure = reportsFailure;
+    this.hasChildTables = !shards.getForeignKeys().getEdgesToChildren(table).isEmpty();
     this.idColumn = table.findAutoIncrementColumn();
   }
 
@@ -74,7 +76,11 @@ final class InsertPage {
   private void writeRow(NewRow newRow) {
     StoredRow row = readRow(newRow.rowBytes());
     // The router has checked the rows of a strict statement.
- if (!program.isStrict() && ignoreViolation(TableConstraints.findCheckViolation(table, row))) { addSkippedRow(newRow, Action.REJECTED, row, false); return; } boolean isGenerated = newRow.idSource().compareTo(IdSource.GENERATED) >= 0;
+    if (!program.isStrict() && ignoreViolation(TableConstraints.findCheckViolation(table, row))) {
+      addSkippedRow(newRow, Action.REJECTED, row, false);
+      return;
+    }
+    boolean isGenerated = newRow.idSource().compareTo(IdSource.GENERATED) >= 0;
     if (isGenerated) {
       writer.getStore(row).requireUnfencedId(readId(row));
     }
@@ -104,7 +110,11 @@ final class InsertPage {
       writer.deleteRow(existingRow);
       deletedCount++;
     }
-    if (ignoreViolation(writer.findMissingParent(null, row))) { addSkippedRow(newRow, Action.IGNORED, row, false); return; } writer.insertRow(row, newRow.rowBytes());
+    if (ignoreViolation(writer.findMissingParent(null, row))) {
+      addSkippedRow(newRow, Action.IGNORED, row, false);
+      return;
+    }
+    writer.insertRow(row, newRow.rowBytes());
     if (deletedCount > 0) {
       conflicts.add(
           new InsertResult.Conflict(
@@ -138,7 +148,11 @@ final class InsertPage {
       addSkippedRow(newRow, Action.UNCHANGED, existingRow, hasEqualIds);
       return;
     }
-    Row updatedRow = Row.of(newValues); if (ignoreViolation(TableConstraints.findCheckViolation(table, updatedRow))) { addSkippedRow(newRow, Action.IGNORED, existingRow, hasEqualIds); return; }
+    Row updatedRow = Row.of(newValues);
+    if (ignoreViolation(TableConstraints.findCheckViolation(table, updatedRow))) {
+      addSkippedRow(newRow, Action.IGNORED, existingRow, hasEqualIds);
+      return;
+    }
     IndexDefinition violated =
         program.isStrict() ? null : writer.findViolatedIndex(oldValues, newValues);
     if (violated != null) {
@@ -146,7 +160,11 @@ final class InsertPage {
       addSkippedRow(newRow, Action.UPDATE_IGNORED, updatedRow, hasEqualIds);
       return;
     }
-    if (!program.isStrict() && ignoreViolation(writer.findMissingParent(existingRow, updatedRow))) { addSkippedRow(newRow, Action.UPDATE_IGNORED, updatedRow, hasEqualIds); return; } writer.updateRow(oldValues, newValues);
+    if (!program.isStrict() && ignoreViolation(writer.findMissingParent(existingRow, updatedRow))) {
+      addSkippedRow(newRow, Action.UPDATE_IGNORED, updatedRow, hasEqualIds);
+      return;
+    }
+    writer.updateRow(oldValues, newValues);
     addSkippedRow(newRow, Action.UPDATED, updatedRow, hasEqualIds);
     RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
   }
@@ -161,13 +179,28 @@ final class InsertPage {
   }
 
   /** Returns whether there is a {@code violation}, which only IGNORE survives. */
- private boolean ignoreViolation(@Nullable DatabaseException violation) { if (violation != null) { ignoreOrThrow(violation); } return violation != null; }
+  private boolean ignoreViolation(@Nullable DatabaseException violation) {
+    if (violation != null) {
+      ignoreOrThrow(violation);
+    }
+    return violation != null;
+  }
 
- private void ignoreOrThrow(DatabaseException violation) { if (program.mode() != Mode.IGNORE) { throw violation; } Warnings.raiseWarning(violation); }
+  private void ignoreOrThrow(DatabaseException violation) {
+    if (program.mode() != Mode.IGNORE) {
+      throw violation;
+    }
+    Warnings.raiseWarning(violation);
+  }
 
-  /** MySQL overwrites a row that conflicts in the last unique key, and counts only a change, unless a foreign key refers to the table. */
- private boolean isReplacedInPlace() { return !hasChildTables && table.indexes().stream().filter(index -> index.unique() && index.readable()).count()
-        == 1;
+  /**
+   * MySQL overwrites a row that conflicts in the last unique key, and counts only a change, unless
+   * a foreign key refers to the table.
+   */
+  private boolean isReplacedInPlace() {
+    return !hasChildTables
+        && table.indexes().stream().filter(index -> index.unique() && index.readable()).count()
+            == 1;
   }
 
   private StoredRow readRow(byte[] rowBytes) {

@@ -25,8 +25,10 @@ public record InsertResult(
     /** ON DUPLICATE KEY UPDATE caused a duplicate itself, and IGNORE skipped it. */
     UPDATE_IGNORED,
     REPLACED,
-/** IGNORE skipped a row that violates a CHECK constraint, which does not count as a duplicate. */
-REJECTED
+    /**
+     * IGNORE skipped a row that violates a CHECK constraint, which does not count as a duplicate.
+     */
+    REJECTED
   }
 
   /**

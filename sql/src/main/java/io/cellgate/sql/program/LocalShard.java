@@ -1,16 +1,16 @@
 package io.cellgate.sql.program;
 
-import io.cellgate.sql.catalog.ForeignKeyGraph;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.LockingReader;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.catalog.IdCounter;
 import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The shard on which a program runs, for a write that involves no other. */
@@ -32,11 +32,17 @@ final class LocalShard implements ShardSet, EntryStore {
   }
 
   @Override
-  public ForeignKeyGraph getForeignKeys() { return ForeignKeyGraph.EMPTY; }
+  public ForeignKeyGraph getForeignKeys() {
+    return ForeignKeyGraph.EMPTY;
+  }
 
- @Override public List<RemoteStore> getAllStores() { throw new IllegalStateException("a referential action was planned for one shard"); }
+  @Override
+  public List<RemoteStore> getAllStores() {
+    throw new IllegalStateException("a referential action was planned for one shard");
+  }
 
- @Override public RemoteStore getStore(long shardHash) {
+  @Override
+  public RemoteStore getStore(long shardHash) {
     throw new IllegalStateException("a write to a global index was planned for one shard");
   }
 

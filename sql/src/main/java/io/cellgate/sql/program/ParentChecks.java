@@ -1,13 +1,14 @@
 package io.cellgate.sql.program;
 
-import java.util.function.Predicate;
-import java.util.Arrays;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.schema.ForeignKeyLink;
-import org.jspecify.annotations.Nullable;
-import io.cellgate.sql.type.Row;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Row;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** The child's side of foreign keys: a written row takes a shared lock on each of its parents. */
 final class ParentChecks {
   private final TableDefinition table;
@@ -18,11 +19,18 @@ final class ParentChecks {
     this.shards = shards;
   }
 
-  /** Returns error 1452 for the first missing parent of {@code newRow}, or null. {@code oldRow} is null for an insert. */
-  @Nullable DatabaseException findViolation(@Nullable Row oldRow, Row newRow, Predicate<ForeignKeyGraph.Edge> isSelected) {
+  /**
+   * Returns error 1452 for the first missing parent of {@code newRow}, or null. {@code oldRow} is
+   * null for an insert.
+   */
+  @Nullable DatabaseException findViolation(
+      @Nullable Row oldRow, Row newRow, Predicate<ForeignKeyGraph.Edge> isSelected) {
     for (ForeignKeyGraph.Edge edge : shards.getForeignKeys().getEdgesToParents(table)) {
       Object[] values = isSelected.test(edge) ? edge.link().readChildValues(table, newRow) : null;
-      if (values != null && (oldRow == null || !Arrays.deepEquals(values, edge.link().readChildValues(table, oldRow))) && !lockParent(edge, values, newRow)) {
+      if (values != null
+          && (oldRow == null
+              || !Arrays.deepEquals(values, edge.link().readChildValues(table, oldRow)))
+          && !lockParent(edge, values, newRow)) {
         return edge.link().key().createMissingParentError(table);
       }
     }
@@ -36,8 +44,10 @@ final class ParentChecks {
     }
     TableWriter.requireUndamaged(edge.getParentIndex());
     ForeignKeyLink.ParentEntry entry = edge.link().locateParent(table, values);
-    Object[] ownValues = parent.definition().id() == table.id() ? edge.link().readParentValues(table, row) : null;
-    if (ownValues != null && Arrays.equals(entry.key(), edge.link().locateParent(table, ownValues).key())) {
+    Object[] ownValues =
+        parent.definition().id() == table.id() ? edge.link().readParentValues(table, row) : null;
+    if (ownValues != null
+        && Arrays.equals(entry.key(), edge.link().locateParent(table, ownValues).key())) {
       return true;
     }
     RemoteStore store = shards.getStore(entry.shardHash());

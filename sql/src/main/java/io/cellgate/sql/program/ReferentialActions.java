@@ -1,27 +1,29 @@
 package io.cellgate.sql.program;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
-import io.cellgate.sql.schema.ColumnConversion;
+
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.sql.schema.ForeignKey;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
+import io.cellgate.sql.schema.ColumnConversion;
+import io.cellgate.sql.schema.ForeignKey;
 import io.cellgate.sql.schema.ForeignKeyLink;
 import io.cellgate.sql.schema.GeneratedColumns;
 import io.cellgate.sql.schema.GlobalEntry;
 import io.cellgate.sql.schema.IndexDefinition;
-import io.cellgate.core.shard.KeyRange;
 import io.cellgate.sql.schema.Keys;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.cellgate.sql.type.Row;
-import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Row;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The parent's side of foreign keys: RESTRICT, CASCADE and SET NULL, depth first as in InnoDB.
  *
@@ -35,12 +37,18 @@ final class ReferentialActions {
   private final ShardSet shards;
   private final List<Cause> causes;
 
-  /** A step of the cascade that leads to a write. {@code isUpdate} is false if the parent row is deleted. */
+  /**
+   * A step of the cascade that leads to a write. {@code isUpdate} is false if the parent row is
+   * deleted.
+   */
   record Cause(ForeignKeyGraph.Edge edge, boolean isUpdate) {}
 
   private record ChildRow(RemoteStore store, byte[] primaryKey) {}
 
-  /** {@code causes} is empty for the rows that the statement itself changes, which it has locked exclusively. */
+  /**
+   * {@code causes} is empty for the rows that the statement itself changes, which it has locked
+   * exclusively.
+   */
   ReferentialActions(TableDefinition table, ShardSet shards, List<Cause> causes) {
     this.table = table;
     this.shards = shards;
@@ -51,7 +59,10 @@ final class ReferentialActions {
   void applyActions(Row oldRow, @Nullable Row newRow) {
     for (ForeignKeyGraph.Edge edge : shards.getForeignKeys().getEdgesToChildren(table)) {
       Object[] values = edge.link().readParentValues(table, oldRow);
-      if (values != null && (newRow == null || !Arrays.deepEquals(values, edge.link().readParentValues(table, newRow))) && isEntryLocked(edge, values)) {
+      if (values != null
+          && (newRow == null
+              || !Arrays.deepEquals(values, edge.link().readParentValues(table, newRow)))
+          && isEntryLocked(edge, values)) {
         applyAction(edge, values, newRow);
       }
     }
@@ -79,7 +90,10 @@ final class ReferentialActions {
       }
       shards.countCascadedRow();
       row.store.requireVersion(edge.child());
-      byte[] rowBytes = row.store.ensureExclusiveLock(row.primaryKey) ? row.store.lockKey(row.primaryKey, true) : null;
+      byte[] rowBytes =
+          row.store.ensureExclusiveLock(row.primaryKey)
+              ? row.store.lockKey(row.primaryKey, true)
+              : null;
       // The action on an earlier child can have deleted this one, or set its reference to NULL.
       StoredRow childRow = rowBytes == null ? null : new StoredRow(child).reset(rowBytes);
       if (childRow != null && edge.link().readChildValues(child, childRow) != null) {
@@ -88,17 +102,26 @@ final class ReferentialActions {
     }
   }
 
-  private void changeChild(ForeignKeyGraph.Edge edge, ForeignKey.Action action, StoredRow childRow, @Nullable Row newParentRow) {
+  private void changeChild(
+      ForeignKeyGraph.Edge edge,
+      ForeignKey.Action action,
+      StoredRow childRow,
+      @Nullable Row newParentRow) {
     TableDefinition child = edge.child().definition();
     List<Cause> path = new ArrayList<>(causes);
     path.add(new Cause(edge, newParentRow != null));
     boolean deletesChild = newParentRow == null && action == ForeignKey.Action.CASCADE;
-    if (!deletesChild && path.stream().anyMatch(cause -> cause.isUpdate && requireNonNull(cause.edge.parent()).definition().id() == child.id())) {
+    if (!deletesChild
+        && path.stream()
+            .anyMatch(cause ->
+                cause.isUpdate
+                    && requireNonNull(cause.edge.parent()).definition().id() == child.id())) {
       // InnoDB treats an update that returns to an updated table as RESTRICT.
       throw edge.link().key().createReferencedRowError(child);
     }
     if (path.size() >= MAX_DEPTH) {
-      throw SqlError.CASCADE_TOO_DEEP.toException("Foreign key cascade delete/update exceeds max depth of " + MAX_DEPTH + ".");
+      throw SqlError.CASCADE_TOO_DEEP.toException(
+          "Foreign key cascade delete/update exceeds max depth of " + MAX_DEPTH + ".");
     }
     TableWriter writer = new TableWriter(child, shards, path);
     if (deletesChild) {
@@ -106,48 +129,80 @@ final class ReferentialActions {
       return;
     }
     @Nullable Object[] oldValues = childRow.getValues();
-    @Nullable Object[] newValues = computeChildValues(edge, oldValues, action == ForeignKey.Action.CASCADE ? newParentRow : null);
+    @Nullable Object[] newValues =
+        computeChildValues(
+            edge, oldValues, action == ForeignKey.Action.CASCADE ? newParentRow : null);
     IndexDefinition violated = writer.findViolatedIndex(oldValues, newValues);
     if (violated != null) {
       throw SqlError.CASCADE_CAUSES_DUPLICATE.toException(
-          "Foreign key constraint for table '%s' would lead to a duplicate entry in table '%s', key '%s'".formatted(table.name(), child.name(), violated.name()));
+          "Foreign key constraint for table '%s' would lead to a duplicate entry in table '%s', key '%s'"
+              .formatted(table.name(), child.name(), violated.name()));
     }
     writer.updateRow(oldValues, newValues);
   }
 
   /** {@code parentRow} is null for SET NULL. */
-  private static @Nullable Object[] computeChildValues(ForeignKeyGraph.Edge edge, @Nullable Object[] oldValues, @Nullable Row parentRow) {
+  private static @Nullable Object[] computeChildValues(
+      ForeignKeyGraph.Edge edge, @Nullable Object[] oldValues, @Nullable Row parentRow) {
     TableDefinition child = edge.child().definition();
     @Nullable Object[] values = oldValues.clone();
     List<Integer> parentColumns = edge.getParentIndex().columns();
     for (int part = 0; part < parentColumns.size(); part++) {
       int column = edge.getChildIndex().columns().get(part);
       try {
-        values[column] = child.columns().get(column).convertValue(parentRow == null ? null : parentRow.getValue(parentColumns.get(part)));
+        values[column] =
+            child
+                .columns()
+                .get(column)
+                .convertValue(
+                    parentRow == null ? null : parentRow.getValue(parentColumns.get(part)));
       } catch (DatabaseException error) {
-        throw ColumnConversion.isValueError(error) ? edge.link().key().createReferencedRowError(child) : error;
+        throw ColumnConversion.isValueError(error)
+            ? edge.link().key().createReferencedRowError(child)
+            : error;
       }
     }
     GeneratedColumns.fillValues(child.columns(), values);
     return values;
   }
 
-  /** Returns children in the order of their index: all if {@code needsAll}, and else at least one if there is any. */
-  private Collection<ChildRow> findChildren(ForeignKeyGraph.Edge edge, Object[] values, boolean needsAll) {
+  /**
+   * Returns children in the order of their index: all if {@code needsAll}, and else at least one if
+   * there is any.
+   */
+  private Collection<ChildRow> findChildren(
+      ForeignKeyGraph.Edge edge, Object[] values, boolean needsAll) {
     TableDefinition child = edge.child().definition();
     IndexDefinition index = edge.getChildIndex();
     TableWriter.requireUndamaged(index);
     int shardKeyPart = index.columns().subList(0, values.length).indexOf(child.shardKeyColumn());
     boolean isGlobal = shardKeyPart < 0 && index.isGlobal(child);
-    byte[] indexPrefix = isGlobal ? GlobalEntry.getPrefix(child, index) : Keys.getIndexPrefix(child.id(), index.id());
-    var read = new EntryProgram.RangeRead(KeyRange.ofPrefix(edge.link().appendValues(indexPrefix, child, values)), needsAll, !index.isPrimary());
-    List<RemoteStore> stores = isGlobal || shardKeyPart >= 0
-        ? List.of(shards.getStore(edge.link().computeHash(child, values, isGlobal ? 0 : shardKeyPart)))
-        : shards.getAllStores();
+    byte[] indexPrefix =
+        isGlobal
+            ? GlobalEntry.getPrefix(child, index)
+            : Keys.getIndexPrefix(child.id(), index.id());
+    var read =
+        new EntryProgram.RangeRead(
+            KeyRange.ofPrefix(edge.link().appendValues(indexPrefix, child, values)),
+            needsAll,
+            !index.isPrimary());
+    List<RemoteStore> stores =
+        isGlobal || shardKeyPart >= 0
+            ? List.of(
+                shards.getStore(
+                    edge.link().computeHash(child, values, isGlobal ? 0 : shardKeyPart)))
+            : shards.getAllStores();
     Map<byte[], ChildRow> rowsByEntry = new TreeMap<>(KeyRange.KEY_ORDER);
     for (RemoteStore store : stores) {
       store.requireVersion(edge.child());
-      store.readRange(read).forEach((key, value) -> rowsByEntry.put(key, isGlobal ? locateRow(value) : new ChildRow(store, index.isPrimary() ? key : value)));
+      store
+          .readRange(read)
+          .forEach((key, value) ->
+              rowsByEntry.put(
+                  key,
+                  isGlobal
+                      ? locateRow(value)
+                      : new ChildRow(store, index.isPrimary() ? key : value)));
     }
     return rowsByEntry.values();
   }

@@ -1,6 +1,7 @@
 package io.cellgate.sql.program;
 
 import java.util.NavigableMap;
+
 /** One shard as the router reaches it, with the reads that foreign keys need. */
 public interface RemoteStore extends EntryStore {
   /** Makes the write fail unless the shard has this version of {@code table}. */
@@ -9,9 +10,15 @@ public interface RemoteStore extends EntryStore {
   /** Takes a shared lock on {@code key}, and returns whether it exists. */
   boolean lockParentEntry(byte[] key);
 
-  /** Returns whether {@code key} is already locked exclusively. If not, it will be when the write is computed again. */
+  /**
+   * Returns whether {@code key} is already locked exclusively. If not, it will be when the write is
+   * computed again.
+   */
   boolean ensureExclusiveLock(byte[] key);
 
-  /** Returns the current entries that {@code read} selects, by key. It can omit some if the write will be computed again. */
+  /**
+   * Returns the current entries that {@code read} selects, by key. It can omit some if the write
+   * will be computed again.
+   */
   NavigableMap<byte[], byte[]> readRange(EntryProgram.RangeRead read);
 }

@@ -1,12 +1,12 @@
 package io.cellgate.sql.program;
 
-import io.cellgate.sql.schema.Keys;
-import io.cellgate.sql.schema.ShardHash;
-import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.expression.ConstantFolding;
+import io.cellgate.sql.schema.Keys;
+import io.cellgate.sql.schema.ShardHash;
+import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
@@ -14,7 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Updates rows that the router has locked and read, or deletes them if {@code update} is null.
+/**
+ * Updates rows that the router has locked and read, or deletes them if {@code update} is null.
  *
  * @param rereadsRows whether a referential action of the statement can change the rows first
  */
@@ -32,7 +33,9 @@ public record RowChange(TableDefinition table, @Nullable RowUpdate update, boole
     return update == null
         ? this
         : new RowChange(
-            table, update.mapExpressions(value -> ConstantFolding.fold(value, parameters)), rereadsRows);
+            table,
+            update.mapExpressions(value -> ConstantFolding.fold(value, parameters)),
+            rereadsRows);
   }
 
   /** Outputs a {@link WriteResult}, and returns whether the commit must wait for it. */
@@ -46,14 +49,15 @@ public record RowChange(TableDefinition table, @Nullable RowUpdate update, boole
     try {
       for (SourceRow row : rows) {
         Warnings.setRowNumber(row.number());
-        @Nullable Object[] values = readCurrentValues(shards, row); if (values == null) { continue; } if (update == null) { writer.deleteRow(Row.of(values));
+        @Nullable Object[] values = readCurrentValues(shards, row);
+        if (values == null) {
+          continue;
+        }
+        if (update == null) {
+          writer.deleteRow(Row.of(values));
           changedCount++;
         } else if (writer.applyUpdate(
-            update,
-            values,
-            slot -> row.values()[columnCount + slot],
-            parameters,
-            unclaimedIds)) {
+            update, values, slot -> row.values()[columnCount + slot], parameters, unclaimedIds)) {
           changedCount++;
         }
       }
@@ -67,10 +71,16 @@ public record RowChange(TableDefinition table, @Nullable RowUpdate update, boole
     return failure != null || !unclaimedIds.isEmpty();
   }
 
- /** Returns null if the row is deleted, or if the write will be computed again. */
- private @Nullable Object @Nullable [] readCurrentValues(ShardSet shards, SourceRow source) {
-  if (!rereadsRows) { return Arrays.copyOf(source.values(), table.columns().size()); }
-  Row row = Row.of(source.values()); RemoteStore store = shards.getStore(ShardHash.computeHash(table, row)); byte[] primaryKey = Keys.encodeKey(table, table.getPrimaryKey(), row);
-  byte[] rowBytes = store.ensureExclusiveLock(primaryKey) ? store.lockKey(primaryKey, true) : null;
-  return rowBytes == null ? null : new StoredRow(table).reset(rowBytes).getValues(); }
+  /** Returns null if the row is deleted, or if the write will be computed again. */
+  private @Nullable Object @Nullable [] readCurrentValues(ShardSet shards, SourceRow source) {
+    if (!rereadsRows) {
+      return Arrays.copyOf(source.values(), table.columns().size());
+    }
+    Row row = Row.of(source.values());
+    RemoteStore store = shards.getStore(ShardHash.computeHash(table, row));
+    byte[] primaryKey = Keys.encodeKey(table, table.getPrimaryKey(), row);
+    byte[] rowBytes =
+        store.ensureExclusiveLock(primaryKey) ? store.lockKey(primaryKey, true) : null;
+    return rowBytes == null ? null : new StoredRow(table).reset(rowBytes).getValues();
+  }
 }

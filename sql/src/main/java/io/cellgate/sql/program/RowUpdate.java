@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * those before it. The slots after the table's columns are those of the row proposed by INSERT, if
  * any, and then other values.
  *
- * @param derivedAssignments ON UPDATE CURRENT_TIMESTAMP and generated columns, which apply only if the row changes
+ * @param derivedAssignments ON UPDATE CURRENT_TIMESTAMP and generated columns, which apply only if
+ *     the row changes
  */
 public record RowUpdate(
     List<ColumnAssignment> assignments, List<ColumnAssignment> derivedAssignments) {

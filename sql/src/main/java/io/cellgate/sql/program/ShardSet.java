@@ -1,11 +1,11 @@
 package io.cellgate.sql.program;
 
 import io.cellgate.sql.catalog.ForeignKeyGraph;
-import java.util.List;
 import io.cellgate.sql.catalog.IdCounter;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
+import java.util.List;
 
 /** The shards that a {@link TableWriter} can reach: one on a node, and all in a router. */
 public interface ShardSet {
@@ -13,13 +13,13 @@ public interface ShardSet {
 
   RemoteStore getStore(long shardHash);
 
- List<RemoteStore> getAllStores();
+  List<RemoteStore> getAllStores();
 
- /** Returns the foreign keys to enforce. A write that needs any is planned for the router. */
- ForeignKeyGraph getForeignKeys();
+  /** Returns the foreign keys to enforce. A write that needs any is planned for the router. */
+  ForeignKeyGraph getForeignKeys();
 
- /** Throws if the referential actions of the write reach too many rows. */
- default void countCascadedRow() {}
+  /** Throws if the referential actions of the write reach too many rows. */
+  default void countCascadedRow() {}
 
   /** Makes each shard of the write apply {@link IdCounter#requireCheckedRange}. */
   void requireCheckedRange(long idCheckPosition);

@@ -1,11 +1,11 @@
 package io.cellgate.sql.program;
 
 import static java.util.Objects.requireNonNull;
-import io.cellgate.sql.catalog.ForeignKeyGraph;
-import io.cellgate.sql.schema.TableConstraints;
+
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.catalog.DuplicateKeyError;
+import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.catalog.JobViolations;
 import io.cellgate.sql.schema.ColumnConversion;
 import io.cellgate.sql.schema.GlobalEntry;
@@ -13,6 +13,7 @@ import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.PendingDefinition;
 import io.cellgate.sql.schema.RowFormat;
+import io.cellgate.sql.schema.TableConstraints;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.Values;
@@ -27,15 +28,18 @@ import org.jspecify.annotations.Nullable;
 final class TableWriter {
   private final TableDefinition table;
   private final ShardSet shards;
- private final List<ReferentialActions.Cause> causes;
+  private final List<ReferentialActions.Cause> causes;
 
   /** An existing row that has the same values as a new one in a unique index. */
   record Duplicate(IndexDefinition index, byte[] rowBytes) {}
 
-  TableWriter(TableDefinition table, ShardSet shards) { this(table, shards, List.of()); }
+  TableWriter(TableDefinition table, ShardSet shards) {
+    this(table, shards, List.of());
+  }
 
-/** {@code causes} are the referential actions that lead to the writes. */
- TableWriter(TableDefinition table, ShardSet shards, List<ReferentialActions.Cause> causes) { this.causes = causes;
+  /** {@code causes} are the referential actions that lead to the writes. */
+  TableWriter(TableDefinition table, ShardSet shards, List<ReferentialActions.Cause> causes) {
+    this.causes = causes;
     this.table = table;
     this.shards = shards;
   }
@@ -61,12 +65,22 @@ final class TableWriter {
     return null;
   }
 
-  /** Locks the parents of {@code newRow}, and returns error 1452 if one is missing. {@code oldRow} is null for an insert. */
- @Nullable DatabaseException findMissingParent(@Nullable Row oldRow, Row newRow) {
-  // The parent whose update cascades to this row is written after it.
-  return new ParentChecks(table, shards).findViolation(oldRow, newRow, edge -> !edge.isPending() && (causes.isEmpty() || !edge.link().equals(causes.getLast().edge().link()))); }
+  /**
+   * Locks the parents of {@code newRow}, and returns error 1452 if one is missing. {@code oldRow}
+   * is null for an insert.
+   */
+  @Nullable DatabaseException findMissingParent(@Nullable Row oldRow, Row newRow) {
+    // The parent whose update cascades to this row is written after it.
+    return new ParentChecks(table, shards)
+        .findViolation(
+            oldRow,
+            newRow,
+            edge ->
+                !edge.isPending()
+                    && (causes.isEmpty() || !edge.link().equals(causes.getLast().edge().link())));
+  }
 
- /** Writes a row for which {@link #findDuplicate} and {@link #findMissingParent} returned null. */
+  /** Writes a row for which {@link #findDuplicate} and {@link #findMissingParent} returned null. */
   void insertRow(Row row, byte[] rowBytes) {
     EntryStore store = getStore(row);
     byte[] primaryKey = encodePrimaryKey(row);
@@ -81,8 +95,8 @@ final class TableWriter {
     EntryStore store = getStore(row);
     byte[] primaryKey = encodePrimaryKey(row);
     store.delete(primaryKey);
-// As in InnoDB, the row still has its index entries, so it can be its own child.
-new ReferentialActions(table, shards, causes).applyActions(row, null);
+    // As in InnoDB, the row still has its index entries, so it can be its own child.
+    new ReferentialActions(table, shards, causes).applyActions(row, null);
     for (IndexDefinition index : getSecondaryIndexes()) {
       deleteEntries(store, index, Keys.encodeKey(table, index, row), primaryKey, row);
     }
@@ -115,7 +129,9 @@ new ReferentialActions(table, shards, causes).applyActions(row, null);
       @Nullable Object[] parameters,
       List<Long> unclaimedIds) {
     @Nullable Object[] newValues = update.computeValues(table, oldValues, otherValues, parameters);
-    if (newValues != null) { TableConstraints.requireChecks(table, Row.of(newValues)); updateRow(oldValues, newValues);
+    if (newValues != null) {
+      TableConstraints.requireChecks(table, Row.of(newValues));
+      updateRow(oldValues, newValues);
       RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
     }
     return newValues != null;
@@ -131,9 +147,14 @@ new ReferentialActions(table, shards, causes).applyActions(row, null);
           "changing the shard key '%s' in ON DUPLICATE KEY UPDATE; use UPDATE"
               .formatted(table.columns().get(shardKey).name()));
     }
-    Row oldRow = Row.of(oldValues); Row newRow = Row.of(newValues);
- new ReferentialActions(table, shards, causes).applyActions(oldRow, newRow); replaceRow(oldRow, newRow, RowFormat.encode(table, newValues));
- DatabaseException missingParent = findMissingParent(oldRow, newRow); if (missingParent != null) { throw missingParent; }
+    Row oldRow = Row.of(oldValues);
+    Row newRow = Row.of(newValues);
+    new ReferentialActions(table, shards, causes).applyActions(oldRow, newRow);
+    replaceRow(oldRow, newRow, RowFormat.encode(table, newValues));
+    DatabaseException missingParent = findMissingParent(oldRow, newRow);
+    if (missingParent != null) {
+      throw missingParent;
+    }
   }
 
   DatabaseException createDuplicateError(IndexDefinition index, Row row) {
@@ -156,7 +177,7 @@ new ReferentialActions(table, shards, causes).applyActions(row, null);
     }
     newStore.put(newPrimaryKey, newRowBytes);
     // A row that moves can escape the scan of the job.
-checkPendingDefinition(newStore, moves ? null : oldRow, newRow);
+    checkPendingDefinition(newStore, moves ? null : oldRow, newRow);
     for (IndexDefinition index : getSecondaryIndexes()) {
       byte[] oldKey = Keys.encodeKey(table, index, oldRow);
       byte[] newKey = Keys.encodeKey(table, index, newRow);
@@ -203,13 +224,28 @@ checkPendingDefinition(newStore, moves ? null : oldRow, newRow);
       if (!ColumnConversion.isValueError(error)) {
         throw error;
       }
-      failPendingJob(table, store, error); }
- DatabaseException missingParent = new ParentChecks(table, shards).findViolation(oldRow, row, ForeignKeyGraph.Edge::isPending);
- if (missingParent != null) { failPendingJob(table, store, missingParent); } }
+      failPendingJob(table, store, error);
+    }
+    DatabaseException missingParent =
+        new ParentChecks(table, shards).findViolation(oldRow, row, ForeignKeyGraph.Edge::isPending);
+    if (missingParent != null) {
+      failPendingJob(table, store, missingParent);
+    }
+  }
 
- static void failPendingJob(TableDefinition table, EntryStore store, DatabaseException error) { store.put(JobViolations.getKey(table.id(), requireNonNull(table.pending()).jobId()), JobViolations.encodeError(error)); }
+  static void failPendingJob(TableDefinition table, EntryStore store, DatabaseException error) {
+    store.put(
+        JobViolations.getKey(table.id(), requireNonNull(table.pending()).jobId()),
+        JobViolations.encodeError(error));
+  }
 
- static void requireUndamaged(IndexDefinition index) { if (index.damaged()) { throw SqlError.INDEX_DAMAGED.toException("Index '%s' lost entries in a forced recovery, and cannot check foreign keys until it is rebuilt; see SHOW INDEX".formatted(index.name())); } }
+  static void requireUndamaged(IndexDefinition index) {
+    if (index.damaged()) {
+      throw SqlError.INDEX_DAMAGED.toException(
+          "Index '%s' lost entries in a forced recovery, and cannot check foreign keys until it is rebuilt; see SHOW INDEX"
+              .formatted(index.name()));
+    }
+  }
 
   private void requireUnusedKey(IndexDefinition index, Row row) {
     if (index.unique() && index.readable() && lockUniqueKey(index, row, true) != null) {

@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
+
 /** A CHECK constraint. A row violates it if {@code condition} is false, and not if it is NULL. */
 public record CheckConstraint(String name, RowExpression condition, boolean enforced) {
   boolean isViolatedBy(TableDefinition table, Row row) {
@@ -16,6 +17,7 @@ public record CheckConstraint(String name, RowExpression condition, boolean enfo
   }
 
   static CheckConstraint readFrom(ByteReader reader) {
-    return new CheckConstraint(reader.readString(), new RowExpression(reader.readString()), reader.readBoolean());
+    return new CheckConstraint(
+        reader.readString(), new RowExpression(reader.readString()), reader.readBoolean());
   }
 }

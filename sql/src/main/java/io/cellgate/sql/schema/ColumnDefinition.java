@@ -1,6 +1,7 @@
 package io.cellgate.sql.schema;
 
 import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.SqlError;
@@ -34,7 +35,11 @@ public record ColumnDefinition(
     int storageIndex,
     List<ColumnConversion> conversions) {
   public ColumnDefinition {
-    conversions = List.copyOf(conversions); if ((defaultKind == DefaultKind.VIRTUAL || defaultKind == DefaultKind.STORED) && defaultValue instanceof String text) { defaultValue = new RowExpression(text); }
+    conversions = List.copyOf(conversions);
+    if ((defaultKind == DefaultKind.VIRTUAL || defaultKind == DefaultKind.STORED)
+        && defaultValue instanceof String text) {
+      defaultValue = new RowExpression(text);
+    }
   }
 
   /** Creates a column whose table has yet to assign its storage index. */
@@ -77,11 +82,15 @@ public record ColumnDefinition(
     return Assignment.convert(type, value, name);
   }
 
-  public boolean isGenerated() { return defaultValue instanceof RowExpression; }
+  public boolean isGenerated() {
+    return defaultValue instanceof RowExpression;
+  }
 
- public RowExpression getGeneration() { return (RowExpression) requireNonNull(defaultValue); }
+  public RowExpression getGeneration() {
+    return (RowExpression) requireNonNull(defaultValue);
+  }
 
-/** Returns whether INSERT may omit this column. An ENUM defaults to its first member. */
+  /** Returns whether INSERT may omit this column. An ENUM defaults to its first member. */
   public boolean hasDefault() {
     return switch (defaultKind) {
       case VALUE, CURRENT_TIMESTAMP, EXPRESSION, VIRTUAL, STORED -> true;

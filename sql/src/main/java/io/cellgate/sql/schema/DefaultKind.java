@@ -10,7 +10,7 @@ public enum DefaultKind {
   DROPPED,
   /** An expression in parentheses, which is stored as text and evaluated for each row. */
   EXPRESSION,
-/** A generated column, whose default value is a {@link RowExpression}. */
-VIRTUAL,
-STORED
+  /** A generated column, whose default value is a {@link RowExpression}. */
+  VIRTUAL,
+  STORED
 }

@@ -2,16 +2,24 @@ package io.cellgate.sql.schema;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
-import java.util.stream.Collectors;
 import io.cellgate.core.error.DatabaseException;
-import java.util.List;
-import io.cellgate.sql.catalog.Names;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.catalog.Names;
+import java.util.List;
+import java.util.stream.Collectors;
+
 /**
- * A foreign key, as its child table stores it. As in MySQL it refers to its parent by name, so
- * the parent can be absent while {@code foreign_key_checks} is 0.
+ * A foreign key, as its child table stores it. As in MySQL it refers to its parent by name, so the
+ * parent can be absent while {@code foreign_key_checks} is 0.
  */
-public record ForeignKey(String name, List<String> columns, String parentDatabase, String parentTable, List<String> parentColumns, Action onDelete, Action onUpdate) {
+public record ForeignKey(
+    String name,
+    List<String> columns,
+    String parentDatabase,
+    String parentTable,
+    List<String> parentColumns,
+    Action onDelete,
+    Action onUpdate) {
   /** What a change of a parent row does to its children. Ordinals are stored in the catalog. */
   public enum Action {
     NO_ACTION,
@@ -38,7 +46,8 @@ public record ForeignKey(String name, List<String> columns, String parentDatabas
   }
 
   public ForeignKey withChild(String newName, List<String> newColumns) {
-    return new ForeignKey(newName, newColumns, parentDatabase, parentTable, parentColumns, onDelete, onUpdate);
+    return new ForeignKey(
+        newName, newColumns, parentDatabase, parentTable, parentColumns, onDelete, onUpdate);
   }
 
   public ForeignKey withParent(String database, String table, List<String> newParentColumns) {
@@ -47,24 +56,35 @@ public record ForeignKey(String name, List<String> columns, String parentDatabas
 
   /** Returns the definition as SHOW CREATE TABLE and error messages print it. */
   public String toSql(String childDatabase) {
-    return "CONSTRAINT %s FOREIGN KEY %s REFERENCES %s%s %s%s%s".formatted(
-        Names.quoteIdentifier(name), formatColumns(columns),
-        parentDatabase.equals(childDatabase) ? "" : Names.quoteIdentifier(parentDatabase) + ".",
-        Names.quoteIdentifier(parentTable), formatColumns(parentColumns),
-        onDelete == Action.NO_ACTION ? "" : " ON DELETE " + onDelete.toSql(),
-        onUpdate == Action.NO_ACTION ? "" : " ON UPDATE " + onUpdate.toSql());
+    return "CONSTRAINT %s FOREIGN KEY %s REFERENCES %s%s %s%s%s"
+        .formatted(
+            Names.quoteIdentifier(name),
+            formatColumns(columns),
+            parentDatabase.equals(childDatabase) ? "" : Names.quoteIdentifier(parentDatabase) + ".",
+            Names.quoteIdentifier(parentTable),
+            formatColumns(parentColumns),
+            onDelete == Action.NO_ACTION ? "" : " ON DELETE " + onDelete.toSql(),
+            onUpdate == Action.NO_ACTION ? "" : " ON UPDATE " + onUpdate.toSql());
   }
 
   public DatabaseException createMissingParentError(TableDefinition child) {
-    return SqlError.NO_REFERENCED_ROW.toException("Cannot add or update a child row" + describeFailure(child));
+    return SqlError.NO_REFERENCED_ROW.toException(
+        "Cannot add or update a child row" + describeFailure(child));
   }
 
   public DatabaseException createReferencedRowError(TableDefinition child) {
-    return SqlError.ROW_IS_REFERENCED.toException("Cannot delete or update a parent row" + describeFailure(child));
+    return SqlError.ROW_IS_REFERENCED.toException(
+        "Cannot delete or update a parent row" + describeFailure(child));
   }
 
   private String describeFailure(TableDefinition child) {
-    return ": a foreign key constraint fails (%.192s)".formatted("%s.%s, %s".formatted(Names.quoteIdentifier(child.database()), Names.quoteIdentifier(child.name()), toSql(child.database())));
+    return ": a foreign key constraint fails (%.192s)"
+        .formatted(
+            "%s.%s, %s"
+                .formatted(
+                    Names.quoteIdentifier(child.database()),
+                    Names.quoteIdentifier(child.name()),
+                    toSql(child.database())));
   }
 
   private static String formatColumns(List<String> names) {
@@ -79,6 +99,13 @@ public record ForeignKey(String name, List<String> columns, String parentDatabas
   }
 
   static ForeignKey readFrom(ByteReader reader) {
-    return new ForeignKey(reader.readString(), reader.readList(ByteReader::readString), reader.readString(), reader.readString(), reader.readList(ByteReader::readString), reader.readEnum(Action.values()), reader.readEnum(Action.values()));
+    return new ForeignKey(
+        reader.readString(),
+        reader.readList(ByteReader::readString),
+        reader.readString(),
+        reader.readString(),
+        reader.readList(ByteReader::readString),
+        reader.readEnum(Action.values()),
+        reader.readEnum(Action.values()));
   }
 }

@@ -1,18 +1,20 @@
 package io.cellgate.sql.schema;
 
 import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.Locking;
+import io.cellgate.core.shard.LockingReader;
+import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.SqlType;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import io.cellgate.core.shard.Locking;
-import io.cellgate.core.shard.LockingReader;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
-import io.cellgate.sql.type.Row;
-import io.cellgate.core.shard.ShardView;
-import io.cellgate.sql.type.SqlType;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A foreign key, resolved to the two indexes that enforce it. Both encode its values alike.
  *
@@ -27,13 +29,21 @@ public record ForeignKeyLink(ForeignKey key, int childIndexId, @Nullable ParentK
    */
   public record ParentKey(long tableId, int indexId, int shardKeyPart) {}
 
-  /** The key whose lock decides whether a parent row exists, and the hash that selects its shard. */
+  /**
+   * The key whose lock decides whether a parent row exists, and the hash that selects its shard.
+   */
   public record ParentEntry(long shardHash, byte[] key) {}
 
-  public static ForeignKeyLink resolve(ForeignKey key, TableDefinition child, @Nullable TableDefinition parent) {
+  public static ForeignKeyLink resolve(
+      ForeignKey key, TableDefinition child, @Nullable TableDefinition parent) {
     IndexDefinition index = parent == null ? null : findParentIndex(key, parent);
-    return new ForeignKeyLink(key, requireNonNull(findChildIndex(key, child)).id(),
-        parent == null || index == null ? null : new ParentKey(parent.id(), index.id(), index.columns().indexOf(parent.shardKeyColumn())));
+    return new ForeignKeyLink(
+        key,
+        requireNonNull(findChildIndex(key, child)).id(),
+        parent == null || index == null
+            ? null
+            : new ParentKey(
+                parent.id(), index.id(), index.columns().indexOf(parent.shardKeyColumn())));
   }
 
   public static @Nullable IndexDefinition findChildIndex(ForeignKey key, TableDefinition child) {
@@ -47,9 +57,14 @@ public record ForeignKeyLink(ForeignKey key, int childIndexId, @Nullable ParentK
   }
 
   /** Prefers the first readable index, then a damaged one, then the newest unfinished one. */
-  private static @Nullable IndexDefinition findIndex(TableDefinition table, Predicate<IndexDefinition> isSuitable) {
-    return table.indexes().stream().filter(isSuitable)
-        .min(Comparator.comparing((IndexDefinition index) -> !index.readable()).thenComparing(index -> !index.isEstablished()).thenComparingInt(index -> index.isEstablished() ? 0 : -index.id()))
+  private static @Nullable IndexDefinition findIndex(
+      TableDefinition table, Predicate<IndexDefinition> isSuitable) {
+    return table.indexes().stream()
+        .filter(isSuitable)
+        .min(
+            Comparator.comparing((IndexDefinition index) -> !index.readable())
+                .thenComparing(index -> !index.isEstablished())
+                .thenComparingInt(index -> index.isEstablished() ? 0 : -index.id()))
         .orElse(null);
   }
 
@@ -66,8 +81,12 @@ public record ForeignKeyLink(ForeignKey key, int childIndexId, @Nullable ParentK
   public ParentEntry locateParent(TableDefinition child, Object[] values) {
     ParentKey parent = requireNonNull(parentKey);
     boolean isGlobal = parent.shardKeyPart < 0;
-    return new ParentEntry(computeHash(child, values, isGlobal ? 0 : parent.shardKeyPart),
-        appendValues(Keys.getIndexPrefix(parent.tableId, isGlobal ? -parent.indexId : parent.indexId), child, values));
+    return new ParentEntry(
+        computeHash(child, values, isGlobal ? 0 : parent.shardKeyPart),
+        appendValues(
+            Keys.getIndexPrefix(parent.tableId, isGlobal ? -parent.indexId : parent.indexId),
+            child,
+            values));
   }
 
   public long computeHash(TableDefinition child, Object[] values, int keyPart) {
@@ -83,7 +102,10 @@ public record ForeignKeyLink(ForeignKey key, int childIndexId, @Nullable ParentK
     return writer.toByteArray();
   }
 
-  /** Takes a shared lock on the {@link ParentEntry#key} {@code entryKey}, and returns whether it exists. */
+  /**
+   * Takes a shared lock on the {@link ParentEntry#key} {@code entryKey}, and returns whether it
+   * exists.
+   */
   public static boolean lockParentEntry(ShardView view, byte[] entryKey) {
     LockingReader reader = view.getLockingReader();
     return reader.get(entryKey, Locking.SHARED) != null && reader.lockRow(entryKey, Locking.SHARED);
@@ -114,6 +136,9 @@ public record ForeignKeyLink(ForeignKey key, int childIndexId, @Nullable ParentK
   }
 
   static ForeignKeyLink readFrom(ByteReader reader) {
-    return new ForeignKeyLink(ForeignKey.readFrom(reader), reader.readVarInt(), new ParentKey(reader.readVarLong(), reader.readVarInt(), reader.readVarInt()));
+    return new ForeignKeyLink(
+        ForeignKey.readFrom(reader),
+        reader.readVarInt(),
+        new ParentKey(reader.readVarLong(), reader.readVarInt(), reader.readVarInt()));
   }
 }

@@ -1,10 +1,11 @@
 package io.cellgate.sql.schema;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.Warnings;
+import io.cellgate.sql.type.Row;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.cellgate.sql.type.Row;
-import io.cellgate.sql.Warnings;
+
 /**
  * Computes generated columns. Every write stores them, VIRTUAL ones too. A row that was written
  * before its column was defined computes the value when it is read.
@@ -21,14 +22,24 @@ public final class GeneratedColumns {
     }
   }
 
-  static @Nullable Object computeValue(List<ColumnDefinition> columns, ColumnDefinition column, Row row) {
+  private static @Nullable Object computeValue(
+      List<ColumnDefinition> columns, ColumnDefinition column, Row row) {
     return column.convertValue(column.getGeneration().evaluate(columns, column.type(), row));
   }
 
-  /** Raises no warning, and returns null for a value that fails the column's schema job. */
-  static @Nullable Object computeIfValid(List<ColumnDefinition> columns, ColumnDefinition column, Row row) {
+  /** Throws if the value is invalid, and adds no warning to the running statement. */
+  static @Nullable Object computeStrictly(
+      List<ColumnDefinition> columns, ColumnDefinition column, Row row) {
+    return new Warnings()
+        .setStrict(true)
+        .<@Nullable Object>callCollecting(() -> computeValue(columns, column, row));
+  }
+
+  /** Returns null for a value that fails the column's schema job. */
+  static @Nullable Object computeIfValid(
+      List<ColumnDefinition> columns, ColumnDefinition column, Row row) {
     try {
-      return new Warnings().setStrict(true).<@Nullable Object>callCollecting(() -> computeValue(columns, column, row));
+      return computeStrictly(columns, column, row);
     } catch (DatabaseException error) {
       if (!ColumnConversion.isValueError(error)) {
         throw error;

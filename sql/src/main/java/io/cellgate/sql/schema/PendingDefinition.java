@@ -3,6 +3,7 @@ package io.cellgate.sql.schema;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.TypeFamily;
 import java.util.List;
@@ -14,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param jobId taken from the table's index ids, so that the job has a key range of its own
  * @param indexIds the indexes of the job, whose staged columns are columns of {@code target}
+ * @param links the new foreign keys that the job validates
  */
-public record PendingDefinition(int jobId, List<Integer> indexIds, TableDefinition target) {
+public record PendingDefinition(
+    int jobId, List<Integer> indexIds, TableDefinition target, List<ForeignKeyLink> links) {
   public PendingDefinition {
     indexIds = List.copyOf(indexIds);
   }
@@ -31,7 +34,14 @@ public record PendingDefinition(int jobId, List<Integer> indexIds, TableDefiniti
       }
       if (source >= 0 && !column.acceptsAllValuesOf(table.columns().get(source))) {
         checkValue(table.columns().get(source), column, row.getValue(source));
+      } else if (source < 0 && column.isGenerated()) {
+        GeneratedColumns.computeStrictly(target.columns(), column, convertRow(table, row));
       }
+    }
+    if (!target.constraints().checks().isEmpty()) {
+      new Warnings()
+          .setStrict(true)
+          .runCollecting(() -> TableConstraints.requireChecks(target, convertRow(table, row)));
     }
   }
 
@@ -50,7 +60,9 @@ public record PendingDefinition(int jobId, List<Integer> indexIds, TableDefiniti
       ColumnDefinition column = target.columns().get(targetColumn);
       int source = table.findColumnById(column.getId());
       if (source < 0) {
-        return column.absentValue();
+        return column.isGenerated()
+            ? GeneratedColumns.computeIfValid(target.columns(), column, convertRow(table, row))
+            : column.absentValue();
       }
       return table.columns().get(source).storageIndex() == column.storageIndex()
           ? row.getValue(source)
@@ -79,12 +91,14 @@ public record PendingDefinition(int jobId, List<Integer> indexIds, TableDefiniti
   void writeTo(ByteWriter writer) {
     writer.writeVarInt(jobId).writeList(indexIds, (id, output) -> output.writeVarInt(id));
     target.writeTo(writer);
+    writer.writeList(links, ForeignKeyLink::writeTo);
   }
 
   static PendingDefinition readFrom(ByteReader reader) {
     return new PendingDefinition(
         reader.readVarInt(),
         reader.readList(ByteReader::readVarInt),
-        TableDefinition.readFrom(reader));
+        TableDefinition.readFrom(reader),
+        reader.readList(ForeignKeyLink::readFrom));
   }
 }

@@ -1,21 +1,22 @@
 package io.cellgate.sql.schema;
 
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
-import java.util.function.Consumer;
-import io.cellgate.sql.ast.Expression;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.cellgate.sql.parser.Parser;
-import io.cellgate.sql.type.Row;
 import io.cellgate.sql.expression.Scope;
 import io.cellgate.sql.expression.SessionValue;
-import java.util.Set;
-import io.cellgate.sql.SqlError;
+import io.cellgate.sql.parser.Parser;
+import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.SqlType;
+import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The deterministic expression of a CHECK constraint or a generated column. It is stored as text,
  * and bound to its table's columns on first use. Thread-safe.
@@ -36,21 +37,32 @@ public final class RowExpression {
     return text;
   }
 
-  /** Binds a value for a column of {@code targetType}, or a condition if that is null. {@code nodeVisitor} sees each node first. */
-  public BoundExpression bind(List<ColumnDefinition> columns, @Nullable SqlType targetType, Consumer<Expression> nodeVisitor) {
+  /**
+   * Binds a value for a column of {@code targetType}, or a condition if that is null. {@code
+   * nodeVisitor} sees each node first.
+   */
+  public BoundExpression bind(
+      List<ColumnDefinition> columns,
+      @Nullable SqlType targetType,
+      Consumer<Expression> nodeVisitor) {
     Binder binder = new Binder(new RowScope(columns, nodeVisitor));
     Expression root = Parser.parseExpression(text);
-    return targetType == null ? binder.bindCondition(root) : binder.bindAssignment(root, targetType);
+    return targetType == null
+        ? binder.bindCondition(root)
+        : binder.bindAssignment(root, targetType);
   }
 
   /** Returns the indexes of the {@code columns} that the text names, in ascending order. */
   public List<Integer> findSourceColumns(List<ColumnDefinition> columns) {
     Set<Integer> sources = new TreeSet<>();
-    bind(columns, null, node -> {
-      if (node instanceof Expression.Column column) {
-        sources.add(findColumn(columns, column.name()));
-      }
-    });
+    bind(
+        columns,
+        null,
+        node -> {
+          if (node instanceof Expression.Column column) {
+            sources.add(findColumn(columns, column.name()));
+          }
+        });
     return List.copyOf(sources);
   }
 
@@ -78,10 +90,13 @@ public final class RowExpression {
     return IntStream.range(0, columns.size())
         .filter(column -> columns.get(column).name().equalsIgnoreCase(name))
         .findFirst()
-        .orElseThrow(() -> SqlError.UNKNOWN_COLUMN.toException("Unknown column '" + name + "' in 'generated column function'"));
+        .orElseThrow(() ->
+            SqlError.UNKNOWN_COLUMN.toException(
+                "Unknown column '" + name + "' in 'generated column function'"));
   }
 
-  private record RowScope(List<ColumnDefinition> columns, Consumer<Expression> nodeVisitor) implements Scope {
+  private record RowScope(List<ColumnDefinition> columns, Consumer<Expression> nodeVisitor)
+      implements Scope {
     @Override
     public @Nullable BoundExpression resolve(Expression node) {
       nodeVisitor.accept(node);
@@ -94,7 +109,8 @@ public final class RowExpression {
 
     @Override
     public BoundExpression bindSessionValue(SessionValue value) {
-      throw SqlError.unsupported("a CHECK constraint or generated column that depends on the connection");
+      throw SqlError.unsupported(
+          "a CHECK constraint or generated column that depends on the connection");
     }
   }
 }

@@ -93,7 +93,10 @@ public final class StoredRow implements Row {
 
   /** Returns the value of a column that was added or converted after the row was written. */
   private @Nullable Object computeMissingValue(ColumnDefinition column) {
-    if (column.isGenerated()) { return GeneratedColumns.computeIfValid(columns, column, this); } List<ColumnConversion> conversions = column.conversions();
+    if (column.isGenerated()) {
+      return GeneratedColumns.computeIfValid(columns, column, this);
+    }
+    List<ColumnConversion> conversions = column.conversions();
     for (int first = conversions.size() - 1; first >= 0; first--) {
       ColumnConversion conversion = conversions.get(first);
       if (locateValue(conversion.sourceIndex())) {

@@ -77,13 +77,21 @@ public record TableDefinition(
     return indexes.getFirst();
   }
 
-  public IndexDefinition getIndex(int indexId) { for (IndexDefinition index : indexes) { if (index.id() == indexId) { return index; } }
- throw new IllegalArgumentException("Table '" + name + "' has no index with id " + indexId); }
+  public IndexDefinition getIndex(int indexId) {
+    for (IndexDefinition index : indexes) {
+      if (index.id() == indexId) {
+        return index;
+      }
+    }
+    throw new IllegalArgumentException("Table '" + name + "' has no index with id " + indexId);
+  }
 
- /** Returns the foreign keys that a schema job is validating. */
- public List<ForeignKeyLink> getPendingLinks() { return pending == null ? List.of() : pending.links(); }
+  /** Returns the foreign keys that a schema job is validating. */
+  public List<ForeignKeyLink> getPendingLinks() {
+    return pending == null ? List.of() : pending.links();
+  }
 
- /** Returns the global indexes, readable or not. */
+  /** Returns the global indexes, readable or not. */
   public List<IndexDefinition> getGlobalIndexes() {
     return indexes.stream().filter(index -> index.isGlobal(this)).toList();
   }
