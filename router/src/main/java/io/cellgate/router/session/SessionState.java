@@ -406,6 +406,11 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   }
 
   @Override
+  public boolean checksForeignKeys() {
+    return getSettings().checksForeignKeys;
+  }
+
+  @Override
   public boolean isZeroAutoIncrementKept() {
     return settings.keepsZeroAutoIncrement;
   }
