@@ -2,8 +2,12 @@ package io.cellgate.simulation.workload;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.IsolationLevel;
+import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.simulation.Simulation;
@@ -16,7 +20,12 @@ import io.cellgate.sql.execution.RowSink;
 import io.cellgate.sql.execution.StatementResult;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.plan.Footprints;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A connection that a scenario drives one SQL statement at a time. Only {@link #refreshCatalog}
@@ -28,6 +37,8 @@ public final class ScriptedSql implements RowSink {
   private final Simulation simulation;
   private final Gateway gateway;
   private final SqlTable planner = new SqlTable(1, /* hasSharedNodes= */ false);
+  private final List<ByteKey> rows = new ArrayList<>();
+  private ShardSession cut;
   private Transaction transaction;
   private String result;
 
@@ -59,14 +70,44 @@ public final class ScriptedSql implements RowSink {
   }
 
   public ScriptedSql startStatement(String sql) {
+    return startStatement(sql, () -> transaction);
+  }
+
+  private ScriptedSql startStatement(String sql, Supplier<ShardSession> getSession) {
+    rows.clear();
     SqlTable.PlannedStatement planned = planner.planStatement(sql);
     SqlEnvironment environment = new SqlEnvironment(gateway, 100);
     return this.<StatementResult>startOperation(callback -> {
-      transaction.beginStatement(Footprints.findFootprint(planned.plan()));
+      getSession.get().beginStatement(Footprints.findFootprint(planned.plan()));
       ExecutionContext context =
-          new ExecutionContext(environment, transaction, false, planned.parameters());
+          new ExecutionContext(environment, getSession.get(), false, planned.parameters());
       Execution.create(planned.plan(), context, this, callback).resume();
     });
+  }
+
+  /** Replaces the cut on replicas that {@link #startQueryAtCut} reads. */
+  public void openCut() {
+    CutOptions options = new CutOptions(planner.getCatalogPosition(), Cluster.MAX_STALENESS_NANOS);
+    closeCut();
+    gateway.process().execute(() -> cut = gateway.cluster().openCut(options));
+  }
+
+  public void closeCut() {
+    gateway.process().execute(() -> Optional.ofNullable(cut).ifPresent(ShardSession::close));
+  }
+
+  public ScriptedSql startQueryAtCut(String sql) {
+    return startStatement(sql, () -> cut);
+  }
+
+  /** Returns the encoded rows of the last statement. */
+  public List<ByteKey> getRows() {
+    return List.copyOf(rows);
+  }
+
+  /** Returns null while the last operation is running. */
+  public String findResult() {
+    return result;
   }
 
   public String runStatement(String sql) {
@@ -87,7 +128,9 @@ public final class ScriptedSql implements RowSink {
   }
 
   @Override
-  public void writeRow(byte[] buffer, int offset, int length) {}
+  public void writeRow(byte[] buffer, int offset, int length) {
+    rows.add(new ByteKey(Arrays.copyOfRange(buffer, offset, offset + length)));
+  }
 
   @Override
   public boolean isFull() {

@@ -76,8 +76,19 @@ final class RelatedTables {
       }
     }
     if (previous == null || !hasSameName(previous.definition(), table)) {
-      findReferences(table)
-          .forEach(reference -> checkParent(reference.key, reference.child, table, null));
+      findReferences(table).forEach(reference -> checkLateParent(reference, table));
+    }
+  }
+
+  /** Checks a table that gets the name to which an existing key refers. */
+  private void checkLateParent(Reference reference, TableDefinition parent) {
+    try {
+      checkParent(reference.key, reference.child, parent, null);
+    } catch (DatabaseException error) {
+      throw error.hasCode(SqlError.FOREIGN_KEY_TYPE_MISMATCH)
+          ? SqlError.INVALID_FOREIGN_KEY.toException(
+              "Cannot add foreign key constraint: " + error.getMessage())
+          : error;
     }
   }
 

@@ -109,17 +109,21 @@ final class InsertOutcome {
     // For an upsert from a query, MySQL resets each row before it reads the value.
     boolean reportsLastId = generatedId == 0 && !(hasQuery && program.update() != null);
     if (ids != null && reportsLastId && writtenCount > 0 && failure == null) {
-      Conflict lastConflict = conflictsByIndex.get(rowCount - 1);
+      int lastIndex = rowCount - 1;
+      while (conflictsByIndex.get(lastIndex) instanceof Conflict conflict
+          && conflict.action() == Action.REJECTED) {
+        lastIndex--;
+      }
+      Conflict lastConflict = conflictsByIndex.get(lastIndex);
       insertId =
           lastConflict == null || lastConflict.action() == Action.IGNORED
-              ? ids.getId(rowCount - 1)
+              ? ids.getId(lastIndex)
               : lastConflict.id();
     }
     long ignoredCount = rowCount - writtenCount - rejectedCount;
     StatementResult.InsertCounts counts =
         !program.isStrict()
-            ? new StatementResult.InsertCounts(
-                hasQuery ? rowCount - rejectedCount : rowCount, ignoredCount, ignoredCount)
+            ? new StatementResult.InsertCounts(rowCount - rejectedCount, ignoredCount, ignoredCount)
             : new StatementResult.InsertCounts(
                 rowCount, deletedCount + updatedCount, deletedCount + matchedCount);
     return new StatementResult(
