@@ -27,6 +27,8 @@ class ScriptComparisonIT {
         "framework_functions",
         "queries",
         "global_indexes",
+        "checks",
+        "foreign_keys",
         "views",
         "functions",
         "joined_writes",
