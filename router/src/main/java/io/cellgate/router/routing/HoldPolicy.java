@@ -19,7 +19,10 @@ public final class HoldPolicy {
   private static final int MIN_COMMITS_PER_WINDOW = 30;
 
   /** A hold is cheap if it adds at most one part in this many to its commit. */
-  private static final int COST_DIVISOR = 8;
+  private static final int START_COST_DIVISOR = 8;
+
+  /** The same once replies are held, so that a busy period does not end the protection. */
+  private static final int STOP_COST_DIVISOR = 4;
 
   /** Windows in a row. The second is longer than a failover and its backlog. */
   private static final int WINDOWS_TO_START = 2;
@@ -49,7 +52,7 @@ public final class HoldPolicy {
   /** Records a commit that took {@code commitNanos}, and whose hold would add {@code holdNanos}. */
   public void recordCommit(long commitNanos, long holdNanos) {
     commitCount.increment();
-    if (holdNanos <= commitNanos / COST_DIVISOR) {
+    if (holdNanos <= commitNanos / (isCheap ? STOP_COST_DIVISOR : START_COST_DIVISOR)) {
       cheapCount.increment();
     }
   }

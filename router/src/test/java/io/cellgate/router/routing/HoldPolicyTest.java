@@ -23,6 +23,7 @@ final class HoldPolicyTest {
   @Test
   void holdsThroughAFailoverButNotThroughLastingLag() {
     runCommits(2, 100, 84, 0);
+    runCommits(20, 100, 84, 15);
     runCommits(10, 100, 84, 300);
     assertThat(policy.isHolding()).isTrue();
     runCommits(5, 100, 84, 300);
