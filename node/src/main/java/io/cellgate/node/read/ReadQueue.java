@@ -3,17 +3,23 @@ package io.cellgate.node.read;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs reads in short time slices, so that appends, applies and commits get the event loop in
  * between. First pages outrank the later pages of scans. Under overload it refuses the excess.
+ *
+ * <p>A query of all shards sends a node hundreds of first pages at once. So programs take turns,
+ * and a point read waits for one slice of such a query.
  */
 public final class ReadQueue {
   private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
@@ -36,12 +42,13 @@ public final class ReadQueue {
    */
   private static final long MAX_SLICE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-  private record Task(Call call, boolean laterPage, Runnable work, long enqueueNanoTime) {}
+  private record Task(
+      Call call, int programHash, boolean laterPage, Runnable work, long enqueueNanoTime) {}
 
   private final EventLoop loop;
   private final String nodeId;
   private final long startNanoTime;
-  private final Deque<Task> firstPages = new ArrayDeque<>();
+  private final RoundRobinQueue<Task> firstPages = new RoundRobinQueue<>();
   private final Deque<Task> laterPages = new ArrayDeque<>();
 
   /** Reads whose connection is full. Running them would queue results without a limit. */
@@ -59,7 +66,20 @@ public final class ReadQueue {
     this.overloadRefusals = counters.getCounter("node_reads_refused_overloaded_total");
   }
 
-  void submit(Call call, boolean laterPage, Runnable work) {
+  /** {@code request} is null if {@code work} runs no program. */
+  void submit(Call call, @Nullable ShardRequest request, Runnable work) {
+    submit(
+        call,
+        request == null ? 0 : ByteKey.computeHash(request.program()),
+        request != null && request.continuation() != null,
+        work);
+  }
+
+  void submitLaterPage(Call call, Runnable work) {
+    submit(call, 0, /* laterPage= */ true, work);
+  }
+
+  private void submit(Call call, int programHash, boolean laterPage, Runnable work) {
     if (firstPages.size() + laterPages.size() + unwritable.size() >= MAX_QUEUED_READS) {
       refuse(call);
       return;
@@ -68,7 +88,12 @@ public final class ReadQueue {
     if (firstPages.isEmpty()) {
       busySinceNanoTime = now;
     }
-    (laterPage ? laterPages : firstPages).addLast(new Task(call, laterPage, work, now));
+    Task task = new Task(call, programHash, laterPage, work, now);
+    if (laterPage) {
+      laterPages.addLast(task);
+    } else {
+      firstPages.add(programHash, task);
+    }
     scheduleSlice();
   }
 
@@ -104,7 +129,7 @@ public final class ReadQueue {
     for (int remaining = unwritable.size(); remaining > 0; remaining--) {
       Task task = unwritable.removeFirst();
       if (task.call().connection().isWritable()) {
-        submit(task.call(), task.laterPage(), task.work());
+        submit(task.call(), task.programHash(), task.laterPage(), task.work());
       } else {
         unwritable.addLast(task);
       }
@@ -124,6 +149,7 @@ public final class ReadQueue {
         start - startNanoTime < START_UP_NANOS
             ? START_UP_MAX_DELAY_NANOS
             : OVERLOADED_MAX_DELAY_NANOS;
+    firstPages.endTurn();
     long now = start;
     for (int count = 0;
         count < MAX_READS_PER_SLICE && now - start < SLICE_NANOS && !firstPages.isEmpty();

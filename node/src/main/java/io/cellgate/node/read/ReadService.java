@@ -179,10 +179,8 @@ public final class ReadService {
   }
 
   private void enqueueRead(PendingRead read) {
-    boolean laterPage =
-        read.request instanceof CutRequest.Read(ReadOptions _, ShardRequest work)
-            && work.continuation() != null;
-    queue.submit(read.call, laterPage, context.loop().guardTask(() -> serveRead(read)));
+    ShardRequest work = read.request instanceof CutRequest.Read request ? request.work() : null;
+    queue.submit(read.call, work, context.loop().guardTask(() -> serveRead(read)));
   }
 
   private void serveRead(PendingRead read) {

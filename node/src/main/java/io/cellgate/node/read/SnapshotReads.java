@@ -191,7 +191,7 @@ public final class SnapshotReads {
   private void enqueuePage(Call call, SnapshotRequest.ReadSnapshot request, RowLoader loader) {
     reads
         .getQueue()
-        .submit(call, true, context.loop().guardTask(() -> readPage(call, request, loader)));
+        .submitLaterPage(call, context.loop().guardTask(() -> readPage(call, request, loader)));
   }
 
   private void readPage(Call call, SnapshotRequest.ReadSnapshot request, RowLoader loader) {

@@ -1,14 +1,18 @@
 package io.cellgate.node.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.IdleConnection;
 import io.cellgate.sql.testing.TestLoop;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReadQueueTest {
@@ -35,6 +39,33 @@ class ReadQueueTest {
     assertThat(refusedCount).isPositive();
   }
 
+  @Test
+  void readWaitsForOneSliceOfAnotherProgram() {
+    List<String> order = new ArrayList<>();
+    for (int shard = 0; shard < 100; shard++) {
+      submitRead(
+          "scan",
+          () -> {
+            loop.advanceTime(MILLISECONDS.toNanos(1));
+            order.add("scan");
+            if (order.size() == 1) {
+              submitRead("point", () -> order.add("first point"));
+              submitRead("point", () -> order.add("second point"));
+            }
+          });
+    }
+    while (loop.runNextTask()) {}
+
+    assertThat(order).hasSize(102).startsWith("scan", "first point", "second point", "scan");
+  }
+
+  private void submitRead(String program, Runnable work) {
+    queue.submit(
+        new Call(new IdleConnection(), 1, new PositionClock(loop::nanoTime, 0), () -> {}),
+        new ShardRequest(0, program.getBytes(UTF_8), new byte[0], null),
+        work);
+  }
+
   /** Runs {@code readCount} reads of 1 ms each, of which {@code concurrency} are queued at once. */
   private void runReads(int concurrency, int readCount) {
     remainingCount = readCount;
@@ -49,7 +80,7 @@ class ReadQueueTest {
       PositionClock clock = new PositionClock(loop::nanoTime, 0);
       queue.submit(
           new Call(new IdleConnection(), 1, clock, () -> refusedCount++),
-          false,
+          null,
           () -> {
             loop.advanceTime(MILLISECONDS.toNanos(1));
             submitNextRead();

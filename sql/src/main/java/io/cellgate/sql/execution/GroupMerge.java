@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges partial groups, and returns the result rows of those that satisfy HAVING. */
 final class GroupMerge implements RowSource {
+  /** Makes a merge pause after 4,096 partial groups, which take a few milliseconds. */
+  private static final long STEPS_PER_PARTIAL_GROUP = ValueBudget.PAGE_STEPS / 4096;
+
   private final RowSource input;
   private final Aggregation aggregation;
   private final Operation.Query query;
@@ -101,11 +104,12 @@ final class GroupMerge implements RowSource {
   /** Reads input until a group is complete, and returns null if none is. */
   private GroupTable.@Nullable Group pollGroup() {
     GroupTable.Group group = groups.pollGroup();
-    while (group == null && !isInputFinished) {
+    while (group == null && !isInputFinished && !isPaused()) {
       EncodedRow partialGroup = input.pollRow();
       if (partialGroup != null) {
         groups.addPartialGroup(partialGroup);
         onPartialGroup.accept(partialGroup);
+        stepCount += STEPS_PER_PARTIAL_GROUP;
       } else if (input.isFinished()) {
         isInputFinished = true;
         groups.finishInput();

@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * continues on a {@link QueryWorker}, which can spill.
  */
 final class QueryCursor {
+  /** A batch of all shards can have 64 MiB, and a fast client never fills the sink. */
+  private static final int MAX_BYTES_PER_STEP = 256 << 10;
+
+  /** Stands for the time that a row takes whatever its length. */
+  private static final int ROW_OVERHEAD_BYTES = 128;
+
   private final Operation.Query query;
   private final StepwiseExecution execution;
   private final boolean endsStatement;
@@ -81,9 +87,14 @@ final class QueryCursor {
       finished = worker.isFinished();
       return proceeds;
     }
+    long stepBytes = 0;
     while (rowIndex < endIndex) {
       if (sink.isFull()) {
         return false;
+      }
+      if (endsStatement && stepBytes >= MAX_BYTES_PER_STEP) {
+        yieldLoop(() -> {});
+        return true;
       }
       EncodedRow row = stages.pollRow();
       if (row == null) {
@@ -96,6 +107,7 @@ final class QueryCursor {
         yieldLoop(stages::resume);
         return true;
       }
+      stepBytes += ROW_OVERHEAD_BYTES + row.length();
       if (rowIndex++ >= offset) {
         sink.writeRow(row.buffer(), row.offset(), row.length());
       }
