@@ -122,6 +122,28 @@ class EvaluationCostTest {
   }
 
   @Test
+  void longResultYieldsToIoAndTimers() {
+    int initialPollCount = database.loop.getIoPollCount();
+    assertThat(database.run("SELECT id, REPEAT('x', 2000 + x) FROM t"))
+        .hasSize(ROW_COUNT)
+        .doesNotHaveDuplicates();
+    assertThat(database.loop.getIoPollCount() - initialPollCount).isGreaterThan(5);
+  }
+
+  @Test
+  void mergeOfManyPartialGroupsYieldsToIoAndTimers() {
+    TestDatabase sharded = new TestDatabase(64, PageLimits.ON_REPLICAS);
+    sharded.run("CREATE TABLE t (id INT PRIMARY KEY)");
+    sharded.run("INSERT INTO t VALUES " + joinTerms(20_000, id -> "(" + id + ")"));
+    int initialPollCount = sharded.loop.getIoPollCount();
+
+    assertThat(sharded.run("SELECT COUNT(*) FROM t GROUP BY id % 500"))
+        .hasSize(500)
+        .containsOnly("40");
+    assertThat(sharded.loop.getIoPollCount() - initialPollCount).isGreaterThan(2);
+  }
+
+  @Test
   void queryOfInlineRowsYieldsToIoAndTimersBetweenPages() {
     database.run(
         "CREATE TABLE wide (id INT PRIMARY KEY, %s)"
