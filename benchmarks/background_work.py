@@ -36,6 +36,9 @@ class Benchmark:
     def get_status(self) -> dict:
         return json.loads(self.run_command("cluster", "status", "--json"))
 
+    def list_counters(self, name: str) -> list[int]:
+        return [node["process"]["counters"].get(name, 0) for node in self.get_status()["nodes"]]
+
     def start_mix(self, warmup_seconds: int) -> tuple[subprocess.Popen, float]:
         """Returns the generator, and the time at which its measurement begins."""
         start_time = time.time() + CONNECT_SECONDS
@@ -97,8 +100,7 @@ class Benchmark:
             time.sleep(1)
         seconds = time.time() - listening_time
         replayed_seconds = time.time() - start_time + self.options.downtime
-        copy_count = sum(node["process"]["counters"].get("replication_snapshots_installed_total", 0)
-                         for node in self.get_status()["nodes"])
+        copy_count = sum(self.list_counters("replication_snapshots_installed_total"))
         print(f"catch-up of {len(victims)} nodes: {replayed_seconds:.0f} s of writes in {seconds:.1f} s, "
               f"{replayed_seconds / seconds:.1f} times the write rate, {copy_count} copies")
         print_latency("catch-up", generator)
@@ -140,6 +142,7 @@ def run_benchmark() -> None:
                     benchmark.measure_catch_up(whole_site=kind == "site")
                 else:
                     getattr(benchmark, f"measure_{kind}")()
+                print("congested intervals so far:", benchmark.list_counters("node_congested_intervals_total"))
         finally:
             benchmark.run_command("cluster", "down")
 
