@@ -91,7 +91,8 @@ class Benchmark:
         sleep_until(start_time - 2)
         before = self.get_status()["nodes"]
         print("retention:", before[0]["process"]["server"].get("log_retention"))
-        sleep_until(start_time)
+        # The first seconds show the latency with the nodes still down.
+        sleep_until(start_time + 2)
         self.run_command("cluster", "start")
         listening_time = time.time()
         while any(node["problem"] for node in self.get_status()["nodes"]):
@@ -111,7 +112,8 @@ def sleep_until(wall_time: float) -> None:
 
 
 def print_latency(label: str, generator: subprocess.Popen) -> None:
-    summary = json.loads(generator.communicate()[0])["summary"]
+    report = json.loads(generator.communicate()[0])
+    summary = report["summary"]
     classes = {name.lower(): requests for name, requests in summary["classes"].items()}
     latencies = ", ".join(
         "{} {p50_millis}/{p99_millis}".format(name, **classes[name]["latency"])
@@ -119,6 +121,9 @@ def print_latency(label: str, generator: subprocess.Popen) -> None:
     error_count = sum(requests["refused_count"] + requests["failed_count"] for requests in classes.values())
     print(f"{label}: p50/p99 ms: {latencies}; {summary['writes_per_second']:.0f} writes/s, "
           f"{error_count} errors, {summary['wrong_answer_count']} wrong", flush=True)
+    print("point read p99 by second in site a:", *(
+        row["requests"]["latency"]["p99_millis"] for row in report["timeline"]
+        if row["request_class"].lower() == "point_read" and row["site"] == "a" and row["second"] >= 0))
     if generator.returncode != 0:
         raise RuntimeError(f"bench exited with {generator.returncode}")
 

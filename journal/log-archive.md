@@ -5,7 +5,7 @@
 A node kept at most 512 MiB of flushed log, and stopped protecting a follower after 1.5 s of silence. At 25,000 writes/s that is 34 to 60 s, so a reboot forced a copy of 2.6 TB.
 A copy was protected for at most 8 GiB of the whole node's log, and only on the primary, so under writes it could repeat for ever.
 
-Two hours are 150 million entries per node. Their index would take 3.6 GB of heap, a start would read 30 to 175 GB, and 20,000 segments would stay open.
+Two hours are 150 million entries per node. Their index would take 3.6 GB of heap, a start would read 25 to 160 GB, and 20,000 segments would stay open.
 
 ## Decisions
 
@@ -21,6 +21,20 @@ Two hours are 150 million entries per node. Their index would take 3.6 GB of hea
 | `replace_after` | A shard that lacks one voter waits six times as long, or until the log no longer covers the node | With 30 minutes for all, the controller began a copy of hours for a node that could return in minutes. The price: a dead node's shards have four voters for 3 hours, not 30 minutes, unless someone runs `cluster repair` |
 
 A change stream can become another consumer through `LogStore.Owner.getNeededIndex`, and read with an `EntryReader`.
+
+## Measurements
+
+Two hours were not run: the disk and the time were too small. `benchmarks/LogArchiveScale.java` filled one log of 213 shards with 180-byte entries, once per size, on three cores of a busy machine with a warm page cache.
+
+| Entries | Archive | Files | Restart | Heap after it | Entries/s read |
+|---|---|---|---|---|---|
+| 10 million | 1.75 GB | 216 | 0.98 s | 56 MB | 1.6 million |
+| 40 million | 7.83 GB | 966 | 0.83 s | 49 MB | 2.5 million |
+
+Neither the restart nor the heap grew, so I extrapolate the same for 150 million entries, plus one size lookup for each of 3,700 files.
+
+On a quiet machine, `background_work.py node --buyers 200000 --read-rate 25000 --write-rate 25000 --downtime 160` ran once. The log grew by 3.48 MB/s, which is 25 GB in two hours, and a peer had archived 141 MB.
+The node replayed 191 s of writes in 25.6 s, 7.5 times the write rate, with no copy. Two hours would take 18 minutes. [Latency in that run](background-work.md) was bad.
 
 ## Changed tests
 

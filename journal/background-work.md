@@ -1,0 +1,32 @@
+# Background work yields to foreground requests
+
+## Problem
+
+Each kind of work had its own limit, or none. Catch-up had 16 MiB/s per follower and 64 MiB/s per node. An export was refused by a replica with a read backlog or 250 ms of apply lag.
+An index build ran on all shards at once, and took the median write from 90 ms to 2 to 7 s.
+
+## Decisions
+
+| Question | Choice | Alternatives, none of them built |
+|---|---|---|
+| Signal | The delay of a probe through the event loop, the primaries' queue and the apply queue; a read backlog; the log's sync time. Probes run only while foreground requests arrive | The loop's lateness alone stays near one slice however long the queues are. A constant timer costs 1,280 idle nodes their idleness |
+| Target | Fixed: 4 ms for 95% of the time | A target relative to a measured baseline drifts upward during a build of hours |
+| Unit | Estimated nanoseconds of work per second | A byte of an index costs hundreds of times a byte of a copied file |
+| Between kinds | Each kind has its own queue at the common share | In one FIFO queue, a copy's 64 KiB would wait behind 172 index batches. With priorities, an export would time out during a rebuild |
+| Peers | A congested peer lowers the share too, since followers apply what a primary indexes or sends | The price is that one overloaded node slows all background work to the least share |
+| Schema jobs | The router gets a permit before it begins a batch's transaction | Delaying the transaction on the node would age its snapshot. The price is one round trip per page |
+
+`ReadScheduler`, `catchUpBytesPerSecond` and the export's refusals are deleted, and so are the three tests and two mutants of those fixed rates. `BackgroundThrottleTest` replaces them.
+
+## Measurements
+
+One run on a quiet machine, whose figures are in [the manual](../docs/resilience.md#background-work). There was no run without the throttle, so its own gain is unmeasured, and no constant has been tuned.
+**The goal of twice the normal p99 was missed in all three cases.** The causes below are guesses.
+
+| Case | Seen | Guess |
+|---|---|---|
+| Index | Medians unchanged, p99 23 and 4.6 times normal, 6 errors | The catalog transaction at the start holds the table's statements on all shards for about 300 ms, which is 2% of a 15 s run. The first scan of each shard also needs no permit |
+| Export | Median read 218 ms | Each start flushes and checkpoints 768 engines, here on one disk, and nothing throttles that. The tables had only about 120 MB |
+| Catch-up | Median 5.5 s, 62,867 errors | The load was at its limit before: with 200 sellers, cross-shard writes had a p99 of 4.9 s with all nodes up, and they share the clients' pools. The survivors reported congestion in most intervals of the outage. The run cannot separate that from the catch-up |
+
+Next: repeat with 2 million buyers, read the p99 by second that the script now prints, and pass checkpoints through a `BackgroundQueue`.
