@@ -3,7 +3,7 @@
 
 Needs Linux, sysbench, fio, the mysql client, and seven times --data-mb of disk. A DATA_DIR that exists is used again.
 The nodes get a small heap and block cache, the routers no cache, and the table files are dropped from the page cache
-ten times a second. CELLGATE selects another installation. docs/performance.md has the results.
+ten times a second. CELLGATE selects another installation. journal/disk-reads.md has results.
 """
 
 import argparse
@@ -140,10 +140,10 @@ def measure_capacity(cluster, status):
 def measure_latencies(cluster, cold_rate):
     """Prints the p99 of each kind of statement, beside cold_rate uniform reads per second."""
     loads = {
-        "cached read": ("read", HOT_ROW_COUNT // 10, 8, 1000),
+        "cached read": ("read", HOT_ROW_COUNT // 10, 64, 500),
         "cached update": ("update", HOT_ROW_COUNT, 32, 50),
         "cold update": ("update", cluster.row_count, 32, 50),
-        "cold scan": ("scan", cluster.row_count, 8, 100),
+        "cold scan": ("scan", cluster.row_count, 32, 100),
     }
     if cold_rate > 0:
         loads["cold read"] = ("read", cluster.row_count, cluster.arguments.connections, cold_rate)
