@@ -82,3 +82,8 @@ Each was reproduced on MySQL 8.4.2, beside a form that must give the same result
 
 Wrong guess: that the router's check of four-byte text only repeated the binder's. The binder never marked a literal of a prepared statement, because it got the
 connection's collation in its `utf8mb4` form. It now gets the `utf8mb3` one, and the router's copy is deleted.
+
+## The budget of checkpoint descriptors
+
+It no longer exists, so the tests of its refusals were removed: `CheckpointFreeDescriptorsTest`, and one each in `NamedCutScenarioTest` and `RetainedSnapshotScenarioTest`. `CheckpointDescriptorsTest` expected a start
+to delete checkpoints. It now requires that all survive, and counts the open descriptors.

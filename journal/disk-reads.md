@@ -49,3 +49,31 @@ What remains is RocksDB's search, which a miss does twice. Skipping the first wo
 
 With `fault slow-disk --delay 50ms` on both nodes of the clients' site, for about 18 of 30 s at 2,000 reads/s and a 2 ms link, the nodes refused 965 loads. No client's read was refused or
 failed, and the point reads' p99 was 8 ms and their p99.9 182 ms.
+
+## Data larger than memory
+
+`benchmarks/cold_reads.py` gives the nodes a small heap and cache, and drops their tables from the page cache ten times a second. No limit on a process's memory was available, so it counts
+the device's reads instead. These runs had 865 MB of tables and 355 MB resident for each node, which is 2.4 and not 5 times; the caches held 5% of the data. All nine servers and the clients shared three cores of a busy
+virtual machine, whose disk gave `fio` 109,000 to 129,000 reads/s. One run each, and the second build also has unrelated changes, so **no difference in time is established**.
+
+| `--data-mb 1000 --heap-mib 128 --seconds 6 --cold-rate 2000` | Before | After |
+|---|---|---|
+| Uniform reads/s, with the cores saturated | 10,500 | 13,700 |
+| Reads of the device for each | 1.02 | 0.97 |
+| CPU of the nodes for each, µs | 107 | 95 |
+| p99 of a cached read, a cached update and a cold update, ms | 4.8, 91, 94 | 4.8, 89, 91 |
+| The same beside 2,000 cold reads/s | 6.9, 91, 94 | 8.7, 98, 96 |
+| The same with 1,000 IOPS on both nodes of the site, beside 4,000 cold reads/s | 80, 140, 159 | 99, 153, 187 |
+| Statements refused in that phase | 429 | 2 |
+
+Under uniform reads, `strace` showed no `pread64` on a node's loop. The loop takes a third of the node's CPU: 11% for the search that finds the miss, and 3.5% to wake threads. The read itself takes 46%, of which a third is in the kernel.
+
+Four causes were found by reading, and changed together. Each has a unit test, except the threshold.
+
+- Writes queued behind reads for threads, and were refused when reads had filled the queue. Transactions now have their own queues.
+- Every loaded row entered the row cache, which evicts the oldest, so cold reads made hot rows cold. A row now enters at its second read.
+- A dry run of thousands of fast reads counted as one slow read, and left two threads for all scans. Its slowest read counts now. For single keys, 4 ms instead of 20 count as slow. I expected that to shorten writes on an overloaded disk; the table does not show it.
+- A RESOLVE whose PREPARE had no room for its values read and decoded them on the loop.
+
+**What remains.** When misses exceed the disks of a whole site, routers move a share of all its reads to another site, because they cannot tell a hit from a miss beforehand. Hits then pay that round trip,
+and the log's syncs share the overloaded disk. Sending every read to the local node first, which would refuse only misses, needs a refusal that [does not lower its share](latency-routing.md).

@@ -51,4 +51,4 @@ one disposal thread. A write buffer is half of the cache's size divided by the n
 16 MiB until it is complete, or a shard of a gigabyte would arrive as a thousand files. Tables may use half of the process's
 descriptor limit, in equal shares.
 
-Not measured: shards of gigabytes with 1 MiB write buffers, and a bulk load of one such shard, which makes many small files.
+[engine-sizes.md](engine-sizes.md) has the later rules. Not measured here: shards of gigabytes with 1 MiB write buffers, and a bulk load of one such shard, which makes many small files.

@@ -1,6 +1,6 @@
 # What a client, a peer or a backlog can make a node allocate
 
-B is an eighth of the heap. A replica's part of a shared budget follows the rule in [node-budgets.md](node-budgets.md).
+B was an eighth of the heap when this was written. It is now [a sixteenth of a heap twice as large](memory-tree.md). A replica's part of a shared budget follows the rule in [node-budgets.md](node-budgets.md).
 
 | Allocation or descriptor | Bound | Beyond it |
 |---|---|---|
@@ -11,10 +11,10 @@ B is an eighth of the heap. A replica's part of a shared budget follows the rule
 | PREPAREs and their locks, on all replicas | 1.25 B | Only the keys stay in memory |
 | PREPAREs of the node's primaries | A fifth of that; twice as much for small ones, and once more for those in doubt for over 5 s | 1197 or 9002 |
 | Open transactions, their locks and read sets | B, and at least two of the largest | Rolled back with 1197 or 9002 |
-| One transaction on one shard | 64 MiB, and at most B | 1197 |
+| One transaction on one shard | 64 MiB, and at most B / 2 | 1197 |
 | Row cache | B | The oldest rows are dropped |
 | Unanswered requests, and results that wait for a commit, of 4 KiB or more | B | 9002 |
-| Waiting reads | B, at 4 KiB each | 9002 |
+| Waiting reads | B / 2, at 4 KiB each | 9002 |
 | Outcomes and outputs of single-shard commits | B / 2 | The oldest expire |
 | Overlays of retained snapshots | B for each kind, checked before each new one | 9002 |
 | Descriptors of live tables | Half of the limit | Tables are closed |
@@ -31,7 +31,7 @@ B is an eighth of the heap. A replica's part of a shared budget follows the rule
 | Smaller requests and replies | About 2 MiB for each connection, and 16,384 connections | Reads wait; connections are refused |
 | Messages between replicas | One arriving and about 1 MiB and one message queued, for each peer. Not charged | The sender waits |
 | Probe steps that wait for a permit | 8,192, and 16 for each primary; 8,192 unused permits | The probe is repeated |
-| Visits of deadlock probes | B / 4, and at least 32 MiB | The probe stops, and is repeated |
+| Visits of deadlock probes | B / 4 | The probe stops, and is repeated |
 | Writes of `ExecuteAndPrepare` between pages | Charged with the unanswered requests | The router runs the statement as an ordinary transaction |
 | Growth of open transactions | A quarter of their limit, checked before each run of a program | They are measured and rolled back at once |
 | The one program that is running | One transaction's limit | 1197 |
@@ -59,7 +59,6 @@ What the heap still does not bound:
 
 - The buffers of connections follow from the topology. They reach B with about 43 peers, or 128 router threads, whose connections are all full.
 - A follower cannot refuse an outcome, nor can a participant without writes, or a primary that must fence. These count toward the budget, but only the nodes that admit the writes can stop them.
-- The budgets are independent, and their sum exceeds the heap. No load has filled them all at once.
 
 ## Attempts to end a node
 

@@ -17,3 +17,7 @@ open files, or a replica moved to the node. With a limit of 20,000, 256 shards a
 **Fix.** An exact reservation would have left the other causes, so the budget is gone. A complete checkpoint is closed, and a read opens it read-only. `OpenCheckpoints` closes the least
 recently read beyond a quarter of the descriptors. Nothing is refused or deleted for lack of them. All four tests of `CheckpointDescriptorsTest` failed before the change. The tests of
 the budget's refusals were removed with it.
+
+On real processes, 256 shards with a limit of 20,000 held six named cuts on under 2,000 descriptors for a node. All six had their copies after a restart of the cluster, and one was exported.
+
+**Cost.** A replica reads each of its checkpoints once on the event loop when it starts, which opens those again that were closed meanwhile.

@@ -1,0 +1,31 @@
+# One tree of memory budgets
+
+## Problem
+
+Each budget of a node was a fraction of the heap, chosen alone, in one of four modules. They added up to over 140%, without the log's cache and the command that is being decoded.
+
+## Options
+
+They were calculated, not run.
+
+| Option | Verdict |
+|---|---|
+| Halve every budget in the same heap | 25,000 writes/s of 1 KB need about 175 MB of history, and would get 128. Cross-shard transactions would be limited to 32 MiB, against the manual |
+| Keep history and transactions, and shrink the rest | What a follower cannot refuse already takes three quarters of 2 GiB |
+| Let refusable budgets share one pool | A full pool would refuse all of them at once, and several earlier bugs were one budget starving another |
+| Halve the fractions, and double the default heap limit | Chosen. The default limits stay, except that for waiting reads, which is halved to 32,768 |
+
+`NodeMemory` divides the heap, and `MemoryTree` refuses children that exceed their parent. The budgets take 81% of the default heap, and at most 87.5% of a smaller one.
+
+## Cost
+
+A node with an explicit `-Xmx` has half of its former budgets. Below 2 GiB, a transaction may take 1/32 of the heap on a shard, instead of an eighth and at most 64 MiB.
+The collector may use more of the larger heap; resident memory was not compared.
+
+## What the tree does not bound
+
+- It counts capacities. A `MemoryBudget` can reach 1.5 times its capacity, because each replica keeps half of an equal share.
+- History counts twice its budget, at which primaries admit no write. A follower evicts unconditionally only at three times.
+- Overlays count once, but each kind of snapshot has that budget.
+- The row cache's index, up to 64 MiB of unsynced log entries, the buffers of copies that are sent, and one oversized request are left to the free eighth.
+- Routers have no tree. Their budgets are in [router-allocations.md](router-allocations.md); with the read cache and 20,000 connections they exceed a small heap.
