@@ -24,6 +24,7 @@ class ScriptComparisonIT {
       strings = {
         "definitions",
         "alterations",
+        "session_settings",
         "framework_functions",
         "queries",
         "global_indexes",

@@ -13,6 +13,7 @@ import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.expression.ParameterInference;
 import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.expression.Scope;
+import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.HexadecimalValue;
@@ -160,5 +161,10 @@ public final class ConstantEvaluator implements Scope {
   @Override
   public Collation getConnectionCollation() {
     return state.getSettings().connectionCollation;
+  }
+
+  @Override
+  public SessionTimeZone getTimeZone() {
+    return state.getSettings().planOptions.timeZone();
   }
 }

@@ -414,6 +414,9 @@ final class StatementDispatcher {
           new AutoIncrementStatements(state, responder)
               .completeReset(statement, database, () -> acknowledgeDdl(statement, result));
         };
+    if (!state.getSettings().planOptions.timeZone().isUtc()) {
+      DdlTimeZone.checkStatement(statement, database, state.getCatalog());
+    }
     DdlStatement resolved =
         statement instanceof DdlStatement.CreateView create
             ? create.withCollation(state.getStatementCollation())

@@ -18,6 +18,7 @@ import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.ParsedStatement;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.plan.PlanContext;
+import io.cellgate.sql.plan.PlanOptions;
 import io.cellgate.sql.plan.Planner;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
@@ -42,12 +43,12 @@ final class StatementTemplate {
       ResultColumns columns,
       long catalogGeneration,
       Collation connectionCollation,
-      boolean requiresFullGroupBy,
+      PlanOptions options,
       List<BoundExpression> parameters) {
     boolean isValidFor(Catalog catalog, SessionState state) {
       return catalogGeneration == catalog.getGeneration()
           && connectionCollation == state.getStatementCollation()
-          && requiresFullGroupBy == state.getSettings().requiresFullGroupBy;
+          && options.equals(state.getSettings().planOptions);
     }
 
     boolean hasTypesOf(@Nullable Object[] literals) {
@@ -237,9 +238,12 @@ final class StatementTemplate {
 
   private static ParameterSignature.Binding bindValues(
       CachedSignature cached, @Nullable Object[] parameters, SessionState state) {
-    return state.isPrepared()
-        ? state.parameterHistory.bindValues(cached.signature(), cached.guards(), parameters)
-        : cached.signature().bindValues(parameters);
+    ParameterSignature.Binding binding =
+        state.isPrepared()
+            ? state.parameterHistory.bindValues(cached.signature(), cached.guards(), parameters)
+            : cached.signature().bindValues(parameters);
+    state.getSettings().planOptions.timeZone().localizeParameters(parameters, binding.values());
+    return binding;
   }
 
   private CachedSignature getSignature(Catalog catalog, int parameterCount, SessionState state) {
@@ -281,7 +285,7 @@ final class StatementTemplate {
         new ResultColumns(WireColumns.describeColumns(plan.getColumns())),
         catalog.getGeneration(),
         context.connectionCollation(),
-        context.requiresFullGroupBy(),
+        context.options(),
         parameters);
   }
 
@@ -293,7 +297,7 @@ final class StatementTemplate {
         parameters,
         !isNormalized,
         collation,
-        state.getSettings().requiresFullGroupBy,
+        state.getSettings().planOptions,
         state);
   }
 

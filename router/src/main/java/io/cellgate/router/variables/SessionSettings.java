@@ -8,6 +8,8 @@ import io.cellgate.core.shard.CutOptions.Recency;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.mysql.ClientCharacterSet;
 import io.cellgate.router.variables.SystemVariables.Definition;
+import io.cellgate.sql.expression.SessionTimeZone;
+import io.cellgate.sql.plan.PlanOptions;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Values;
 import java.time.Duration;
@@ -36,7 +38,7 @@ public final class SessionSettings {
   public final BitSet readShards;
 
   public final boolean keepsZeroAutoIncrement;
-  public final boolean requiresFullGroupBy;
+  public final PlanOptions planOptions;
   public final boolean checksForeignKeys;
   public final long maxStalenessNanos;
   public final long lockWaitTimeoutNanos;
@@ -73,8 +75,11 @@ public final class SessionSettings {
     readShards = CutVariables.parseShards(getText(SystemVariables.READ_SHARDS));
     keepsZeroAutoIncrement =
         getText(SystemVariables.SQL_MODE).contains(VariableValues.NO_AUTO_VALUE_ON_ZERO);
-    requiresFullGroupBy =
-        getText(SystemVariables.SQL_MODE).contains(VariableValues.ONLY_FULL_GROUP_BY);
+    planOptions =
+        new PlanOptions(
+            getText(SystemVariables.SQL_MODE).contains(VariableValues.ONLY_FULL_GROUP_BY),
+            getLong(SystemVariables.SAFE_UPDATES) != 0,
+            SessionTimeZone.parse(getText(SystemVariables.TIME_ZONE)));
     checksForeignKeys = getLong(SystemVariables.FOREIGN_KEY_CHECKS) != 0;
     maxStalenessNanos = VariableValues.parseDurationNanos(getText(SystemVariables.MAX_STALENESS));
     lockWaitTimeoutNanos = SECONDS.toNanos(getLong(SystemVariables.LOCK_WAIT_TIMEOUT));

@@ -35,9 +35,11 @@ public final class SystemVariables {
   static final String READ_MODE = "read_mode";
   static final String READ_SHARDS = "read_shards";
   static final String RETAIN_SNAPSHOT = "retain_snapshot";
+  static final String SAFE_UPDATES = "sql_safe_updates";
   static final String SELECT_LIMIT = "sql_select_limit";
   static final String SQL_MODE = "sql_mode";
   static final String STATISTICS_RECALCULATION = "innodb_stats_auto_recalc";
+  static final String TIME_ZONE = "time_zone";
   static final String TRACKED_VARIABLES = "session_track_system_variables";
   static final String TRANSACTION_ISOLATION = "transaction_isolation";
   static final String TRANSACTION_READ_ONLY = "transaction_read_only";
@@ -91,6 +93,8 @@ public final class SystemVariables {
     defineVariable(READ_SHARDS, "", CutVariables::convertShards);
     defineBoolean(RETAIN_SNAPSHOT, false);
     defineBoolean(AUTOCOMMIT, true);
+    defineBoolean(SAFE_UPDATES, false);
+    defineVariable(TIME_ZONE, "+00:00", VariableValues::convertTimeZone);
     defineBoolean(TRANSACTION_READ_ONLY, false);
     defineVariable(
         TRANSACTION_ISOLATION,
@@ -120,10 +124,6 @@ public final class SystemVariables {
     defineVariable(CHARACTER_SET_RESULTS, "utf8mb4", CharacterSets::convertResultCharacterSet);
     defineVariable(
         COLLATION_CONNECTION, Collation.DEFAULT.getName(), CharacterSets::convertCollation);
-    defineVariable(
-        "time_zone",
-        "+00:00",
-        VariableValues.acceptOneOf("+00:00", "+0:00", "-00:00", "UTC", "Etc/UTC", "GMT", "SYSTEM"));
     defineVariable("default_storage_engine", "InnoDB", VariableValues.acceptOneOf("InnoDB"));
     defineVariable("session_track_gtids", "OFF", VariableValues.acceptOneOf("OFF"));
     defineVariable("session_track_transaction_info", "OFF", VariableValues.acceptOneOf("OFF"));
@@ -132,7 +132,7 @@ public final class SystemVariables {
     defineVariable("auto_increment_increment", 1L, VariableValues.acceptOnlyInteger(1));
     defineVariable("auto_increment_offset", 1L, VariableValues.acceptOnlyInteger(1));
     defineFixedBoolean("sql_auto_is_null", false);
-    defineFixedBoolean("sql_safe_updates", false);
+    defineVariable("max_join_size", VariableValues.NO_ROW_LIMIT, VariableValues::convertRowLimit);
     defineFixedBoolean("sql_quote_show_create", true);
     defineFixedBoolean("explicit_defaults_for_timestamp", true);
     for (String name :

@@ -8,6 +8,7 @@ import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.router.variables.SystemVariables.Converter;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
+import io.cellgate.sql.expression.TimeZones;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.TextFormat;
 import java.math.BigDecimal;
@@ -113,6 +114,10 @@ final class VariableValues {
       case "REPEATABLE-READ" -> IsolationLevel.REPEATABLE_READ;
       default -> IsolationLevel.READ_COMMITTED;
     };
+  }
+
+  static String convertTimeZone(String name, @Nullable Object value) {
+    return TimeZones.normalizeName(convertText(name, value));
   }
 
   static String convertSqlMode(String name, @Nullable Object value) {

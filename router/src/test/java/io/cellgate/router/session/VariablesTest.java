@@ -7,6 +7,7 @@ import static io.cellgate.router.session.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mysql.cj.jdbc.JdbcConnection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,37 @@ class VariablesTest extends SessionFixture {
   }
 
   @Test
+  void timeZoneAppliesToParametersAndKeepsIndexesUsable() throws SQLException {
+    execute(
+        connection,
+        "CREATE TABLE visits (id INT PRIMARY KEY, at TIMESTAMP, KEY by_time (at))",
+        "CREATE TABLE days (at TIMESTAMP, day DATE AS (DATE(at)))",
+        "INSERT INTO visits VALUES (1, '2024-01-01 12:00:00')",
+        "SET time_zone = '+01:00'");
+    String query = "SELECT CONCAT(at) FROM visits WHERE at = ";
+    try (PreparedStatement statement = connection.prepareStatement(query + "?")) {
+      for (String time : List.of("2024-01-01 13:00:00", "2024-01-01 15:00:00+03:00")) {
+        statement.setString(1, time);
+        assertThat(Sql.readRows(statement.executeQuery())).containsExactly("2024-01-01 13:00:00");
+      }
+    }
+    query += "'2024-01-01 12:00:00'";
+    assertThat(queryRows(connection, query)).isEmpty();
+    assertThat(queryRows(server.connect(), query)).containsExactly("2024-01-01 12:00:00");
+    assertThat(queryRows(connection, "EXPLAIN " + query))
+        .isEqualTo(queryRows(server.connect(), "EXPLAIN " + query));
+    for (String statement :
+        List.of(
+            "ALTER TABLE visits MODIFY at DATETIME",
+            "ALTER TABLE visits ADD created DATETIME DEFAULT CURRENT_TIMESTAMP",
+            "ALTER TABLE visits ALTER at SET DEFAULT '2024-01-01'",
+            "INSERT INTO days (at) VALUES (NOW())",
+            "SELECT at FROM visits UNION SELECT NOW()")) {
+      assertFails(connection, statement, 1235);
+    }
+  }
+
+  @Test
   void fixedCutCannotBeMadeFresher() throws SQLException {
     execute(connection, "START TRANSACTION READ ONLY", "SET max_staleness = '1s'", TOTAL);
     assertFails(connection, "SET max_staleness = '10ms'", 1568);
@@ -47,10 +79,9 @@ class VariablesTest extends SessionFixture {
             "read_mode = 'nearest'",
             "NAMES gbk",
             "NAMES utf8mb4 COLLATE binary",
-            "time_zone = '+02:00'",
             "sql_mode = 'STRICT_TRANS_TABLES,ANSI_QUOTES'",
             "sql_mode = 'NO_BACKSLASH_ESCAPES'",
-            "sql_safe_updates = ON",
+            "sql_auto_is_null = ON",
             "auto_increment_increment = 2",
             "autocommit = 2",
             "transaction_isolation = 'SNAPSHOT'")) {
@@ -64,7 +95,7 @@ class VariablesTest extends SessionFixture {
 
   @Test
   void failedSetChangesNothing() throws SQLException {
-    assertFails(connection, "SET @a = 1, read_mode = primary, time_zone = 'CET'", 1231);
+    assertFails(connection, "SET @a = 1, read_mode = primary, time_zone = 'CET'", 1235);
     assertThat(queryRow(connection, "SELECT @a, @@read_mode")).isEqualTo("null|replica");
   }
 

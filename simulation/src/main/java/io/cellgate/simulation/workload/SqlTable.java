@@ -15,6 +15,7 @@ import io.cellgate.sql.parser.Normalizer;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.plan.PlanContext;
+import io.cellgate.sql.plan.PlanOptions;
 import io.cellgate.sql.plan.Planner;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.type.Collation;
@@ -96,7 +97,7 @@ public final class SqlTable {
             ParameterSlot.ofValues(parameters),
             false,
             Collation.DEFAULT,
-            true,
+            PlanOptions.DEFAULT,
             _ -> Constant.of(null));
     return new PlannedStatement(Planner.createPlan(normalized.parse(), context), parameters);
   }

@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -146,7 +145,7 @@ public final class DdlExecutor {
   /** An index that fails stays unreadable, so that SHOW INDEX tells the operator about it. */
   void rebuildIndexes(SchemaJob job, long position, Runnable onCompletion) {
     List<String> names =
-        Stream.ofNullable(cache.getCatalog().findTableById(job.tableId()))
+        Optional.ofNullable(cache.getCatalog().findTableById(job.tableId())).stream()
             .flatMap(table -> table.definition().indexes().stream())
             .filter(job::includes)
             .map(IndexDefinition::name)

@@ -39,6 +39,11 @@ final class DdlWarnings {
                 .formatted(column, MAX_DISPLAY_WIDTH));
       }
     }
+    if (Set.of("FLOAT", "DOUBLE").contains(type.name()) && type.arguments().size() > 1) {
+      Warnings.raiseWarning(
+          SqlError.DEPRECATED_FEATURE,
+          "Specifying number of digits for floating point data types is deprecated and will be removed in a future release.");
+    }
     if (type.name().equals("DECIMAL") && type.unsigned()) {
       Warnings.raiseWarning(
           SqlError.DEPRECATED_FEATURE,

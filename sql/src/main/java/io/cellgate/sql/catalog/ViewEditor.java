@@ -4,10 +4,12 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Select;
+import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.plan.PlanContext;
+import io.cellgate.sql.plan.PlanOptions;
 import io.cellgate.sql.plan.Planner;
 import io.cellgate.sql.plan.ResultColumn;
 import io.cellgate.sql.schema.ColumnDefinition;
@@ -174,7 +176,7 @@ final class ViewEditor {
         List.of(),
         false,
         collation,
-        false,
+        new PlanOptions(false, false, SessionTimeZone.UTC),
         _ -> {
           throw SqlError.VIEW_WITH_VARIABLE.toException(
               "View's SELECT contains a variable or parameter");

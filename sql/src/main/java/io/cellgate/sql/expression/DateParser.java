@@ -114,7 +114,7 @@ final class DateParser {
       case 'p' -> {
         isAfternoon = text.regionMatches(true, offset, "PM", 0, 2);
         if (!hasTwelveHours || !(isAfternoon || text.regionMatches(true, offset, "AM", 0, 2))) {
-          throw new DateTimeException("expected AM or PM after %h");
+          throw new DateTimeException("expected AM or PM after an hour from 1 to 12");
         }
         offset += 2;
       }

@@ -55,6 +55,18 @@ public record SessionTimeZone(int offsetSeconds) {
     return new SessionTimeZone(zone.getRules().getOffset(Instant.EPOCH).getTotalSeconds());
   }
 
+  /**
+   * Returns whether {@code expression}, which is bound in UTC, means something else in another
+   * zone.
+   */
+  public static boolean dependsOnZone(BoundExpression expression) {
+    return isTimestamp(expression)
+        || (expression instanceof Call call
+            && (call.operator() == Operator.FROM_UNIXTIME
+                || call.operator() == Operator.UNIX_TIMESTAMP))
+        || expression.getOperands().stream().anyMatch(SessionTimeZone::dependsOnZone);
+  }
+
   public boolean isUtc() {
     return offsetSeconds == 0;
   }

@@ -92,7 +92,10 @@ final class SchemaTables {
             hasLength ? type.length() : null,
             hasLength ? bytesPerCharacter * type.length() : null,
             getPrecision(type),
-            type.getFamily().isExactNumber() && type.kind() != TypeKind.BIT ? type.scale() : null,
+            type.hasFixedScale()
+                    || (type.getFamily().isExactNumber() && type.kind() != TypeKind.BIT)
+                ? type.scale()
+                : null,
             type.getFamily().isTemporal() && type.kind() != TypeKind.DATE ? type.scale() : null,
             collated ? type.collation().getCharacterSet() : null,
             collated ? type.collation().getName() : null,
@@ -182,8 +185,8 @@ final class SchemaTables {
       case MEDIUMINT -> 7;
       case INT -> 10;
       case BIGINT -> type.unsigned() ? 20 : 19;
-      case FLOAT -> 12;
-      case DOUBLE -> 22;
+      case FLOAT -> type.hasFixedScale() ? type.length() : 12;
+      case DOUBLE -> type.hasFixedScale() ? type.length() : 22;
       default -> null;
     };
   }

@@ -124,6 +124,8 @@ final class AssignmentBinder {
 
   private BoundExpression bindCurrentTimestamp(int column) {
     Literal scale = Literal.ofLong(table.getColumnType(column).scale());
-    return binder.bind(new Expression.Call("NOW", List.of(scale)), _ -> null);
+    return binder
+        .createBinder(_ -> null)
+        .bindAssignment(new Expression.Call("NOW", List.of(scale)), table.getColumnType(column));
   }
 }

@@ -10,6 +10,7 @@ import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.program.AccessPath;
+import io.cellgate.sql.program.KeyCondition;
 import io.cellgate.sql.program.ModifyProgram;
 import io.cellgate.sql.program.RowUpdate;
 import io.cellgate.sql.program.SortKey;
@@ -60,6 +61,7 @@ final class ModifyPlanner {
 
   static Plan planUpdate(Statement.Update update, StatementBinder binder) {
     if (update.hasSubquery() || !(update.tables() instanceof TableSource.Table source)) {
+      refuseSafeUpdates(binder);
       return JoinedModifyPlanner.planUpdate(update, binder);
     }
     ModifyPlanner planner =
@@ -73,6 +75,7 @@ final class ModifyPlanner {
     if (delete.hasSubquery()
         || !(delete.tables() instanceof TableSource.Table source)
         || delete.targets().size() > 1) {
+      refuseSafeUpdates(binder);
       return JoinedModifyPlanner.planDelete(delete, binder);
     }
     ModifyPlanner planner =
@@ -81,11 +84,25 @@ final class ModifyPlanner {
     return planner.createPlan(null);
   }
 
+  /** MySQL's decision depends on its join order. */
+  private static void refuseSafeUpdates(StatementBinder binder) {
+    if (binder.getOptions().requiresSafeUpdates()) {
+      throw SqlError.unsupported(
+          "UPDATE or DELETE with a join or subquery while sql_safe_updates is on; turn it off for this statement");
+    }
+  }
+
   private Plan createPlan(@Nullable RowUpdate update) {
     List<SortKey> sortKeys = keySelect.orderBy().stream().map(this::bindOrderItem).toList();
     JoinPlanner.Join join =
         new JoinPlanner(from, ScanOrder.ofRequired(sortKeys), null).chooseJoin();
     TableScan scan = join.scans().getFirst();
+    if (binder.getOptions().requiresSafeUpdates()
+        && keySelect.limit() == null
+        && scan.path().conditions().contains(KeyCondition.ALL_KEYS)) {
+      throw SqlError.UNSAFE_UPDATE.toException(
+          "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column.");
+    }
     if (involvesOtherShards(update)) {
       return binder.createPlan(List.of(), Plan.Access.WRITE, createModifyInRouter(update, scan));
     }
@@ -195,7 +212,7 @@ final class ModifyPlanner {
     if (key.isConstant()) {
       throw SqlError.unsupported("a constant in the ORDER BY of UPDATE or DELETE");
     }
-    return new SortKey(key, item.descending());
+    return SortKey.ofOrderItem(key, item.descending());
   }
 
   private static EncodedProgram encodeProgram(TableScan scan, @Nullable RowUpdate update) {

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param database the current one
  * @param parameters each a {@link ParameterSlot}, or a conversion of one
  * @param hasPlaceholders whether a client sends the parameters; otherwise they stand for literals
- * @param requiresFullGroupBy whether {@code sql_mode} has ONLY_FULL_GROUP_BY
  */
 public record PlanContext(
     Catalog catalog,
@@ -21,5 +20,5 @@ public record PlanContext(
     List<BoundExpression> parameters,
     boolean hasPlaceholders,
     Collation connectionCollation,
-    boolean requiresFullGroupBy,
+    PlanOptions options,
     VariableReader variables) {}

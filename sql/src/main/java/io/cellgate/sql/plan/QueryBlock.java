@@ -8,6 +8,7 @@ import io.cellgate.sql.expression.Aggregate;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.expression.VolatileFunctions;
 import io.cellgate.sql.operator.Rollup;
 import io.cellgate.sql.program.SortKey;
@@ -39,7 +40,7 @@ final class QueryBlock implements BoundQuery {
 
   private final SlotTable slots;
   private final boolean hasTables;
-  private final List<BoundExpression> outputs;
+  private List<BoundExpression> outputs;
   private final List<ResultColumn> columns;
   private final BitSet outerSlots;
 
@@ -158,6 +159,11 @@ final class QueryBlock implements BoundQuery {
             .map(Aggregate::function)
             .anyMatch(Set.of(AggregateFunction.MIN, AggregateFunction.MAX)::contains);
     group.convertLookups(timeLookups, false, !hasMinOrMax);
+  }
+
+  /** Is called once, if the outputs go to the client. */
+  void localizeOutputs(SessionTimeZone timeZone) {
+    outputs = outputs.stream().map(timeZone::localizeTimestamp).toList();
   }
 
   boolean isGrouped() {

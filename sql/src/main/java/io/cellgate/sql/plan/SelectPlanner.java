@@ -34,6 +34,7 @@ final class SelectPlanner {
   }
 
   Plan createPlan() {
+    block.localizeOutputs(binder.getOptions().timeZone());
     block.convertLookups(binder.getTimeLookups());
     ShardJoin join = findWholeJoin();
     if (join == null) {

@@ -1,5 +1,6 @@
 package io.cellgate.sql.plan;
 
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Parameter;
 import io.cellgate.sql.ast.Expression.SystemVariable;
@@ -18,9 +19,12 @@ import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.expression.ParameterInference;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.expression.Scope;
+import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.program.GuardedTable;
+import io.cellgate.sql.schema.CheckConstraint;
+import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
@@ -29,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of one statement, and records the values that they need at run time. */
@@ -104,7 +109,11 @@ final class StatementBinder {
   }
 
   boolean requiresFullGroupBy() {
-    return context.requiresFullGroupBy();
+    return context.options().requiresFullGroupBy();
+  }
+
+  PlanOptions getOptions() {
+    return context.options();
   }
 
   GuardedTable getTable(TableName name) {
@@ -198,8 +207,29 @@ final class StatementBinder {
   }
 
   Plan createPlan(List<ResultColumn> columns, Plan.Access access, Operation operation) {
+    if (access == Plan.Access.WRITE && !context.options().timeZone().isUtc()) {
+      tables.forEach(table -> requireNoZoneDependence(table.definition()));
+    }
     return new Plan(
         columns, access, cacheable, List.copyOf(tables), List.copyOf(sessionValues), operation);
+  }
+
+  /** Nodes evaluate the expressions of a table in UTC. */
+  private static void requireNoZoneDependence(TableDefinition table) {
+    Stream.concat(
+            table.constraints().checks().stream().map(CheckConstraint::condition),
+            table.columns().stream()
+                .filter(ColumnDefinition::isGenerated)
+                .map(ColumnDefinition::getGeneration))
+        .filter(expression ->
+            SessionTimeZone.dependsOnZone(
+                expression.bind(table.columns(), SqlType.STRING, _ -> {})))
+        .findFirst()
+        .ifPresent(expression -> {
+          throw SqlError.unsupported(
+              "writing table '%s' while time_zone is not UTC, because of its expression %s"
+                  .formatted(table.name(), expression.getText()));
+        });
   }
 
   Binder createBinder(NameResolver resolver) {
@@ -228,6 +258,11 @@ final class StatementBinder {
           @Override
           public Collation getConnectionCollation() {
             return literalCollation;
+          }
+
+          @Override
+          public SessionTimeZone getTimeZone() {
+            return context.options().timeZone();
           }
 
           @Override

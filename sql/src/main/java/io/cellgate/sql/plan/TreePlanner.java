@@ -164,6 +164,7 @@ final class TreePlanner {
     List<PlanNode> inputs = new ArrayList<>();
     double rowCount = 0;
     for (BoundQuery operand : operation.operands()) {
+      checkTimeZone(operand, operation);
       PlannedRows rows =
           planInto(operand, operation.operandOutputs().get(inputs.size()), outputSlots);
       inputs.add(rows.node());
@@ -187,6 +188,7 @@ final class TreePlanner {
   private PlannedRows planRecursion(BoundQuery.Recursive recursive) {
     int[] outputSlots = Expressions.getSlots(recursive.outputs());
     BoundQuery anchor = recursive.anchor();
+    recursive.steps().forEach(step -> checkTimeZone(step, recursive));
     List<PlanNode> steps =
         planRepeated(
             true,
@@ -209,6 +211,16 @@ final class TreePlanner {
         limit == null ? node : new Limit(node, limit, recursive.offset()),
         SlotSets.of(outputSlots),
         RECURSIVE_ROW_COUNT);
+  }
+
+  private void checkTimeZone(BoundQuery operand, BoundQuery union) {
+    for (int index = 0; index < union.columns().size(); index++) {
+      binder
+          .getOptions()
+          .timeZone()
+          .checkImplicitConversion(
+              operand.columns().get(index).type(), union.columns().get(index).type());
+    }
   }
 
   private Subquery planSubquery(BoundSubquery subquery) {

@@ -313,6 +313,8 @@ final class WindowBinder {
             binder.bind(count == 3 ? arguments.getLast() : Literal.NULL, resolver));
     SqlType type =
         UnionTypes.resolve(values, values.stream().map(ResultTypes::describeType).toList());
+    values.forEach(
+        value -> binder.getOptions().timeZone().checkImplicitConversion(value.type(), type));
     return List.of(
         UnionTypes.convert(UnionTypes.roundQuotient(values.getFirst()), type),
         count > 1 ? bindCount(arguments.get(1)) : Constant.of(1L),

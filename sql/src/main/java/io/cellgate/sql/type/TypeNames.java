@@ -107,6 +107,7 @@ public final class TypeNames {
           case TINYINT -> type.length() == 1 ? "1" : "";
           case BIT, CHAR, VARCHAR, BINARY, VARBINARY -> Integer.toString(type.length());
           case DECIMAL -> type.length() + "," + type.scale();
+          case FLOAT, DOUBLE -> type.hasFixedScale() ? type.length() + "," + type.scale() : "";
           case ENUM ->
               type.enumValues().stream()
                   .map(value -> "'" + value.replace("\\", "\\\\").replace("'", "''") + "'")

@@ -28,6 +28,7 @@ import io.cellgate.sql.parser.Normalizer;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.plan.PlanContext;
+import io.cellgate.sql.plan.PlanOptions;
 import io.cellgate.sql.plan.Planner;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.program.ProgramDecoder;
@@ -139,7 +140,7 @@ final class TestDatabase implements StatementEnvironment {
                 ParameterSlot.ofValues(parameters),
                 false,
                 Collation.DEFAULT,
-                true,
+                PlanOptions.DEFAULT,
                 _ -> Constant.of(7L)));
     ExecutionContext context =
         session != null

@@ -1,0 +1,84 @@
+package io.cellgate.router.session;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.Literal;
+import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.TypeKind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * DDL computes times in UTC, so it refuses the clauses whose result would depend on the session.
+ */
+final class DdlTimeZone {
+  private DdlTimeZone() {}
+
+  /** Is for a session whose {@code time_zone} is not UTC. */
+  static void checkStatement(DdlStatement statement, @Nullable String database, Catalog catalog) {
+    if (statement instanceof DdlStatement.CreateTable create) {
+      create
+          .columns()
+          .forEach(column -> checkDefault(isTimestamp(column), column.defaultValue(), false));
+    } else if (statement instanceof DdlStatement.AlterTable alter) {
+      TableDefinition table =
+          catalog.findTable(
+              Catalog.resolveDatabaseName(alter.table().database(), database),
+              alter.table().name());
+      alter.alterations().forEach(clause -> checkClause(clause, table));
+    }
+  }
+
+  private static void checkClause(DdlStatement.Alteration clause, @Nullable TableDefinition table) {
+    switch (clause) {
+      case DdlStatement.AddColumn add ->
+          checkDefault(isTimestamp(add.column()), add.column().defaultValue(), true);
+      case DdlStatement.SetColumnDefault set ->
+          checkDefault(mayBeTimestamp(table, set.name(), true), set.defaultValue(), false);
+      case DdlStatement.ChangeColumn change -> {
+        boolean isTimestamp = isTimestamp(change.column());
+        checkDefault(isTimestamp, change.column().defaultValue(), false);
+        if (mayBeTimestamp(table, change.name(), !isTimestamp) != isTimestamp) {
+          throw createError("changing a column to or from TIMESTAMP");
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private static void checkDefault(
+      boolean isTimestamp, DdlStatement.@Nullable ColumnDefault clause, boolean fillsRows) {
+    if (clause == null || clause.value().equals(Literal.NULL)) {
+      return;
+    }
+    boolean isCurrentTime =
+        clause.expressionText() == null && clause.value() instanceof Expression.Call;
+    boolean dependsOnZone =
+        clause.expressionText() != null
+            ? fillsRows
+            : isCurrentTime ? fillsRows && !isTimestamp : isTimestamp;
+    if (dependsOnZone) {
+      throw createError("this DEFAULT");
+    }
+  }
+
+  private static boolean isTimestamp(DdlStatement.ColumnSpec column) {
+    return column.type().name().equalsIgnoreCase(TypeKind.TIMESTAMP.name());
+  }
+
+  /** Returns {@code ifUnknown} for a column that the cached {@code table} lacks. */
+  private static boolean mayBeTimestamp(
+      @Nullable TableDefinition table, String columnName, boolean ifUnknown) {
+    int column = table == null ? -1 : table.findColumn(columnName);
+    return table == null || column < 0
+        ? ifUnknown
+        : table.getColumnType(column).kind() == TypeKind.TIMESTAMP;
+  }
+
+  private static DatabaseException createError(String feature) {
+    return SqlError.unsupported(
+        feature + " while time_zone is not UTC; SET time_zone = '+00:00' for this statement");
+  }
+}
