@@ -7,6 +7,7 @@ import static io.cellgate.router.session.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mysql.cj.jdbc.JdbcConnection;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
@@ -33,23 +34,24 @@ class VariablesTest extends SessionFixture {
 
   @Test
   void timeZoneAppliesToParametersAndKeepsIndexesUsable() throws SQLException {
+    Connection client = server.connectWithOptions("mysql", "useServerPrepStmts=true");
     execute(
-        connection,
+        client,
         "CREATE TABLE visits (id INT PRIMARY KEY, at TIMESTAMP, KEY by_time (at))",
         "CREATE TABLE days (at TIMESTAMP, day DATE AS (DATE(at)))",
         "INSERT INTO visits VALUES (1, '2024-01-01 12:00:00')",
         "SET time_zone = '+01:00'");
     String query = "SELECT CONCAT(at) FROM visits WHERE at = ";
-    try (PreparedStatement statement = connection.prepareStatement(query + "?")) {
+    try (PreparedStatement statement = client.prepareStatement(query + "?")) {
       for (String time : List.of("2024-01-01 13:00:00", "2024-01-01 15:00:00+03:00")) {
         statement.setString(1, time);
         assertThat(Sql.readRows(statement.executeQuery())).containsExactly("2024-01-01 13:00:00");
       }
     }
     query += "'2024-01-01 12:00:00'";
-    assertThat(queryRows(connection, query)).isEmpty();
+    assertThat(queryRows(client, query)).isEmpty();
     assertThat(queryRows(server.connect(), query)).containsExactly("2024-01-01 12:00:00");
-    assertThat(queryRows(connection, "EXPLAIN " + query))
+    assertThat(queryRows(client, "EXPLAIN " + query))
         .isEqualTo(queryRows(server.connect(), "EXPLAIN " + query));
     for (String statement :
         List.of(
@@ -58,7 +60,7 @@ class VariablesTest extends SessionFixture {
             "ALTER TABLE visits ALTER at SET DEFAULT '2024-01-01'",
             "INSERT INTO days (at) VALUES (NOW())",
             "SELECT at FROM visits UNION SELECT NOW()")) {
-      assertFails(connection, statement, 1235);
+      assertFails(client, statement, 1235);
     }
   }
 
