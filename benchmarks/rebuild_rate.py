@@ -147,7 +147,7 @@ def main() -> None:
     parser.add_argument(
         "--nodes",
         default="node-b-1,node-c-0",
-        help="rebuilt in turn. Site c has one replica of each shard, so it copies across sites",
+        help="rebuilt in turn. With one shard, site c has one replica, so it copies across sites",
     )
     parser.add_argument("--read-rate", type=int, default=5000)
     parser.add_argument("--warmup-seconds", type=int, default=10)

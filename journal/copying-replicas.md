@@ -55,6 +55,15 @@ One run each, before copies yielded to requests.
 
 The source's event loop spent 0.6 CPU seconds per GB, and its other threads as much. The receiver's loop spent 1.5 and its disk threads 1.4, its start included.
 
+After copies began to [yield to requests](background-work.md), `benchmarks/rebuild_rate.py --shards 8 --gigabytes 2 --read-rate 1000` ran once, with nine processes and the generator on the same three cores.
+No answer was wrong. The rates are near the throttle's minimum of 100 MB/s per link, and **miss the goal of 400 MB/s**. Whether the cores or the syncs on the shared disk held it there was not traced.
+
+| Rebuild of seven replicas | MB/s | Point read p99 | Write p99 |
+|---|---|---|---|
+| None | | 13 ms | 104 ms |
+| A node of site b | 102 | 47 ms | 131 ms |
+| A node of site c | 112 | 46 ms | 334 ms |
+
 ## What failed, and what is left
 
 - The pacer starts at 256 KiB/s, so the first 3.5 s of a link carry under 50 MB. That halves the rate for 2 GB, and is a tenth of the time for 12 GB. It protects narrow links, and was left.

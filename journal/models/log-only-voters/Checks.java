@@ -1,0 +1,101 @@
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Checks the model with all rules, and without each. Exits with 1 after an unexpected result.
+ *
+ * <p>Usage: java -Xmx6g Checks.java [all | mutants]
+ */
+final class Checks {
+  private static final int TABLE_BITS = 26;
+  private static final String SPARE_IS_VERIFIED =
+      """
+      r0 appends entry 1 in configuration 0
+      r1 copies the log of r0
+      r2 copies the log of r0
+      r5, following r0, starts its log after entry 0
+      r5 copies the log of r0
+      """;
+
+  /** Violations that are too deep for a short search. */
+  private static final Map<LogOnlyVoterModel.Rule, String> TRACES =
+      Map.of(
+          LogOnlyVoterModel.Rule.JOINT_CONFIGURATION,
+          """
+          r0 appends entry 2 in configuration 2
+          r5 copies the log of r0
+          r2 copies the log of r0
+          r1 campaigns in term 2
+          r3 votes for r1
+          r4 votes for r1
+          """,
+          LogOnlyVoterModel.Rule.REPLACED_REPLICA_KEEPS_LOG,
+          """
+          r0 appends entry 2 in configuration 1
+          r1 copies the log of r0
+          r2 copies the log of r0
+          r5 copies the log of r0
+          r0 appends entry 3 in configuration 2
+          r2 copies the log of r0
+          r5 copies the log of r0
+          r1 discards its log
+          r3 campaigns in term 2
+          r4 votes for r3
+          r1 votes for r3
+          """);
+
+  private static boolean hasMismatch;
+
+  public static void main(String[] arguments) {
+    String selection = arguments.length == 0 ? "" : arguments[0];
+    if (!selection.equals("all")) {
+      for (LogOnlyVoterModel.Rule rule : LogOnlyVoterModel.Rule.values()) {
+        Set<LogOnlyVoterModel.Rule> rules = EnumSet.complementOf(EnumSet.of(rule));
+        LogOnlyVoterModel model =
+            switch (rule) {
+              case VERIFY_BY_NEW_ENTRY -> new LogOnlyVoterModel(rules, 2, 1, 1, false);
+              case BASE_HAS_ROWS_OUTSIDE_PRIMARY_SITE,
+                  ACKNOWLEDGE_WITH_HISTORY ->
+                  new LogOnlyVoterModel(rules, 1, 2, 2, false);
+              case BASE_HAS_ROWS_OUTSIDE_EVERY_SITE -> new LogOnlyVoterModel(rules, 2, 2, 1, false);
+              case JOINT_CONFIGURATION, REPLACED_REPLICA_KEEPS_LOG ->
+                  new LogOnlyVoterModel(rules, 2, 3, 0, true);
+            };
+        Checker.Result result =
+            TRACES.containsKey(rule)
+                ? Checker.replayTrace(model, (SPARE_IS_VERIFIED + TRACES.get(rule)).lines().toList())
+                : Checker.searchStates(model, TABLE_BITS);
+        printResult("without " + rule, result, true);
+      }
+    }
+    if (!selection.equals("mutants")) {
+      Set<LogOnlyVoterModel.Rule> rules = EnumSet.allOf(LogOnlyVoterModel.Rule.class);
+      int[][] bounds = {{1, 2, 2, 0}, {2, 1, 1, 0}, {2, 2, 0, 0}, {1, 2, 1, 1}};
+      for (int[] bound : bounds) {
+        var model = new LogOnlyVoterModel(rules, bound[0], bound[1], bound[2], bound[3] == 1);
+        printResult(describeBounds(model), Checker.searchStates(model, TABLE_BITS), false);
+      }
+      var large = new LogOnlyVoterModel(rules, 4, 10, 4, true);
+      printResult(describeBounds(large), Checker.simulateRuns(large, 30_000, 250), false);
+    }
+    System.exit(hasMismatch ? 1 : 0);
+  }
+
+  private static String describeBounds(LogOnlyVoterModel model) {
+    return "%d terms, %d entries, %d wipes, spare %b"
+        .formatted(model.maxTerm(), model.maxEntryCount(), model.maxWipeCount(), model.hasSpare());
+  }
+
+  private static void printResult(String name, Checker.Result result, boolean expectsViolation) {
+    boolean isExpected = (result.violation() != null) == expectsViolation;
+    hasMismatch |= !isExpected;
+    System.out.printf(
+        "%s%s: %s (%s)%n",
+        isExpected ? "" : "UNEXPECTED ",
+        name,
+        result.violation() == null ? "passes" : result.violation(),
+        result.coverage());
+    result.trace().forEach(step -> System.out.println("    " + step));
+  }
+}
