@@ -33,14 +33,19 @@ of each acknowledged write, and that surviving rows reach each surviving voter's
 | 1 | 2 | 2 | No | Passes: 4,013,765 states |
 | 2 | 1 | 1 | No | Passes: 1,838,613 |
 | 2 | 2 | 0 | No | Passes: 2,735,757 |
-@ROWS@
-| Without | Shortest violation |
+| 4 | 10 | 4 | Yes | Passes: 20,000 random runs |
+
+An exhaustive search with the spare did not finish in five minutes, so the spare and its return have only the random runs.
+
+| Without | Violation |
 |---|---|
 | Rule 3 | 8 steps: a primary lacks a committed entry |
 | Rule 2 for the primary's site | 5 steps: no surviving rows reach a voter's log |
 | Rule 2 for the other sites | 9 steps: the same |
 | Rule 4 | 5 steps: a site loss would lose an acknowledged write |
-@MUTANTS@
+| The joint configuration | A replayed trace: a primary lacks a committed entry |
+| Rule 8 | A replayed trace: the same |
+
 A rule that a replica flushes before it discards its old log was dropped. Its search was stopped after 7 minutes with no violation, and rule 2 already requires other rows at that moment. The model now assumes no flush.
 
 **Not modelled:** delayed messages and outdated reports, so rules 2 and 4 see a wipe at once; old disks, reverts and the quorum of all five; leases and closed positions; the end of log retention; and all timing.

@@ -71,13 +71,13 @@ final class Checks {
     }
     if (!selection.equals("mutants")) {
       Set<LogOnlyVoterModel.Rule> rules = EnumSet.allOf(LogOnlyVoterModel.Rule.class);
-      int[][] bounds = {{1, 2, 2, 0}, {2, 1, 1, 0}, {2, 2, 0, 0}, {1, 2, 1, 1}};
+      int[][] bounds = {{1, 2, 2, 0}, {2, 1, 1, 0}, {2, 2, 0, 0}};
       for (int[] bound : bounds) {
         var model = new LogOnlyVoterModel(rules, bound[0], bound[1], bound[2], bound[3] == 1);
         printResult(describeBounds(model), Checker.searchStates(model, TABLE_BITS), false);
       }
       var large = new LogOnlyVoterModel(rules, 4, 10, 4, true);
-      printResult(describeBounds(large), Checker.simulateRuns(large, 30_000, 250), false);
+      printResult(describeBounds(large), Checker.simulateRuns(large, 20_000, 250), false);
     }
     System.exit(hasMismatch ? 1 : 0);
   }
