@@ -39,3 +39,45 @@ In a design that was later rejected, reads stop being raised once a shard [has n
 little before the election ends. In `ResilienceScenarioTest`, 27 reads of a just-written row waited, where at most 6 had. For a killed site it takes 200 ms.
 
 A read that waits for the monitor's positions was polled every 5 ms. It now wakes when the monitor has updated them.
+
+## Held replies
+
+The sections above describe the design before the [early election](early-election.md). A router now holds a reply until every shard has closed its position, nodes push that position every 5 ms,
+and a read skips a PREPARE that another participant lacks at its cut. `commit_wait` no longer waits for the site cut: it only forces the hold.
+
+| Departure from the model | Reason |
+|---|---|
+| Replies are held only while that is cheap (`HoldPolicy`) | An idle shard closes a position every 100 ms, which a light load would pay on each write |
+| Commits still wait up to 1.5 s for a shard that has lost its primary | It protects reads when no election is early: a silent single node, or a noisy machine |
+| Connections with `read_mode` `strong` or `primary` are held only when they leave that mode | Their reads wait for an election anyway |
+| Reads with a client's token are held too | The token stays on a pooled connection. This costs token reads about 15 ms at the p99 at 3,000 reads/s, and 2 ms at 100,000, measured against point reads of the same run |
+
+### What each part gains
+
+The slowest read in `SharedPoolScenarioTest`, through a kill, pause or partition of a site:
+
+| Parts | Slowest read |
+|---|---|
+| None (first table) | 911 ms |
+| Early election and forced hold | 533 to 763 ms, on rows in doubt |
+| And skipped PREPAREs | At most 10 ms |
+
+The gain of the 5 ms pushes alone was not measured. In that test, holding adds at most 10% to the median write.
+
+### Real processes
+
+`benchmarks/run-scenario` and `summarize_site_loss.py`, one run each, without TLS. The p99 is that of the surviving sites' reads without a token. No run refused such a read or gave a wrong answer.
+
+| Machine and load | Build | Fault | Every shard writes | p99 in the worst, median second | Reads over 250 ms |
+|---|---|---|---|---|---|
+| Busy machine, one core per site, 24 shards, 3,000 reads/s | 28e42ed3 | Kill | 1.49 s | 963, 29 ms | 1.9% |
+| | New | Kill | 1.04 s; 1.22 s | 506, 17 ms; 590, 26 ms | 0.19%; 0.84% |
+| | New | Pause | 1.20 s | 68, 14 ms | None |
+| Quiet machine, 7 cores and two nodes per site, 256 shards, 100,000 reads/s | da66e4fa | Kill | 1.44 s | 778, 91 ms | 3.8% |
+
+**The goal of 25 ms in every second is missed.** The second kill and the pause logged each shard read over 60 ms. After the pause the survivors had none. In the 3 s after the kill, 24 of 424 had a cut above the
+site's closed position, and they ended in bursts on all shards. So they seem to wait for CPU: a kill moves the clients at once, and their logins coincide with the elections. No profile confirms that.
+
+At 100,000 reads/s all 85 elections ended within 60 ms of each other. Read-only transactions had a p99 of about 65 ms before the fault, and point reads stayed at 200 to 360 ms for 4 s after it, far longer than any shard stood still.
+That suggests saturated event loops on the four surviving nodes. Routers also stopped holding three times in that run, at unknown moments, so the threshold for stopping was doubled afterwards.
+The write p50 before the fault was 93 ms and the p99 116 to 131 ms; the run of the old build beside it failed on a wrong option.

@@ -14,9 +14,9 @@ import java.util.HexFormat;
  * @param listenAddress the address that every process binds; empty for its own host's
  * @param nodeCacheMebibytes a size, or {@link CacheSize#AUTOMATIC}
  * @param routerThreadCount 0 for one per core
- * @param commitWait whether routers acknowledge a commit only once their site cut covers it. Reads
- *     then never wait for a primary. It is off by default because every write takes longer; turn it
- *     on if read latency matters more. See journal/reads-in-a-failover.md
+ * @param commitWait whether routers hold replies even while that is not cheap. Reads then wait for
+ *     no failover under light load either. It is off by default because such writes take longer;
+ *     turn it on if read latency matters more. See journal/reads-in-a-failover.md
  * @param replaceAfter how long a node is down before its replicas are rebuilt on other nodes
  * @param logDiskPercent the share of its disk in which a node keeps log for nodes that are down
  * @param generation that of the last forced recovery; a process that has stored a higher one keeps
