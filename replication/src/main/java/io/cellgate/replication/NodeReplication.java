@@ -47,6 +47,7 @@ public final class NodeReplication {
 
   final ReplicationOptions options;
   final SharedLog log;
+  final PollScheduler scheduler;
   final RollbackRecord rollbackRecord;
   final ClockMonitor clockMonitor;
   final NodeRoutes routes = new NodeRoutes();
@@ -117,6 +118,7 @@ public final class NodeReplication {
     this.options = options;
     closedPositions = new ClosedPositionExchange(environment.topology().getShardCount());
     EventLoop loop = environment.loop();
+    scheduler = new PollScheduler(loop, environment.topology().getShardCount(), environment.counters());
     rollbackRecord = new RollbackRecord(environment.rollbackRecordDisk());
     log =
         new SharedLog(

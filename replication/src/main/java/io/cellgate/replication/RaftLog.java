@@ -2,7 +2,6 @@ package io.cellgate.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.clock.ClockAlarm;
@@ -45,8 +44,7 @@ public final class RaftLog implements ReplicatedLog {
   /** Polls are at most this far apart, so that a longer gap shows a stall of this process. */
   private static final long MAX_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
-  /** A timer that would fire more than this before its deadline is moved, to save its wake-up. */
-  private static final long MAX_TIMER_LEAD_NANOS = MILLISECONDS.toNanos(50);
+  private static final long PAUSED_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   /** A prime that spreads the hash codes of similar node ids over the idle interval. */
   private static final long TIMER_PHASE_MULTIPLIER = 37_000_003;
@@ -63,6 +61,7 @@ public final class RaftLog implements ReplicatedLog {
   private final HealthMonitor health;
   private final RetentionMonitor retention;
   private final SharedLog sharedLog;
+  private final PollScheduler scheduler;
   private final PeerTable peers = new PeerTable();
   private final List<PeerNode> peerNodes = new ArrayList<>();
   private final List<PeerSite> peerSites = new ArrayList<>();
@@ -75,10 +74,7 @@ public final class RaftLog implements ReplicatedLog {
   private final Consumer<HistoryConflictException> onConflict;
   private @Nullable Membership linkedMembership;
   private boolean stopped;
-  private boolean pollRequested;
   private long latestPollTime = Long.MAX_VALUE;
-  private Cancellable timer = Cancellable.NONE;
-  private long timerDeadline = Long.MAX_VALUE;
 
   RaftLog(
       NodeReplication node,
@@ -96,6 +92,7 @@ public final class RaftLog implements ReplicatedLog {
     this.health = node.health;
     this.retention = node.retention;
     this.sharedLog = node.log;
+    this.scheduler = node.scheduler;
     this.shard = environment.spec().shard();
     store = node.log.getStore(shard);
     log = new EntryLog(store, options, stored);
@@ -126,6 +123,7 @@ public final class RaftLog implements ReplicatedLog {
     environment
         .closedPositions()
         .setReplica(shard, new ClosedPositionExchange.Member(consensus, revertGuard::isTrusted));
+    scheduler.setPoll(shard, this::pollConsensus);
     links.start();
     updateLinks();
     requestPoll();
@@ -134,7 +132,7 @@ public final class RaftLog implements ReplicatedLog {
   /** Steps down and leaves the shard for good. The listener hears nothing after this call. */
   void stop() {
     stopped = true;
-    timer.cancel();
+    scheduler.setPoll(shard, null);
     consensus.startIncarnation();
     environment.closedPositions().setReplica(shard, null);
     links.stop();
@@ -155,25 +153,18 @@ public final class RaftLog implements ReplicatedLog {
     requestPoll();
   }
 
-  /** Defers the poll to the end of this loop iteration, which batches its sends and its fsync. */
   void requestPoll() {
-    if (!pollRequested) {
-      pollRequested = true;
-      loop.execute(() -> {
-        pollRequested = false;
-        pollConsensus();
-      });
-    }
+    scheduler.requestPoll(shard);
   }
 
-  private void pollConsensus() {
+  /** Returns the time of the next poll. */
+  private long pollConsensus() {
     if (stopped) {
-      return;
+      return Long.MAX_VALUE;
     }
     long now = loop.nanoTime();
     if (!revertGuard.checkEvidence(now)) {
-      schedulePoll(now + MAX_TIMER_LEAD_NANOS);
-      return;
+      return now + PAUSED_POLL_INTERVAL_NANOS;
     }
     // Votes, acknowledgements and commits happen only within a poll, so the rollback-detection
     // record precedes them.
@@ -188,7 +179,7 @@ public final class RaftLog implements ReplicatedLog {
     if (!consensus.isHoldingBatch()) {
       store.flush();
     }
-    schedulePoll(deadline);
+    return deadline;
   }
 
   private void updateLinks() {
@@ -236,20 +227,6 @@ public final class RaftLog implements ReplicatedLog {
         && !peers.getSpec(sender).site().equals(environment.spec().site())) {
       site.recordWrite();
     }
-  }
-
-  private void schedulePoll(long deadline) {
-    if (deadline < timerDeadline || deadline - MAX_TIMER_LEAD_NANOS > timerDeadline) {
-      timer.cancel();
-      timerDeadline = deadline;
-      timer = loop.schedule(Math.max(0, deadline - loop.nanoTime()), this::onTimer);
-    }
-  }
-
-  private void onTimer() {
-    timerDeadline = Long.MAX_VALUE;
-    // After a pause, messages that have already arrived must be handled before any timeout.
-    requestPoll();
   }
 
   private void updateRollbackRecord(long now) {
@@ -368,8 +345,10 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public void setDraining(boolean draining) {
-    replica.setDraining(draining);
-    requestPoll();
+    if (draining != replica.isDraining()) {
+      replica.setDraining(draining);
+      requestPoll();
+    }
   }
 
   @Override
@@ -468,7 +447,7 @@ public final class RaftLog implements ReplicatedLog {
   private final class StoreOwner implements LogStore.Owner {
     @Override
     public void onDurable() {
-      pollConsensus();
+      requestPoll();
     }
 
     @Override

@@ -18,6 +18,9 @@ final class BatchSchedule {
   /** A shared log syncs anyway, and reads of a router's own writes wait for what is held back. */
   private static final long SHARED_DISK_INTERVAL_NANOS = MIN_INTERVAL_NANOS;
 
+  /** A busy node's near quorum takes two rounds of polls on each node, and a sync. */
+  private static final long SHARED_QUORUM_TIMEOUT_NANOS = MILLISECONDS.toNanos(12);
+
   private static final long RANKING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   /** When a follower's entries are due. */
@@ -31,9 +34,10 @@ final class BatchSchedule {
   }
 
   private final List<FollowerProgress> followers;
-  private final long maxDiskIntervalNanos;
+  private final boolean sharesLog;
   private long diskIntervalNanos;
   private long nextRankingTime = Long.MIN_VALUE;
+  private long releaseTime;
   private long nextReleaseTime = Long.MIN_VALUE;
 
   /** The primary may write entries through this index. */
@@ -44,10 +48,13 @@ final class BatchSchedule {
    */
   private long overdueIndex;
 
+  /** Becomes {@link #overdueIndex} at {@link #overdueTime}. */
+  private long nextOverdueIndex;
+
   private long overdueTime = Long.MAX_VALUE;
 
   BatchSchedule(List<FollowerProgress> followers, boolean sharesLog) {
-    this.maxDiskIntervalNanos = sharesLog ? SHARED_DISK_INTERVAL_NANOS : MAX_DISK_INTERVAL_NANOS;
+    this.sharesLog = sharesLog;
     this.followers = new ArrayList<>(followers);
   }
 
@@ -57,13 +64,17 @@ final class BatchSchedule {
       rankFollowers(now);
     }
     if (now >= overdueTime) {
-      overdueIndex = releasedIndex;
+      overdueIndex = nextOverdueIndex;
       overdueTime = Long.MAX_VALUE;
     }
     if (isHoldingBatch(lastIndex) && now >= nextReleaseTime) {
       releasedIndex = lastIndex;
       nextReleaseTime = now + diskIntervalNanos;
-      overdueTime = now + diskIntervalNanos / 2;
+      releaseTime = now;
+    }
+    if (overdueTime == Long.MAX_VALUE && overdueIndex < releasedIndex) {
+      nextOverdueIndex = releasedIndex;
+      overdueTime = releaseTime + (sharesLog ? SHARED_QUORUM_TIMEOUT_NANOS : diskIntervalNanos / 2);
     }
   }
 
@@ -84,12 +95,13 @@ final class BatchSchedule {
 
   /** Returns when {@link #update} next makes something due. */
   long getDeadline(long lastIndex) {
+    long releaseDeadline = isHoldingBatch(lastIndex) ? nextReleaseTime : Long.MAX_VALUE;
     for (FollowerProgress follower : followers) {
       if (overdueTime != Long.MAX_VALUE && !follower.hasSentThrough(releasedIndex)) {
-        return overdueTime;
+        return Math.min(overdueTime, releaseDeadline);
       }
     }
-    return isHoldingBatch(lastIndex) ? nextReleaseTime : Long.MAX_VALUE;
+    return releaseDeadline;
   }
 
   private void rankFollowers(long now) {
@@ -110,7 +122,7 @@ final class BatchSchedule {
         timings[rank] = Timing.PROMPT;
       }
     }
-    diskIntervalNanos = Math.clamp(spareNanos / 4 * 3, MIN_INTERVAL_NANOS, maxDiskIntervalNanos);
+    diskIntervalNanos = sharesLog ? SHARED_DISK_INTERVAL_NANOS : Math.clamp(spareNanos / 4 * 3, MIN_INTERVAL_NANOS, MAX_DISK_INTERVAL_NANOS);
     for (int rank = 0; rank < followers.size(); rank++) {
       followers.get(rank).setTiming(timings[rank], diskIntervalNanos / 2);
     }

@@ -28,6 +28,9 @@ final class LogWriter {
   /** A sync costs far more CPU than its entries, so sustained load gets one per interval. */
   private static final long SYNC_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
+  /** After a frame of this many replicas, the node is busy, and syncs half as often. */
+  private static final int MIN_BUSY_REPLICA_COUNT = 6;
+
   /** This many frames may follow each other at once, so that light load never waits. */
   private static final int MAX_BURST_FRAMES = 4;
 
@@ -141,7 +144,7 @@ final class LogWriter {
     if (bytes < maxBatchBytes) {
       nextSyncTime =
           Math.max(nextSyncTime, now - (MAX_BURST_FRAMES - 1) * SYNC_INTERVAL_NANOS)
-              + SYNC_INTERVAL_NANOS;
+              + SYNC_INTERVAL_NANOS * (write.stores().size() >= MIN_BUSY_REPLICA_COUNT ? 2 : 1);
     }
     startWrite(write);
   }
