@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -47,6 +48,14 @@ public record LogEntry(long term, long index, long position, long checksum, byte
   /** Returns the approximate heap size, which is what buffer limits count. */
   public int getMemoryBytes() {
     return OVERHEAD_BYTES + payload.length;
+  }
+
+  public static long sumMemoryBytes(List<LogEntry> entries) {
+    long bytes = 0;
+    for (LogEntry entry : entries) {
+      bytes += entry.getMemoryBytes();
+    }
+    return bytes;
   }
 
   public void writeTo(ByteWriter writer) {

@@ -59,7 +59,7 @@ final class RevertGuard {
 
   /** Acts on the latest evidence, and returns whether the replica may take part in consensus. */
   boolean checkEvidence(long now) {
-    monitor.checkClocks();
+    monitor.checkClocks(now);
     endAlarmIfCaughtUp();
     ClockAlarm current = alarm;
     if (current == null) {
@@ -80,7 +80,7 @@ final class RevertGuard {
   }
 
   private void endAlarmIfCaughtUp() {
-    if (!paused && replica.isVerified()) {
+    if (alarm != null && !paused && replica.isVerified()) {
       alarm = null;
     }
   }

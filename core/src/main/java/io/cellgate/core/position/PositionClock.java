@@ -44,6 +44,11 @@ public final class PositionClock {
     return offset.get() + nanoTime.getAsLong();
   }
 
+  /** Returns the position less the monotonic time. It changes only when the clock jumps. */
+  public long getOffsetNanos() {
+    return offset.get();
+  }
+
   /** Returns the position less the time since this clock was created. It never decreases. */
   public long getStartPosition() {
     return initialPosition + offset.get() - initialOffset;
@@ -71,7 +76,8 @@ public final class PositionClock {
     return getMissedNanos(nanoTime.getAsLong());
   }
 
-  private long getMissedNanos(long now) {
+  /** Like {@link #getMissedNanos()}, with {@code now} as a recent monotonic time. */
+  public long getMissedNanos(long now) {
     return wallClockSteps.getForwardNanos(now) + offset.get() - initialOffset;
   }
 

@@ -82,8 +82,13 @@ public final class ClockMonitor {
 
   /** Examines the clocks, and raises an alarm if they have stepped. */
   public void checkClocks() {
-    long now = loop.nanoTime();
-    long newMissedNanos = clock.getMissedNanos();
+    checkClocks(loop.nanoTime());
+  }
+
+  /** Like {@link #checkClocks()}, with {@code recentTime} as read in the present task. */
+  public void checkClocks(long recentTime) {
+    long now = Math.max(checkTime, recentTime);
+    long newMissedNanos = clock.getMissedNanos(now);
     long newWallOffsetNanos = clock.getWallOffsetNanos();
     unexplainedNanos +=
         (newMissedNanos - missedNanos) + Math.max(0, wallOffsetNanos - newWallOffsetNanos);

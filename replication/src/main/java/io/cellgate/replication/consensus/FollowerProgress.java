@@ -204,7 +204,7 @@ final class FollowerProgress {
       lastSent = requireNonNullElse(reader.findPreviousId(nextIndex), lastSent);
       List<LogEntry> entries =
           reader.takeEntries(nextIndex, paced ? bulkMessageBytes : log.getMessageBytes());
-      long bytes = entries.stream().mapToLong(LogEntry::getMemoryBytes).sum();
+      long bytes = LogEntry.sumMemoryBytes(entries);
       if (paced) {
         pacer.recordEntries(entries.size(), bytes, now);
       }

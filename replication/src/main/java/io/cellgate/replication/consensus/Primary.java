@@ -380,10 +380,11 @@ final class Primary {
 
   /** Returns the index through which no follower needs a cached entry. */
   long getReadIndex(long now) {
-    return followers.stream()
-        .mapToLong(follower -> follower.getReadIndex(now))
-        .min()
-        .orElse(Long.MAX_VALUE);
+    long readIndex = Long.MAX_VALUE;
+    for (FollowerProgress follower : followers) {
+      readIndex = Math.min(readIndex, follower.getReadIndex(now));
+    }
+    return readIndex;
   }
 
   List<ReplicaSpec> listCurrentFollowers(long now) {

@@ -45,7 +45,10 @@ final class Quorum {
 
   void set(int replica, RecoveryState recoveryState, long value) {
     ensureCapacity(replica);
-    recoveryStates[replica] = recoveryState;
+    // Storing a reference costs a write barrier, even if it is unchanged.
+    if (recoveryStates[replica] != recoveryState) {
+      recoveryStates[replica] = recoveryState;
+    }
     values[replica] = value;
   }
 

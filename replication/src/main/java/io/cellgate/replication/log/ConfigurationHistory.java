@@ -11,15 +11,22 @@ import org.jspecify.annotations.Nullable;
 final class ConfigurationHistory {
   private final NavigableMap<Long, ShardConfiguration> configurations = new TreeMap<>();
 
+  /** The last entry of {@link #configurations}, which every poll and every report needs. */
+  private long lastIndex = Long.MIN_VALUE;
+
+  private @Nullable ShardConfiguration last;
+
   /** Records {@code entry} if it is a configuration. */
   void recordEntry(LogEntry entry) {
     if (ShardConfiguration.isEntry(entry.payload())) {
       configurations.put(entry.index(), ShardConfiguration.decode(entry.payload()));
+      updateLast();
     }
   }
 
   void removeFrom(long index) {
     configurations.tailMap(index, true).clear();
+    updateLast();
   }
 
   /** Replaces the configurations through {@code index} by {@code stored}, if there is one. */
@@ -28,21 +35,27 @@ final class ConfigurationHistory {
     if (stored != null) {
       configurations.put(index, stored);
     }
+    updateLast();
+  }
+
+  private void updateLast() {
+    lastIndex = configurations.isEmpty() ? Long.MIN_VALUE : configurations.lastKey();
+    last = configurations.get(lastIndex);
   }
 
   /** Returns the last configuration at or below {@code index}, or null. */
   @Nullable ShardConfiguration findConfiguration(long index) {
-    // Most shards never change, and this runs in every poll.
-    if (configurations.isEmpty()) {
-      return null;
+    if (index >= lastIndex) {
+      return last;
     }
-    Map.Entry<Long, ShardConfiguration> last = configurations.floorEntry(index);
-    return last == null ? null : last.getValue();
+    Map.Entry<Long, ShardConfiguration> floor = configurations.floorEntry(index);
+    return floor == null ? null : floor.getValue();
   }
 
   ConfigurationHistory copy() {
     ConfigurationHistory copy = new ConfigurationHistory();
     copy.configurations.putAll(configurations);
+    copy.updateLast();
     return copy;
   }
 }

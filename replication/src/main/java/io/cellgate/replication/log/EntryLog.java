@@ -173,7 +173,11 @@ public final class EntryLog {
 
   /** Returns the term of the entry {@code index}, from the base to the last entry. */
   public long getTermAt(long index) {
-    return requireNonNull(terms.floorEntry(index)).getValue();
+    // Terms never decrease, so a recent entry needs no search.
+    boolean isInLastTerm =
+        index == last.index()
+            || (index >= recordedCommit.index() && recordedCommit.term() == last.term());
+    return isInLastTerm ? last.term() : requireNonNull(terms.floorEntry(index)).getValue();
   }
 
   /** Returns whether the log has {@code entry}, or has purged its index. It can read the disk. */

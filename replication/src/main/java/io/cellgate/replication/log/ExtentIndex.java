@@ -57,6 +57,11 @@ final class ExtentIndex {
   /** Removes the entries {@code firstIndex} through {@code lastIndex}, and adds {@code added}. */
   void replaceRange(long firstIndex, long lastIndex, @Nullable Extent added) {
     int start = findSlot(firstIndex);
+    if (start == size && added != null) {
+      moveTail(start, start + 1);
+      setExtent(start, added);
+      return;
+    }
     int end = start;
     while (end < size && fields[end * STRIDE] <= lastIndex) {
       liveBytes -= countLiveBytes(get(end++));
@@ -73,13 +78,17 @@ final class ExtentIndex {
     }
     moveTail(end, start + replacement.size());
     for (Extent extent : replacement) {
-      int offset = start++ * STRIDE;
+      setExtent(start++, extent);
+    }
+  }
+
+  private void setExtent(int slot, Extent extent) {
+      int offset = slot * STRIDE;
       fields[offset] = extent.firstIndex();
       fields[offset + 1] = extent.address();
       fields[offset + 2] =
           ((extent.lastIndex() - extent.firstIndex() + 1) << Integer.SIZE) | extent.length();
       liveBytes += countLiveBytes(extent);
-    }
   }
 
   private void moveTail(int fromSlot, int toSlot) {

@@ -240,14 +240,10 @@ public final class LogStore {
   }
 
   private long addEntries(List<LogRecord> records, List<LogEntry> entries, boolean copied) {
-    long bytes = 0;
-    for (LogEntry entry : entries) {
-      bytes += entry.getMemoryBytes();
-    }
     if (!entries.isEmpty()) {
       records.add(new LogRecord.Entries(shard, entries, copied));
     }
-    return bytes;
+    return LogEntry.sumMemoryBytes(entries);
   }
 
   /** Completes the frame with the records of {@link #collectRecords}. */
