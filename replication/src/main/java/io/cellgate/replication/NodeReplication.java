@@ -116,7 +116,6 @@ public final class NodeReplication {
       throws IOException {
     this.environment = environment;
     this.options = options;
-    closedPositions = new ClosedPositionExchange(environment.topology().getShardCount());
     EventLoop loop = environment.loop();
     scheduler = new PollScheduler(loop, environment.topology().getShardCount(), environment.counters());
     rollbackRecord = new RollbackRecord(environment.rollbackRecordDisk());
@@ -138,6 +137,7 @@ public final class NodeReplication {
     clockMonitor =
         new ClockMonitor(
             loop, environment.clock(), rollbackRecord.verifyLog(loop.nanoTime()), this::onAlarm);
+    closedPositions = new ClosedPositionExchange(environment.topology().getShardCount(), loop, environment.clock(), clockMonitor, routes, options.idleIntervalNanos());
     health =
         new HealthMonitor(
             loop,

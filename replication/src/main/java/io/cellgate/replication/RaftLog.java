@@ -42,7 +42,7 @@ public final class RaftLog implements ReplicatedLog {
   public static final int MAX_PAYLOAD_BYTES = Connection.MAX_MESSAGE_BYTES - (2 << 20);
 
   /** Polls are at most this far apart, so that a longer gap shows a stall of this process. */
-  private static final long MAX_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final long MAX_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(275);
 
   private static final long PAUSED_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
@@ -472,7 +472,15 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public long getTimerPhase() {
-      return environment.spec().nodeId().hashCode() * TIMER_PHASE_MULTIPLIER;
+      // With one replica each, over a thousand nodes can share a machine and must not wake together.
+      return closesIdleShards()
+          ? -environment.clock().getOffsetNanos()
+          : environment.spec().nodeId().hashCode() * TIMER_PHASE_MULTIPLIER;
+    }
+
+    @Override
+    public boolean closesIdleShards() {
+      return environment.closedPositions().closesIdleShards();
     }
 
     @Override

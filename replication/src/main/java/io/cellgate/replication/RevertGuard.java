@@ -100,11 +100,8 @@ final class RevertGuard {
     consensus.startIncarnation();
   }
 
-  /**
-   * Returns whether no alarm is open or unseen. Unlike {@link #checkEvidence}, it changes no role.
-   */
+  /** Returns whether no alarm is open, as of the last {@link ClockMonitor#checkClocks}. */
   boolean isTrusted() {
-    monitor.checkClocks();
     return alarm == null;
   }
 

@@ -248,7 +248,7 @@ public final class Consensus {
         return deadline;
       }
     }
-    return election.getDeadline();
+    return Math.min(election.getDeadline(), follower == null ? Long.MAX_VALUE : follower.getRequestTime());
   }
 
   private void pollAsReplica(long now) {
@@ -313,10 +313,18 @@ public final class Consensus {
     return primary == null ? null : primary.createClosedPosition(clockPosition);
   }
 
+  /** Adopts {@link #createClosedPosition} on this replica, with no poll and no message. */
+  public void closeOwnPosition(long clockPosition) {
+    ClosedPosition closed = createClosedPosition(clockPosition);
+    if (closed != null) {
+      replica.offerClosedPosition(closed);
+    }
+  }
+
   /** Receives a promise of the primary of {@code term}. It needs no poll, and renews no lease. */
-  public void onClosedPosition(long term, ClosedPosition closed) {
+  public void onClosedPosition(long term, ClosedPosition closed, long now) {
     if (follower != null && term == log.getTerm()) {
-      follower.onClosedPosition(closed);
+      follower.onClosedPosition(closed, now);
     }
   }
 

@@ -12,13 +12,18 @@ import org.jspecify.annotations.Nullable;
 public interface ConsensusHost {
   long nanoTime();
 
-  /** Returns a time that is equal for the replicas of one node, and differs between nodes. */
+  /** Returns a time from which the replicas of one node align their idle timers. */
   default long getTimerPhase() {
     return 0;
   }
 
   /** Returns whether other replicas write to the same log, and share its syncs. */
   default boolean sharesLog() {
+    return false;
+  }
+
+  /** Returns whether the node closes the positions of its idle primaries, in its own messages. */
+  default boolean closesIdleShards() {
     return false;
   }
 

@@ -186,9 +186,10 @@ final class Follower {
     forkedBranch = null;
   }
 
-  void onClosedPosition(ClosedPosition received) {
-    if (received.position() > closed.position()) {
-      nextRequestTime = replica.host.nanoTime() + MAX_BATCH_AGE_NANOS;
+  void onClosedPosition(ClosedPosition received, long now) {
+    long advanceNanos = received.position() - closed.position();
+    if (advanceNanos > 0 && advanceNanos <= MAX_BATCH_AGE_NANOS) {
+      nextRequestTime = now + MAX_BATCH_AGE_NANOS;
     }
     recordClosedPosition(received);
     if (log.isTermDurable()) {
@@ -235,14 +236,19 @@ final class Follower {
         || recoveryState != replica.getRecoveryState()) {
       sendAcknowledgement(syncedIndex, now);
     }
-    if (entryRequested
-        || (now >= nextRequestTime
-            && requestedPosition > Math.max(forwardedPosition, getPromisedPosition()))) {
+    if (entryRequested || now >= getRequestTime()) {
       forwardedPosition = requestedPosition;
       replica.host.send(
           primaryIndex, new ProgressRequest(log.getTerm(), requestedPosition, entryRequested));
       entryRequested = false;
     }
+  }
+
+  /** Returns when a poll forwards the requested position to the primary. */
+  long getRequestTime() {
+    return forkedBranch == null && requestedPosition > Math.max(forwardedPosition, getPromisedPosition())
+        ? nextRequestTime
+        : Long.MAX_VALUE;
   }
 
   private long getPromisedPosition() {

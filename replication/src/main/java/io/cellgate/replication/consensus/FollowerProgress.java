@@ -30,7 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class FollowerProgress {
   static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
-  static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(125);
+  private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(125);
+
+  /** Likewise a little longer than the interval of an idle primary's own closed positions. */
+  private static final long SHARED_HEARTBEAT_INTERVAL_NANOS = Primary.SHARED_TICK_NANOS + MILLISECONDS.toNanos(25);
 
   /** Waiting longer cannot make the next batch larger. */
   private static final long FULL_BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
@@ -292,7 +295,7 @@ final class FollowerProgress {
                   : FULL_BATCH_INTERVAL_NANOS);
     }
     lastSendTime = now;
-    nextHeartbeatTime = now + HEARTBEAT_INTERVAL_NANOS;
+    nextHeartbeatTime = now + (replica.host.closesIdleShards() ? SHARED_HEARTBEAT_INTERVAL_NANOS : HEARTBEAT_INTERVAL_NANOS);
   }
 
   boolean hasSentAllEntries() {

@@ -38,6 +38,9 @@ final class Primary {
    */
   private static final long EMPTY_ENTRY_INTERVAL_NANOS = ReplicatedLog.LEASE_NANOS * 5 / 8;
 
+  /** The interval of an idle primary's heartbeats while its node closes its positions. */
+  static final long SHARED_TICK_NANOS = EMPTY_ENTRY_INTERVAL_NANOS / 2;
+
   private static final long ALIGNMENT_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_REQUEST_LEAD_NANOS = MILLISECONDS.toNanos(100);
   private static final long PROOF_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
@@ -315,17 +318,18 @@ final class Primary {
     }
     return entryRequested
         ? lastAppendTime + REQUESTED_PROGRESS_INTERVAL_NANOS
-        : alignDeadline(lastAppendTime + EMPTY_ENTRY_INTERVAL_NANOS, ALIGNMENT_NANOS);
+        : alignDeadline(lastAppendTime + EMPTY_ENTRY_INTERVAL_NANOS, replica.host.closesIdleShards() ? SHARED_TICK_NANOS : ALIGNMENT_NANOS);
   }
 
   private long getCloseTime() {
     boolean requested =
         requestedPosition > Math.max(closed.position(), log.getLast().position())
             && closed.position() < getClosedPositionLimit();
-    return requested
-        ? lastProgressTime + REQUESTED_PROGRESS_INTERVAL_NANOS
-        : alignDeadline(
-            lastProgressTime + idleIntervalNanos, Math.min(idleIntervalNanos, ALIGNMENT_NANOS) / 2);
+    if (requested) {
+      return lastProgressTime + REQUESTED_PROGRESS_INTERVAL_NANOS;
+    }
+    long intervalNanos = Math.max(idleIntervalNanos, replica.host.closesIdleShards() ? SHARED_TICK_NANOS : 0);
+    return alignDeadline(lastProgressTime + intervalNanos, Math.min(intervalNanos, ALIGNMENT_NANOS) / 2);
   }
 
   /** Rounds down, so that the idle primaries of a node share their wake-ups, frames and syncs. */

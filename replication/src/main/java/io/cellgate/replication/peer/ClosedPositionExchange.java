@@ -4,22 +4,25 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.replication.ClosedPosition;
+import io.cellgate.replication.clock.ClockMonitor;
 import io.cellgate.replication.consensus.Consensus;
 import io.cellgate.replication.consensus.RaftMessage;
 import io.cellgate.transport.Message;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets any message between two nodes close the positions of all shards that its sender leads. A
- * shard with few writes then stays as recent as a busy one, with no message, timer or poll of its
- * own. One per node. See journal/closed-position-batches.md.
+ * Closes the positions of all shards that a node leads with one message for each peer node. It
+ * follows other messages under load, and a timer otherwise. A shard with few writes then stays as
+ * recent as a busy one, with no message or poll of its own. See journal/closed-position-batches.md.
  */
 public final class ClosedPositionExchange {
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
@@ -27,23 +30,76 @@ public final class ClosedPositionExchange {
   /** Bounds the share of both nodes' time that batches take, however many shards there are. */
   private static final long INTERVAL_NANOS_PER_ITEM = MICROSECONDS.toNanos(100);
 
-  /** Batches stop this long after the last write or waiting read, since none can need them. */
+  /** Only the timer sends batches from this long after the last write or waiting read. */
   private static final long ACTIVE_NANOS = MILLISECONDS.toNanos(1000);
 
-  /** A replica, and whether it may act at present: a machine that may be reverted must not. */
+  /** A replica, and whether it has no open clock alarm: a machine that may be reverted has one. */
   public record Member(Consensus consensus, BooleanSupplier isTrusted) {}
 
+  private final EventLoop loop;
+  private final PositionClock clock;
+  private final ClockMonitor clockMonitor;
+  private final NodeRoutes routes;
+  private final long idleIntervalNanos;
   private final @Nullable Member[] membersByShard;
-  private final Map<String, Recipient> recipientsByNode = new HashMap<>();
+  private final Map<String, Recipient> recipientsByNode = new LinkedHashMap<>();
+  private int memberCount;
+  private boolean timerPending;
   private long activeUntil = Long.MIN_VALUE;
 
-  public ClosedPositionExchange(int shardCount) {
-    membersByShard = new Member[shardCount];
+  public ClosedPositionExchange(
+      int shardCount,
+      EventLoop loop,
+      PositionClock clock,
+      ClockMonitor clockMonitor,
+      NodeRoutes routes,
+      long idleIntervalNanos) {
+    this.membersByShard = new Member[shardCount];
+    this.loop = loop;
+    this.clock = clock;
+    this.clockMonitor = clockMonitor;
+    this.routes = routes;
+    this.idleIntervalNanos = idleIntervalNanos;
   }
 
   /** Makes {@code member} this node's replica of {@code shard}. Null removes it. */
   public void setReplica(int shard, @Nullable Member member) {
+    memberCount += (member == null ? 0 : 1) - (membersByShard[shard] == null ? 0 : 1);
     membersByShard[shard] = member;
+    scheduleTimer();
+  }
+
+  /** Returns whether the timer runs. A node's only replica closes its positions itself. */
+  public boolean closesIdleShards() {
+    return memberCount > 1;
+  }
+
+  /** All nodes follow the position clock, so that a node gets its peers' batches together. */
+  private void scheduleTimer() {
+    if (!timerPending && closesIdleShards()) {
+      timerPending = true;
+      loop.schedule(
+          idleIntervalNanos - Math.floorMod(clock.getPosition(), idleIntervalNanos), this::onTimer);
+    }
+  }
+
+  private void onTimer() {
+    timerPending = false;
+    scheduleTimer();
+    long now = loop.nanoTime();
+    long clockPosition = clock.getPosition();
+    recipientsByNode.forEach((nodeId, recipient) -> {
+      ClosedPositionBatch batch = recipient.createBatchIfDue(now, clockPosition);
+      if (batch != null) {
+        routes.sendTo(nodeId, batch);
+      }
+    });
+    clockMonitor.checkClocks();
+    for (Member member : membersByShard) {
+      if (member != null && member.isTrusted().getAsBoolean()) {
+        member.consensus().closeOwnPosition(clockPosition);
+      }
+    }
   }
 
   Recipient getRecipient(String nodeId, long now) {
@@ -63,10 +119,11 @@ public final class ClosedPositionExchange {
   }
 
   void receiveBatch(ClosedPositionBatch batch) {
+    long now = loop.nanoTime();
     for (ClosedPositionBatch.Item item : batch.items()) {
       Member member = membersByShard[item.shard()];
       if (member != null) {
-        member.consensus().onClosedPosition(item.term(), item.closed());
+        member.consensus().onClosedPosition(item.term(), item.closed(), now);
       }
     }
   }
@@ -90,9 +147,16 @@ public final class ClosedPositionExchange {
 
     /** Returns the batch that is due, if any. One shard alone is closed by its own messages. */
     @Nullable ClosedPositionBatch pollBatch(long now, long clockPosition) {
-      if (shards.size() == 1 || now > activeUntil || now - nextBatchTime < 0) {
+      return shards.size() == 1 || now > activeUntil ? null : createBatchIfDue(now, clockPosition);
+    }
+
+    private @Nullable ClosedPositionBatch createBatchIfDue(long now, long clockPosition) {
+      if (now - nextBatchTime < 0) {
         return null;
       }
+      // An alarm sends probes, which must not start another batch.
+      nextBatchTime = now + MIN_INTERVAL_NANOS;
+      clockMonitor.checkClocks();
       List<ClosedPositionBatch.Item> items = new ArrayList<>();
       for (int shard : shards) {
         Member member = membersByShard[shard];

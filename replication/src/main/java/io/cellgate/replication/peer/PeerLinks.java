@@ -191,6 +191,10 @@ public final class PeerLinks {
         return false;
       }
       Connection connection = established.getConnection();
+      if (message instanceof ClosedPositionBatch && !connection.isWritable()) {
+        // The next batch replaces it, and all routes share this congested connection.
+        return true;
+      }
       long clockPosition = environment.clock().getPosition();
       connection.send(new Envelope(clockPosition, message));
       long now = environment.loop().nanoTime();
