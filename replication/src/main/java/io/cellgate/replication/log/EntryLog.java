@@ -51,7 +51,7 @@ public final class EntryLog {
   private TermStarts termStarts;
 
   /** Written with the next batch, and never by itself. */
-  private EntryId recordedCommit;
+  private EntryId recordedCommit = EntryId.NONE;
 
   /** Aligns the recovered log with a state machine that holds everything through {@code stored}. */
   public EntryLog(LogStore store, ReplicationOptions options, EntryId stored) {

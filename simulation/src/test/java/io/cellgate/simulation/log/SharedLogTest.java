@@ -237,7 +237,7 @@ final class SharedLogTest {
       node.appendEntry(step % 850, 1);
       node.scheduler.runFor(MICROSECONDS.toNanos(20));
     }
-    assertThat(node.getCounter(SYNC_COUNTER)).as("syncs in 200 ms").isBetween(95L, 106L);
+    assertThat(node.getCounter(SYNC_COUNTER)).as("syncs in 200 ms").isBetween(45L, 56L);
     node.runFor(20);
     for (int shard = 0; shard < 3; shard++) {
       node.appendEntry(shard, 1);
