@@ -117,7 +117,8 @@ public final class NodeReplication {
     this.environment = environment;
     this.options = options;
     EventLoop loop = environment.loop();
-    scheduler = new PollScheduler(loop, environment.topology().getShardCount(), environment.counters());
+    scheduler =
+        new PollScheduler(loop, environment.topology().getShardCount(), environment.counters());
     rollbackRecord = new RollbackRecord(environment.rollbackRecordDisk());
     log =
         new SharedLog(
@@ -137,7 +138,14 @@ public final class NodeReplication {
     clockMonitor =
         new ClockMonitor(
             loop, environment.clock(), rollbackRecord.verifyLog(loop.nanoTime()), this::onAlarm);
-    closedPositions = new ClosedPositionExchange(environment.topology().getShardCount(), loop, environment.clock(), clockMonitor, routes, options.idleIntervalNanos());
+    closedPositions =
+        new ClosedPositionExchange(
+            environment.topology().getShardCount(),
+            loop,
+            environment.clock(),
+            clockMonitor,
+            routes,
+            options.idleIntervalNanos());
     health =
         new HealthMonitor(
             loop,

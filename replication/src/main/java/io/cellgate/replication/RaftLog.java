@@ -472,7 +472,8 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public long getTimerPhase() {
-      // With one replica each, over a thousand nodes can share a machine and must not wake together.
+      // With one replica each, over a thousand nodes can share a machine and must not wake
+      // together.
       return closesIdleShards()
           ? -environment.clock().getOffsetNanos()
           : environment.spec().nodeId().hashCode() * TIMER_PHASE_MULTIPLIER;

@@ -122,7 +122,10 @@ final class BatchSchedule {
         timings[rank] = Timing.PROMPT;
       }
     }
-    diskIntervalNanos = sharesLog ? SHARED_DISK_INTERVAL_NANOS : Math.clamp(spareNanos / 4 * 3, MIN_INTERVAL_NANOS, MAX_DISK_INTERVAL_NANOS);
+    diskIntervalNanos =
+        sharesLog
+            ? SHARED_DISK_INTERVAL_NANOS
+            : Math.clamp(spareNanos / 4 * 3, MIN_INTERVAL_NANOS, MAX_DISK_INTERVAL_NANOS);
     for (int rank = 0; rank < followers.size(); rank++) {
       followers.get(rank).setTiming(timings[rank], diskIntervalNanos / 2);
     }

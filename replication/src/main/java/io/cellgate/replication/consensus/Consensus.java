@@ -248,7 +248,8 @@ public final class Consensus {
         return deadline;
       }
     }
-    return Math.min(election.getDeadline(), follower == null ? Long.MAX_VALUE : follower.getRequestTime());
+    return Math.min(
+        election.getDeadline(), follower == null ? Long.MAX_VALUE : follower.getRequestTime());
   }
 
   private void pollAsReplica(long now) {

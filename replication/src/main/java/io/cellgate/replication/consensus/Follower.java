@@ -246,7 +246,8 @@ final class Follower {
 
   /** Returns when a poll forwards the requested position to the primary. */
   long getRequestTime() {
-    return forkedBranch == null && requestedPosition > Math.max(forwardedPosition, getPromisedPosition())
+    return forkedBranch == null
+            && requestedPosition > Math.max(forwardedPosition, getPromisedPosition())
         ? nextRequestTime
         : Long.MAX_VALUE;
   }

@@ -33,7 +33,8 @@ final class FollowerProgress {
   private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(125);
 
   /** Likewise a little longer than the interval of an idle primary's own closed positions. */
-  private static final long SHARED_HEARTBEAT_INTERVAL_NANOS = Primary.SHARED_TICK_NANOS + MILLISECONDS.toNanos(25);
+  private static final long SHARED_HEARTBEAT_INTERVAL_NANOS =
+      Primary.SHARED_TICK_NANOS + MILLISECONDS.toNanos(25);
 
   /** Waiting longer cannot make the next batch larger. */
   private static final long FULL_BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
@@ -295,7 +296,11 @@ final class FollowerProgress {
                   : FULL_BATCH_INTERVAL_NANOS);
     }
     lastSendTime = now;
-    nextHeartbeatTime = now + (replica.host.closesIdleShards() ? SHARED_HEARTBEAT_INTERVAL_NANOS : HEARTBEAT_INTERVAL_NANOS);
+    nextHeartbeatTime =
+        now
+            + (replica.host.closesIdleShards()
+                ? SHARED_HEARTBEAT_INTERVAL_NANOS
+                : HEARTBEAT_INTERVAL_NANOS);
   }
 
   boolean hasSentAllEntries() {

@@ -318,7 +318,9 @@ final class Primary {
     }
     return entryRequested
         ? lastAppendTime + REQUESTED_PROGRESS_INTERVAL_NANOS
-        : alignDeadline(lastAppendTime + EMPTY_ENTRY_INTERVAL_NANOS, replica.host.closesIdleShards() ? SHARED_TICK_NANOS : ALIGNMENT_NANOS);
+        : alignDeadline(
+            lastAppendTime + EMPTY_ENTRY_INTERVAL_NANOS,
+            replica.host.closesIdleShards() ? SHARED_TICK_NANOS : ALIGNMENT_NANOS);
   }
 
   private long getCloseTime() {
@@ -328,8 +330,10 @@ final class Primary {
     if (requested) {
       return lastProgressTime + REQUESTED_PROGRESS_INTERVAL_NANOS;
     }
-    long intervalNanos = Math.max(idleIntervalNanos, replica.host.closesIdleShards() ? SHARED_TICK_NANOS : 0);
-    return alignDeadline(lastProgressTime + intervalNanos, Math.min(intervalNanos, ALIGNMENT_NANOS) / 2);
+    long intervalNanos =
+        Math.max(idleIntervalNanos, replica.host.closesIdleShards() ? SHARED_TICK_NANOS : 0);
+    return alignDeadline(
+        lastProgressTime + intervalNanos, Math.min(intervalNanos, ALIGNMENT_NANOS) / 2);
   }
 
   /** Rounds down, so that the idle primaries of a node share their wake-ups, frames and syncs. */

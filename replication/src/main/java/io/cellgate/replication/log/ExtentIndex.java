@@ -83,12 +83,12 @@ final class ExtentIndex {
   }
 
   private void setExtent(int slot, Extent extent) {
-      int offset = slot * STRIDE;
-      fields[offset] = extent.firstIndex();
-      fields[offset + 1] = extent.address();
-      fields[offset + 2] =
-          ((extent.lastIndex() - extent.firstIndex() + 1) << Integer.SIZE) | extent.length();
-      liveBytes += countLiveBytes(extent);
+    int offset = slot * STRIDE;
+    fields[offset] = extent.firstIndex();
+    fields[offset + 1] = extent.address();
+    fields[offset + 2] =
+        ((extent.lastIndex() - extent.firstIndex() + 1) << Integer.SIZE) | extent.length();
+    liveBytes += countLiveBytes(extent);
   }
 
   private void moveTail(int fromSlot, int toSlot) {

@@ -39,7 +39,9 @@ final class ClockSources {
 
   /** Returns the source that answered the last round first, if that is in the router's site. */
   @Nullable Source findPreferredSource() {
-    return preferredSource == null || preferredSource.link().isBackingOff()
+    return preferredSource == null
+            || preferredSource.link().isBackingOff()
+            || hosts.isRouterHost(hosts.getHost(preferredSource.link().getNodeId()))
         ? null
         : preferredSource;
   }

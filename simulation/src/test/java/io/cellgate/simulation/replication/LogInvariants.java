@@ -17,7 +17,7 @@ final class LogInvariants {
   private static final long ROUNDING_NANOS = 10;
 
   /** {@code state} is null for an entry applied before {@link #expireCommits}. */
-  private record Commit(State state, long time) {}
+  private record Commit(State state, long time, long highestLogTerm) {}
 
   private final Scheduler scheduler;
   private final List<SimulatedReplica> replicas;
@@ -34,7 +34,7 @@ final class LogInvariants {
   /** Permits a different history from here on, as after accepted data loss. */
   void expireCommits() {
     commits.clear();
-    commits.add(new Commit(State.INITIAL, 0));
+    commits.add(new Commit(State.INITIAL, 0, 0));
   }
 
   /** Also permits a second election of each term, as after a revert of a majority. */
@@ -69,9 +69,9 @@ final class LogInvariants {
       return;
     }
     while (commits.size() < entry.index()) {
-      commits.add(new Commit(null, 0));
+      commits.add(new Commit(null, 0, 0));
     }
-    commits.add(new Commit(state, scheduler.getTime()));
+    commits.add(new Commit(state, scheduler.getTime(), getHighestLogTerm()));
     if (state.configuration() != null) {
       SimulatedPlacement.checkPlacement(state.configuration());
     }
@@ -89,6 +89,14 @@ final class LogInvariants {
     if (snapshot != null && entry.position() <= snapshot.getValue()) {
       throw new InvariantViolation("SnapshotsStayClosed", entry + " is below snapshot " + snapshot);
     }
+  }
+
+  private long getHighestLogTerm() {
+    return replicas.stream()
+        .filter(replica -> replica.log != null)
+        .mapToLong(replica -> replica.log.getLastAppended().term())
+        .max()
+        .orElse(0);
   }
 
   long getHighestSnapshot(long term) {
@@ -114,8 +122,10 @@ final class LogInvariants {
             "ExclusiveLease", replica.getId() + " has a lease as term " + term + " starts");
       }
     }
+    // During the winner's deferral, a later primary can commit older entries that the winner lacks.
     if (commits.stream()
         .skip(firstIndex)
+        .filter(commit -> commit.highestLogTerm() <= term)
         .anyMatch(commit -> commit.state() != null && commit.state().last().term() < term)) {
       throw new InvariantViolation("PrimaryIsComplete", "term " + term + " lacks " + firstIndex);
     }
