@@ -16,6 +16,7 @@ import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
+import io.cellgate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -149,17 +150,17 @@ final class ReferentialActions {
     List<Integer> parentColumns = edge.getParentIndex().columns();
     for (int part = 0; part < parentColumns.size(); part++) {
       int column = edge.getChildIndex().columns().get(part);
+      Object value = parentRow == null ? null : parentRow.getValue(parentColumns.get(part));
       try {
-        values[column] =
-            child
-                .columns()
-                .get(column)
-                .convertValue(
-                    parentRow == null ? null : parentRow.getValue(parentColumns.get(part)));
+        values[column] = child.columns().get(column).convertValue(value);
       } catch (DatabaseException error) {
         throw ColumnConversion.isValueError(error)
             ? edge.link().key().createReferencedRowError(child)
             : error;
+      }
+      // The column can drop trailing spaces, which some collations compare.
+      if (Values.compare(child.getColumnType(column), value, values[column]) != 0) {
+        throw edge.link().key().createReferencedRowError(child);
       }
     }
     GeneratedColumns.fillValues(child.columns(), values);

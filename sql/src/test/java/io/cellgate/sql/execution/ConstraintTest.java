@@ -1,14 +1,15 @@
 package io.cellgate.sql.execution;
 
-import java.util.stream.Collectors;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.ast.DdlStatement;
-import java.util.stream.IntStream;
-import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.parser.Parser;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.cellgate.sql.program.PageLimits;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,7 +23,10 @@ class ConstraintTest {
     database.run("CREATE TABLE parents (id INT PRIMARY KEY)");
     database.run("CREATE TABLE children (id INT PRIMARY KEY, parent_id INT)");
     database.run("INSERT INTO parents VALUES (1), (2)");
-    database.run(IntStream.range(0, childCount).mapToObj(id -> "(" + id + ", 1)").collect(Collectors.joining(",", "INSERT INTO children VALUES ", "")));
+    database.run(
+        IntStream.range(0, childCount)
+            .mapToObj(id -> "(" + id + ", 1)")
+            .collect(Collectors.joining(",", "INSERT INTO children VALUES ", "")));
     return database;
   }
 
@@ -30,13 +34,17 @@ class ConstraintTest {
   @ValueSource(strings = {"", "GLOBAL"})
   void cascadesToMoreRowsThanOneRequestHolds(String indexOption) {
     TestDatabase database = createDatabase(15_000);
-    database.run("ALTER TABLE children ADD KEY (parent_id) %s, ADD %s ON UPDATE CASCADE ON DELETE CASCADE".formatted(indexOption, FOREIGN_KEY));
-    database.run("CREATE TABLE leaves (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES children (id))");
+    database.run(
+        "ALTER TABLE children ADD KEY (parent_id) %s, ADD %s ON UPDATE CASCADE ON DELETE CASCADE"
+            .formatted(indexOption, FOREIGN_KEY));
+    database.run(
+        "CREATE TABLE leaves (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES children (id))");
     database.run("INSERT INTO leaves VALUES (14999)");
 
     database.run("UPDATE parents SET id = 3 WHERE id = 1");
     database.assertFails("DELETE FROM parents", 1451);
-    assertThat(database.run("SELECT COUNT(*) FROM children WHERE parent_id = 3")).containsExactly("15000");
+    assertThat(database.run("SELECT COUNT(*) FROM children WHERE parent_id = 3"))
+        .containsExactly("15000");
     database.assertStorageIsConsistent();
 
     database.run("DELETE FROM leaves");
@@ -46,26 +54,47 @@ class ConstraintTest {
   }
 
   @Test
+  void refusesCascadeOfValueThatChildWouldTrim() {
+    TestDatabase database = createDatabase(1);
+    database.run("CREATE TABLE codes (code VARCHAR(4) PRIMARY KEY)");
+    database.run(
+        "CREATE TABLE uses (code CHAR(4), FOREIGN KEY (code) REFERENCES codes (code) ON UPDATE CASCADE)");
+    database.run("INSERT INTO codes VALUES ('a')");
+    database.run("INSERT INTO uses VALUES ('a')");
+
+    database.assertFails("UPDATE codes SET code = 'b '", 1451);
+    database.run("UPDATE codes SET code = 'b'");
+    assertThat(database.run("SELECT code FROM uses")).containsExactly("b");
+  }
+
+  @Test
   void findsChildBehindRowsThatItsStatementHasDeleted() {
     TestDatabase database = createDatabase(300);
     database.run("UPDATE children SET parent_id = IF(id = 0, NULL, 0)");
     database.run("ALTER TABLE children ADD FOREIGN KEY (parent_id) REFERENCES children (id)");
 
     database.assertFails("DELETE FROM children WHERE id < 299 ORDER BY id DESC", 1451);
-    assertThat(database.run("DELETE FROM children ORDER BY id DESC")).containsExactly("affected 300, matched 300");
+    assertThat(database.run("DELETE FROM children ORDER BY id DESC"))
+        .containsExactly("affected 300, matched 300");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {
-    FOREIGN_KEY + " | INSERT INTO children (id, parent_id) VALUES (-1, 9) | 1452 | 1452",
-    FOREIGN_KEY + " | UPDATE children SET parent_id = 9 WHERE id = 0 | 1452 | 1452",
-    FOREIGN_KEY + " | DELETE FROM parents WHERE id = 1 | 1452 | 1451",
-    "CHECK (parent_id < 9) | UPDATE children SET parent_id = 9 WHERE id = 0 | 3819 | 3819",
-    "g TINYINT AS (parent_id * 20) | UPDATE children SET parent_id = 9 WHERE id = 0 | 1264 | 1264"})
-  void eitherJobOrViolatingWriteFailsAtEveryStep(String constraint, String write, int jobErrorCode, int writeErrorCode) {
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        FOREIGN_KEY + " | INSERT INTO children (id, parent_id) VALUES (-1, 9) | 1452 | 1452",
+        FOREIGN_KEY + " | UPDATE children SET parent_id = 9 WHERE id = 0 | 1452 | 1452",
+        FOREIGN_KEY + " | DELETE FROM parents WHERE id = 1 | 1452 | 1451",
+        "CHECK (parent_id < 9) | UPDATE children SET parent_id = 9 WHERE id = 0 | 3819 | 3819",
+        "g TINYINT AS (parent_id * 20) | UPDATE children SET parent_id = 9 WHERE id = 0 | 1264 | 1264"
+      })
+  void eitherJobOrViolatingWriteFailsAtEveryStep(
+      String constraint, String write, int jobErrorCode, int writeErrorCode) {
     for (int stepCount = 0; ; stepCount++) {
       TestDatabase database = createDatabase(10);
-      CompletableFuture<Long> job = database.startDdl((DdlStatement) Parser.parse("ALTER TABLE children ADD " + constraint).statement());
+      CompletableFuture<Long> job =
+          database.startDdl(
+              (DdlStatement) Parser.parse("ALTER TABLE children ADD " + constraint).statement());
       for (int step = 0; step < stepCount; step++) {
         database.loop.runNextTask();
       }
