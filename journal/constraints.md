@@ -16,7 +16,8 @@ Why no cut has an orphan:
 4. While a job validates a key, writers of both tables check it too, and record a violation that fails the job. The job locks each row's parent in the
    transaction that writes the row's index entry, so a later deletion of that parent finds the entry.
 
-`ForeignKeyScenarioTest` audits cuts on replicas while six writers in three sites run under crashes, pauses and partitions. `ConstraintTest` puts a violating write at every step of a job.
+`ForeignKeyScenarioTest` audits cuts on replicas while six writers in three sites run under crashes, pauses and partitions. It also writes violations during a job.
+That test first ran on the in-memory cluster of the `sql` module, where a parent's deletion and the job both succeeded: its locks block nobody, and it does not validate ranges.
 
 | Option | Outcome |
 |---|---|

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Foreign keys between rows on different shards, written from several sites. */
@@ -122,6 +123,33 @@ final class ForeignKeyScenarioTest extends Scenario {
     second.beginTransaction(READ_COMMITTED);
     assertThat(second.runStatement("DELETE FROM parents WHERE id = 1")).isEqualTo("error 1412");
     second.closeTransaction();
+  }
+
+  /** The job waits for the note {@code lockedId}, and has validated the other one. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1 | DELETE FROM parents WHERE id = 1",
+        "2 | DELETE FROM parents WHERE id = 1",
+        "2 | UPDATE notes SET parent_id = 9 WHERE id = 1",
+        "2 | INSERT INTO notes VALUES (0, 9)"
+      })
+  void violationDuringValidationFailsTheJob(int lockedId, String write) {
+    beginWith(first, READ_COMMITTED, "INSERT INTO notes VALUES (1, 1), (2, NULL)");
+    assertThat(first.startCommit().await()).isEqualTo(OK);
+    ScriptedSql holder = connect("b");
+    beginWith(
+        holder, READ_COMMITTED, "SELECT id FROM notes WHERE id = " + lockedId + " FOR UPDATE");
+    first.startDdl("ALTER TABLE notes ADD FOREIGN KEY (parent_id) REFERENCES parents (id)");
+    runForMillis(2000);
+
+    second.refreshCatalog();
+    beginWith(second, READ_COMMITTED, write);
+    assertThat(second.startCommit().await()).isEqualTo(OK);
+    assertThat(first.findResult()).isNull();
+    holder.closeTransaction();
+    assertThat(first.await()).isEqualTo("error 1452");
   }
 
   @ParameterizedTest

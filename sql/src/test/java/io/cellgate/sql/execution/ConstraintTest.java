@@ -82,9 +82,6 @@ class ConstraintTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        FOREIGN_KEY + " | INSERT INTO children (id, parent_id) VALUES (-1, 9) | 1452 | 1452",
-        FOREIGN_KEY + " | UPDATE children SET parent_id = 9 WHERE id = 0 | 1452 | 1452",
-        FOREIGN_KEY + " | DELETE FROM parents WHERE id = 1 | 1452 | 1451",
         "CHECK (parent_id < 9) | UPDATE children SET parent_id = 9 WHERE id = 0 | 3819 | 3819",
         "g TINYINT AS (parent_id * 20) | UPDATE children SET parent_id = 9 WHERE id = 0 | 1264 | 1264"
       })
