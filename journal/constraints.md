@@ -34,7 +34,7 @@ Storing `VIRTUAL` values leaves reads, indexes and exports unchanged. A column t
 
 ## Wrong guesses that MySQL 8.4.2 corrected
 
-- A row that IGNORE skips for a CHECK is not among `Records`, and does not give the insert id.
+- A row that IGNORE skips for a CHECK is not among `Records`, and gives the insert id after `VALUES` but not after `SELECT`.
 - Creating a missing parent with an incompatible type is error 1215, not 3780.
 - With a `CHAR(4)` child of a `VARCHAR(8)` parent in `utf8mb4_0900_ai_ci`, MySQL accepted the child, but then neither cascaded nor restricted, and left orphans. We do not copy that.
 

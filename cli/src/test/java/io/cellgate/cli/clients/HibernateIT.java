@@ -63,7 +63,7 @@ class HibernateIT {
   void applicationCreatesSchemaWritesAndReadsReplicas() throws SQLException {
     String database = cluster.createDatabase();
     String token;
-    try (SessionFactory factory = createFactory("a", database, "create")) {
+    try (SessionFactory factory = createFactory("a", database, "create-only")) {
       Long purchaseId = factory.fromTransaction(HibernateIT::persistPurchases);
       factory.inTransaction(session ->
           session.find(Purchase.class, purchaseId, LockModeType.PESSIMISTIC_WRITE).status =

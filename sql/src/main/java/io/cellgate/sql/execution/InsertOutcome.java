@@ -79,6 +79,11 @@ final class InsertOutcome {
         : 0;
   }
 
+  private boolean isRejected(int index) {
+    Conflict conflict = conflictsByIndex.get(index);
+    return conflict != null && conflict.action() == Action.REJECTED;
+  }
+
   long getHighestUpdatedId() {
     return conflictsByIndex.values().stream()
         .filter(conflict -> conflict.action() == Action.UPDATED)
@@ -110,8 +115,7 @@ final class InsertOutcome {
     boolean reportsLastId = generatedId == 0 && !(hasQuery && program.update() != null);
     if (ids != null && reportsLastId && writtenCount > 0 && failure == null) {
       int lastIndex = rowCount - 1;
-      while (conflictsByIndex.get(lastIndex) instanceof Conflict conflict
-          && conflict.action() == Action.REJECTED) {
+      while (hasQuery && isRejected(lastIndex)) {
         lastIndex--;
       }
       Conflict lastConflict = conflictsByIndex.get(lastIndex);
