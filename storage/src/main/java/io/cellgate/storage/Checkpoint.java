@@ -3,6 +3,7 @@ package io.cellgate.storage;
 import io.cellgate.core.file.FileSource;
 import io.cellgate.core.shard.KeyRange;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A state of an {@link Engine} that has its own files, and so survives a restart once it is
@@ -15,6 +16,16 @@ public interface Checkpoint extends Engine.Snapshot {
   void complete(byte[] description);
 
   byte[] getDescription();
+
+  /** Returns the key that the owner writes last, to detect the loss of earlier writes. */
+  static byte[] getEndMarkerKey() {
+    return new byte[] {(byte) 0xFF, 'C'};
+  }
+
+  /** Returns the value of {@link #getEndMarkerKey} in a complete checkpoint, without blocking. */
+  default byte @Nullable [] getEndMarker() {
+    return get(getEndMarkerKey());
+  }
 
   /**
    * Returns the files of this state, for another engine. They lack the added writes until {@link

@@ -65,8 +65,11 @@ final class EngineDirectory {
     return OptionalLong.of(Long.parseLong(matcher.group(2)));
   }
 
-  /** RocksDB itself would report these files' loss as an I/O error, or create an empty state. */
-  static void requireManifest(Path path) throws IOException {
+  /**
+   * Returns the MANIFEST of the database in {@code path}. RocksDB itself would report its loss, or
+   * that of CURRENT, as an I/O error, or create an empty state.
+   */
+  static Path requireManifest(Path path) throws IOException {
     Path current = path.resolve("CURRENT");
     try {
       String manifest = Files.readString(current, ISO_8859_1).strip();
@@ -74,6 +77,7 @@ final class EngineDirectory {
         throw new EngineCorruptedException(current + " names no manifest", null);
       }
       requireFile(path.resolve(manifest));
+      return path.resolve(manifest);
     } catch (NoSuchFileException e) {
       throw new EngineCorruptedException(e.getFile() + " is missing", e);
     }

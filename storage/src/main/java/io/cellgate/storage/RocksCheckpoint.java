@@ -2,10 +2,12 @@ package io.cellgate.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.file.FileInfo;
 import io.cellgate.core.file.FileSource;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -30,6 +32,13 @@ final class RocksCheckpoint implements Checkpoint {
   private volatile boolean isComplete;
   private volatile boolean isClosed;
   private volatile boolean hasUnlistedTables;
+  private volatile byte @Nullable [] endMarker;
+
+  /**
+   * The MANIFEST at the completion or the start. RocksDB takes a damaged end of it for a torn write
+   * and opens an earlier state, so each later open compares it.
+   */
+  private volatile @Nullable FileInfo expectedManifest;
 
   /** Takes ownership of {@code writableDatabase}, which is null for a complete checkpoint. */
   RocksCheckpoint(
@@ -52,7 +61,22 @@ final class RocksCheckpoint implements Checkpoint {
 
   /** Opens the checkpoint, whose directory has {@code tableFileCount} tables, to find damage. */
   void verifyFiles(long tableFileCount) {
-    hasUnlistedTables = tableFileCount > readDatabase(RocksDatabase::countLiveTables);
+    expectedManifest = describeManifest();
+    try {
+      hasUnlistedTables = tableFileCount > readDatabase(RocksDatabase::countLiveTables);
+      endMarker = get(Checkpoint.getEndMarkerKey());
+    } finally {
+      closeDatabase();
+    }
+  }
+
+  private FileInfo describeManifest() {
+    try {
+      Path manifest = EngineDirectory.requireManifest(path);
+      return RocksFiles.describeFile(manifest, String.valueOf(manifest.getFileName()));
+    } catch (IOException e) {
+      throw EngineErrors.translate("Cannot open the checkpoint " + path + ": " + e, e);
+    }
   }
 
   @Override
@@ -90,6 +114,9 @@ final class RocksCheckpoint implements Checkpoint {
   private synchronized RocksDatabase openAndRetain() {
     RocksDatabase retained = retainIfOpen();
     if (retained == null) {
+      if (!describeManifest().equals(expectedManifest)) {
+        throw new EngineCorruptedException("The MANIFEST in " + path + " has changed", null);
+      }
       retained = owner.openReadOnly(path);
       retained.retain();
       database.set(retained);
@@ -113,8 +140,9 @@ final class RocksCheckpoint implements Checkpoint {
   @Override
   public void complete(byte[] newDescription) {
     requireNonNull(database.get()).flush();
-    // Also waits for a compaction, whose deletions a read-only database must not meet.
+    endMarker = get(Checkpoint.getEndMarkerKey());
     closeDatabase();
+    expectedManifest = describeManifest();
     owner.writeDescription(path, newDescription);
     description = newDescription;
     isComplete = true;
@@ -123,6 +151,11 @@ final class RocksCheckpoint implements Checkpoint {
   @Override
   public byte[] getDescription() {
     return description;
+  }
+
+  @Override
+  public byte @Nullable [] getEndMarker() {
+    return endMarker;
   }
 
   @Override

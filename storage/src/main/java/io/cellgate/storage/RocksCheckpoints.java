@@ -87,11 +87,6 @@ final class RocksCheckpoints implements AutoCloseable {
   }
 
   RocksDatabase openReadOnly(Path path) {
-    try {
-      EngineDirectory.requireManifest(path);
-    } catch (IOException e) {
-      throw EngineErrors.translate("Cannot open the checkpoint " + path + ": " + e, e);
-    }
     return openDatabase(
         path, resources.createCheckpointOptions(), RocksDatabase.Mode.COMPLETE_CHECKPOINT);
   }

@@ -9,12 +9,15 @@ import io.cellgate.core.shard.KeyRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class CheckpointDescriptorsTest {
   private static final int DESCRIPTOR_LIMIT = 128;
@@ -97,6 +100,39 @@ final class CheckpointDescriptorsTest {
       checkpoints.forEach(Checkpoint::close);
     }
     assertThat(directory.resolve("checkpoints")).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void manifestThatIsTruncatedWhileClosedIsReportedAsCorruption(boolean isRestarted)
+      throws IOException {
+    if (isRestarted) {
+      try (Engine engine = RocksEngine.open(directory, resources)) {
+        createCheckpoint(engine, 0);
+      }
+    }
+    try (Engine engine = RocksEngine.open(directory, resources)) {
+      Checkpoint checkpoint =
+          isRestarted ? engine.getStoredCheckpoints().getFirst() : createCheckpoint(engine, 0);
+      Path manifest = EngineDirectory.requireManifest(((RocksCheckpoint) checkpoint).getPath());
+      byte[] content = Files.readAllBytes(manifest);
+      Files.write(manifest, Arrays.copyOf(content, content.length - 32));
+
+      assertThatThrownBy(() -> checkpoint.get(KEY)).isInstanceOf(EngineCorruptedException.class);
+    }
+  }
+
+  @Test
+  void endMarkerIsAvailableAfterARestartWithoutOpenFiles() throws IOException {
+    try (Engine engine = RocksEngine.open(directory, resources)) {
+      Checkpoint checkpoint = engine.createCheckpoint();
+      checkpoint.addWrites(List.of(new Write(Checkpoint.getEndMarkerKey(), KEY)));
+      checkpoint.complete(new byte[0]);
+    }
+    try (Engine engine = RocksEngine.open(directory, resources)) {
+      assertThat(engine.getStoredCheckpoints().getFirst().getEndMarker()).isEqualTo(KEY);
+      assertThat(countCheckpointDescriptors()).isZero();
+    }
   }
 
   private static List<Checkpoint> createCheckpoints(Engine engine) {

@@ -182,7 +182,7 @@ final class RetainedSnapshot {
   private static boolean hasEndMarker(Checkpoint checkpoint, byte[] marker) {
     String problem = "its last writes are missing";
     try {
-      if (Arrays.equals(checkpoint.get(MetadataKey.CHECKPOINT_END.getKey()), marker)) {
+      if (Arrays.equals(checkpoint.getEndMarker(), marker)) {
         return true;
       }
     } catch (EngineCorruptedException e) {

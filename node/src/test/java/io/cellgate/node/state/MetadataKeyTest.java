@@ -2,6 +2,7 @@ package io.cellgate.node.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.storage.Checkpoint;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 
@@ -15,6 +16,8 @@ final class MetadataKeyTest {
 
   @Test
   void checkpointEndKeepsItsReleasedTag() {
-    assertThat(MetadataKey.CHECKPOINT_END.getKey()).containsExactly(0xFF, 'C');
+    assertThat(MetadataKey.CHECKPOINT_END.getKey())
+        .containsExactly(0xFF, 'C')
+        .isEqualTo(Checkpoint.getEndMarkerKey());
   }
 }
