@@ -20,6 +20,9 @@ import java.util.function.LongSupplier;
 public final class DiskQueue {
   static final int MIN_THREADS = 2;
 
+  /** A slower read halves the threads, so that the log's syncs do not queue behind many reads. */
+  static final long SLOW_READ_NANOS = MILLISECONDS.toNanos(20);
+
   /** The latency of a task that is one read, for which its whole time counts. */
   static final long UNMEASURED = Long.MAX_VALUE;
 
@@ -51,7 +54,6 @@ public final class DiskQueue {
   private final EventLoop loop;
   private final int maxThreads;
   private final int capacity;
-  private final long slowReadNanos;
   private final Deque<Task> tasks = new ArrayDeque<>();
   private final LongAdder reads;
   private final LongAdder readNanos;
@@ -68,12 +70,7 @@ public final class DiskQueue {
   private long overloadEndNanoTime;
   private long expiredWaitNanos;
 
-  /**
-   * A read that takes over {@code slowReadNanos} halves the threads, so that the log's syncs do not
-   * queue behind many reads.
-   */
-  DiskQueue(EventLoop loop, int maxThreads, int capacity, long slowReadNanos, Counters counters) {
-    this.slowReadNanos = slowReadNanos;
+  DiskQueue(EventLoop loop, int maxThreads, int capacity, Counters counters) {
     this.loop = loop;
     this.maxThreads = maxThreads;
     this.threadLimit = maxThreads;
@@ -151,7 +148,7 @@ public final class DiskQueue {
     long latencyNanos = Math.min(sampleNanos, batch.get(readCount - 1).latencyNanos().getAsLong());
     threadLimit =
         Math.clamp(
-            latencyNanos > slowReadNanos ? threadLimit / 2 : threadLimit + 1,
+            latencyNanos > SLOW_READ_NANOS ? threadLimit / 2 : threadLimit + 1,
             MIN_THREADS,
             maxThreads);
     threadCount--;

@@ -22,7 +22,7 @@ final class DiskQueueTest {
   private static final int CAPACITY = 100;
   private static final long SHORT_WAIT_NANOS = MILLISECONDS.toNanos(40);
   private static final long LONG_WAIT_NANOS = MILLISECONDS.toNanos(2000);
-  private static final long SLOW_NANOS = MILLISECONDS.toNanos(20);
+  private static final long SLOW_NANOS = DiskQueue.SLOW_READ_NANOS + 1;
 
   private final TestLoop loop = new TestLoop();
 
@@ -30,7 +30,7 @@ final class DiskQueueTest {
   private final Deque<Runnable> batches = new ArrayDeque<>();
 
   private final DiskQueue queue =
-      new DiskQueue(new ManualThreads(), MAX_THREADS, CAPACITY, SLOW_NANOS - 1, new Counters());
+      DiskQueues.create(new ManualThreads(), MAX_THREADS, CAPACITY, new Counters()).point();
   private final List<Integer> finishedIds = new ArrayList<>();
   private final List<Integer> refusedIds = new ArrayList<>();
   private int nextId;
@@ -78,6 +78,14 @@ final class DiskQueueTest {
     submitReads(MAX_THREADS, 0, LONG_WAIT_NANOS);
     finishAllBatches();
     submitReads(CAPACITY, 0, LONG_WAIT_NANOS);
+    assertThat(batches).hasSize(MAX_THREADS);
+  }
+
+  @Test
+  void diskWithALatencyOfEightMillisecondsKeepsAllThreads() {
+    submitReads(30, MILLISECONDS.toNanos(8), LONG_WAIT_NANOS);
+    IntStream.range(0, 20).forEach(_ -> batches.removeFirst().run());
+
     assertThat(batches).hasSize(MAX_THREADS);
   }
 
