@@ -9,7 +9,6 @@ import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.node.service.SliceQueue;
-import io.cellgate.node.state.Fragments;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.StateTransfer;
 import io.cellgate.replication.LogEntry;
@@ -150,7 +149,7 @@ final class ApplyLoop {
       return false;
     }
     if (state.findUnfinishedEntry() == null
-        && Fragments.isLastFragment(entry.payload())
+        && state.decodesLargeCommand(entry)
         && !decodingPermit.tryAcquire()) {
       return false;
     }

@@ -5,8 +5,8 @@ import io.cellgate.node.service.ReplicaScope;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's permit to decode a fragmented command. Decoding copies the command up to three times,
- * so the replicas of a node take turns, and the fragments of the others stay within their budget.
+ * A replica's permit to decode a large command. Decoding copies the command up to three times, so
+ * the replicas of a node take turns, and the fragments of the others stay within their budget.
  */
 final class DecodingPermit {
   private final ReplicaScope scope;

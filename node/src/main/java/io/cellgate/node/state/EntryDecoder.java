@@ -65,6 +65,11 @@ public final class EntryDecoder {
     return decodingBytes;
   }
 
+  /** Returns whether a command of {@code byteCount} is too large to decode on the event loop. */
+  boolean isLarge(long byteCount) {
+    return byteCount > maxInlineBytes;
+  }
+
   void reset() {
     fragments = new Fragments();
     discardAppendedCommands();
@@ -85,7 +90,7 @@ public final class EntryDecoder {
       onDecoded.accept(EMPTY);
     } else if (knownCommand != null && !(knownCommand instanceof Command.Prepare)) {
       onDecoded.accept(new Decoded(knownCommand, null));
-    } else if (byteCount <= maxInlineBytes) {
+    } else if (!isLarge(byteCount)) {
       onDecoded.accept(decodePayloads(entry.position(), payloads, knownCommand));
     } else {
       decodingBytes += byteCount;

@@ -36,8 +36,10 @@ public final class ShardState {
    *
    * @param hasValues false if the node had no memory for the values. {@code command} and {@code
    *     intent} then have empty ones, and the RESOLVE reads them from the stored record
+   * @param decodedBytes the memory of the command with its values
    */
-  public record Prepared(Command.Prepare command, Intent intent, boolean hasValues) {}
+  public record Prepared(
+      Command.Prepare command, Intent intent, boolean hasValues, long decodedBytes) {}
 
   /**
    * An entry that is decoded and partly applied. {@code command} is null if the entry is empty.
@@ -157,6 +159,18 @@ public final class ShardState {
     versions.add(current.change());
     markApplied(entry);
     return true;
+  }
+
+  /** Returns whether applying {@code entry} decodes a large command, its own or a stored one. */
+  public boolean decodesLargeCommand(LogEntry entry) {
+    byte[] payload = entry.payload();
+    if (payload.length > 0
+        && payload[0] == Command.Resolve.TAG
+        && Command.readFrom(new ByteReader(payload)) instanceof Command.Resolve resolve) {
+      Prepared transaction = requireNonNull(prepared.get(resolve.id()), "RESOLVE without PREPARE");
+      return !transaction.hasValues() && decoder.isLarge(transaction.decodedBytes());
+    }
+    return Fragments.isLastFragment(payload);
   }
 
   /** Returns false if {@code entry} is a fragment that does not end its command. */
@@ -338,7 +352,10 @@ public final class ShardState {
     Command.Prepare kept = hasValues ? prepare : prepare.withoutValues();
     preparedMemory.setUsedBytes(preparedMemory.getUsedBytes() + kept.getMemoryBytes());
     return new Prepared(
-        kept, new Intent(kept.writeSet().writes(), position, Intent.UNDECIDED, 0), hasValues);
+        kept,
+        new Intent(kept.writeSet().writes(), position, Intent.UNDECIDED, 0),
+        hasValues,
+        prepare.getMemoryBytes());
   }
 
   private void addPrepared(Prepared transaction) {

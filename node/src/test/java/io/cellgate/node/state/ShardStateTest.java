@@ -26,6 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardStateTest {
@@ -218,6 +219,38 @@ class ShardStateTest {
     assertThat(state.apply(state.findUnfinishedEntry())).isTrue();
     assertThat(state.getVersions().get(KEY, 20)).isEqualTo(VALUE);
     assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 100, true", "0, 100000, false", "100000, 100, false"})
+  void resolveDecodesALargeCommandOnlyForALargePrepareWithoutValues(
+      long budgetBytes, long maxInlineBytes, boolean expectedResult) {
+    applyCommand(10, PREPARE);
+    reloadState();
+    state =
+        new ShardState(
+            engine,
+            new RowCache(0),
+            new MemoryBudget(budgetBytes).openAccount(),
+            new EntryDecoder(maxInlineBytes, (_, _) -> {}));
+
+    LogEntry resolve = new LogEntry(1, 2, 30, new Command.Resolve(ID, 20).encode());
+    assertThat(state.decodesLargeCommand(resolve)).isEqualTo(expectedResult);
+  }
+
+  @Test
+  void stateThatIsInstalledDuringTheReadOfAPrepareDiscardsItsResolve() {
+    applyCommand(10, PREPARE);
+    reloadState();
+    state = createState(new MemoryBudget(0).openAccount());
+    applyCommand(30, new Command.Resolve(ID, 20));
+
+    engine.tryWrite(List.of(new Write(MetadataKey.PREPARE.getKey(ID), null)), List.of());
+    state.load();
+    backgroundTasks.removeFirst().run();
+
+    assertThat(state.findUnfinishedEntry()).isNull();
+    assertThat(state.getUnfinishedBytes()).isZero();
   }
 
   @Test
