@@ -2,6 +2,7 @@ package io.cellgate.server.config;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.function.Predicate;
 
 /** Resolves {@code node_cache_mib}. See journal/engine-sizes.md. */
 public final class CacheSize {
@@ -18,21 +19,25 @@ public final class CacheSize {
     // In a container, this is the container's limit.
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return computeBytes(config, nodeId, memoryBytes);
+    return computeBytes(config, nodeId, memoryBytes, Hosts::isLocal);
   }
 
-  static long computeBytes(ClusterConfig config, String nodeId, long hostMemoryBytes) {
+  /** {@code isLocalAddress} gets no names, so that a start does not wait for DNS. */
+  static long computeBytes(
+      ClusterConfig config, String nodeId, long hostMemoryBytes, Predicate<String> isLocalAddress) {
     long mebibytes = config.getSettings().nodeCacheMebibytes();
     if (mebibytes != AUTOMATIC) {
       return mebibytes << 20;
     }
-    String host = getHostName(config.getProcess(nodeId));
+    String ownHost = Hosts.canonicalize(config.getProcess(nodeId).host());
     long nodeCount =
-        config.getNodes().stream().filter(node -> getHostName(node).equals(host)).count();
+        config.getNodes().stream()
+            .map(node -> Hosts.canonicalize(node.host()))
+            .filter(host ->
+                host.equals(ownHost)
+                    || Hosts.isLoopback(host)
+                    || (Hosts.isLiteral(host) && isLocalAddress.test(host)))
+            .count();
     return hostMemoryBytes / HOST_BYTES_PER_CACHE_BYTE / Math.max(1, nodeCount);
-  }
-
-  private static String getHostName(ProcessConfig process) {
-    return Hosts.isLoopback(process.host()) ? "localhost" : Hosts.canonicalize(process.host());
   }
 }

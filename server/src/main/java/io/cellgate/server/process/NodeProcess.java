@@ -4,6 +4,7 @@ import static io.cellgate.server.process.ReplicaStarter.MAX_REBUILD_COUNT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.cellgate.core.error.CheckedFiles;
 import io.cellgate.core.error.DiskErrors;
 import io.cellgate.core.position.PositionClock;
@@ -33,6 +34,7 @@ import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -88,9 +90,14 @@ public final class NodeProcess {
   }
 
   private static NodeMemory divideHeap(int replicaCount) {
+    // Runtime.maxMemory omits a survivor space, which would lower the documented limits.
+    long heapBytes =
+        Long.parseLong(
+            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxHeapSize")
+                .getValue());
     NodeMemory memory =
-        NodeMemory.divideHeap(
-            Runtime.getRuntime().maxMemory(), ReplicationOptions.createDefault(replicaCount));
+        NodeMemory.divideHeap(heapBytes, ReplicationOptions.createDefault(replicaCount));
     try {
       LOGGER.info("Memory budgets: {}", memory.createTree().formatBudgets());
     } catch (IllegalArgumentException e) {

@@ -13,10 +13,6 @@ import java.util.Set;
 final class OldGenerationLimit {
   private static final Set<String> POOL_NAMES = Set.of("Tenured Gen", "PS Old Gen");
 
-  /** The minimum on a node. A router's larger heap makes its 80 ms collections rarer. */
-  static final long SLACK_BYTES =
-      Math.clamp((Runtime.getRuntime().maxMemory() - (1L << 30)) / 64, 16L << 20, 96L << 20);
-
   /** More growth than this between two checks is a burst, such as a large transaction. */
   private static final long BURST_BYTES = 4L << 20;
 
@@ -31,8 +27,14 @@ final class OldGenerationLimit {
           .filter(pool -> POOL_NAMES.contains(pool.getName()))
           .toList();
 
+  private final long slackBytes;
   private long lastUsedBytes;
   private int remainingBurstChecks;
+
+  /** A node's default heap gives the least slack. More makes a router's 80 ms collections rarer. */
+  OldGenerationLimit(long maxHeapBytes, boolean isRouter) {
+    this.slackBytes = Math.clamp(maxHeapBytes / (isRouter ? 64 : 128), 16L << 20, 96L << 20);
+  }
 
   void collectIfExceeded() {
     for (MemoryPoolMXBean pool : pools) {
@@ -50,7 +52,7 @@ final class OldGenerationLimit {
             ? BURST_CHECK_COUNT
             : Math.max(0, remainingBurstChecks - 1);
     lastUsedBytes = usedBytes;
-    long limitBytes = liveBytes * 3 / 2 + SLACK_BYTES;
+    long limitBytes = liveBytes * 3 / 2 + slackBytes;
     return usedBytes > limitBytes * (remainingBurstChecks > 0 ? BURST_FACTOR : 1);
   }
 }

@@ -27,7 +27,7 @@ final class Supervisor {
   private static final Duration ROUTER_WARMUP_CPU_TIME = Duration.ofSeconds(6);
 
   private final CompilerPriority compilerPriority;
-  private final OldGenerationLimit oldGenerationLimit = new OldGenerationLimit();
+  private final OldGenerationLimit oldGenerationLimit;
   private final ProcessContext context;
   private final ProcessController controller;
   private final @Nullable ProcessOwner owner;
@@ -38,6 +38,8 @@ final class Supervisor {
     this.compilerPriority =
         new CompilerPriority(
             context.process().isRouter() ? ROUTER_WARMUP_CPU_TIME : NODE_WARMUP_CPU_TIME);
+    this.oldGenerationLimit =
+        new OldGenerationLimit(Runtime.getRuntime().maxMemory(), context.process().isRouter());
     this.owner = ProcessOwner.read(context.config());
   }
 

@@ -39,6 +39,20 @@ final class CacheSizeTest {
         .isEqualTo((24L << 30) / TestConfigs.createConfig(directory, 2).getNodes().size());
   }
 
+  @Test
+  void nodesOnDifferentAddressesOfOneHostShareTheQuarter() throws IOException {
+    UnaryOperator<String> useAddresses =
+        text ->
+            text.replaceAll("a(\\d)\\.example", "192.0.2.$1")
+                .replaceAll("b(\\d)\\.example", "198.51.100.$1");
+    long siteNodeCount =
+        TestConfigs.createConfig(directory, 2).getNodes().stream()
+            .filter(node -> node.site().equals("a"))
+            .count();
+
+    assertThat(computeBytes("", useAddresses)).isEqualTo((24L << 30) / siteNodeCount);
+  }
+
   private long computeBytes(String cacheField, UnaryOperator<String> editFile) throws IOException {
     ClusterConfig initial = TestConfigs.createConfig(directory, 2);
     TopologyFile.write(initial);
@@ -46,6 +60,10 @@ final class CacheSizeTest {
         Files.readString(initial.getFile()).replaceAll("\"node_cache_mib\": \\d+,", cacheField);
     ClusterConfig config =
         TopologyFile.read(Files.writeString(initial.getFile(), editFile.apply(text)));
-    return CacheSize.computeBytes(config, config.getNodes().getFirst().id(), HOST_BYTES);
+    return CacheSize.computeBytes(
+        config,
+        config.getNodes().getFirst().id(),
+        HOST_BYTES,
+        address -> address.startsWith("192.0.2."));
   }
 }

@@ -6,9 +6,18 @@ import org.junit.jupiter.api.Test;
 
 class OldGenerationLimitTest {
   private static final long LIVE_BYTES = 16 << 20;
-  private static final long LIMIT_BYTES = LIVE_BYTES * 3 / 2 + OldGenerationLimit.SLACK_BYTES;
+  private static final long LIMIT_BYTES = LIVE_BYTES * 3 / 2 + (16 << 20);
 
-  private final OldGenerationLimit limit = new OldGenerationLimit();
+  private final OldGenerationLimit limit = new OldGenerationLimit(2L << 30, /* isRouter= */ false);
+
+  @Test
+  void routerWithTheSameHeapHasTwiceTheSlack() {
+    OldGenerationLimit routerLimit = new OldGenerationLimit(2L << 30, /* isRouter= */ true);
+    for (long usedBytes = 0; usedBytes <= 32 << 20; usedBytes += 1 << 20) {
+      assertThat(routerLimit.shouldCollect(usedBytes, 0)).isFalse();
+    }
+    assertThat(routerLimit.shouldCollect((32 << 20) + 1, 0)).isTrue();
+  }
 
   @Test
   void slowGrowthIsCollectedAtTheLimit() {
