@@ -305,7 +305,7 @@ public final class LogStore {
   /** Returns whether {@code entry} is the base of the disk's log, or in it. It reads the disk. */
   boolean hasDurableEntry(EntryId entry) {
     long index = entry.index();
-    return index > durable.getBase().index() && index <= durable.getLast().index()
+    return (index > durable.getBase().index() && index <= durable.getLast().index())
         ? read(index, index).getFirst().getId().equals(entry)
         : durable.getBase().equals(entry);
   }
