@@ -64,6 +64,19 @@ class ExecutionTest {
   }
 
   @Test
+  void longerKeyListIsPointReadsOnManyShards() {
+    TestDatabase sharded = new TestDatabase(64, PageLimits.ON_REPLICAS);
+    sharded.run("CREATE TABLE t (id INT PRIMARY KEY)");
+    List<String> ids = IntStream.range(0, 128).mapToObj(String::valueOf).toList();
+    sharded.run("INSERT INTO t VALUES (" + String.join("), (", ids) + ")");
+    sharded.cluster.startRecording();
+
+    assertThat(sharded.run("SELECT id FROM t WHERE id IN (" + String.join(", ", ids) + ")"))
+        .containsExactlyInAnyOrderElementsOf(ids);
+    assertThat(sharded.cluster.getBatches().getLast()).hasSize(128);
+  }
+
+  @Test
   void otherKeyListsAreOneRequestPerShard() {
     database.run("CREATE TABLE documents (id INT PRIMARY KEY, body TEXT)");
     cluster.startRecording();
