@@ -12,6 +12,9 @@
 
 Wrong guess: sorting JSON arrays by their contents. MySQL compares only their sizes and lets the next key decide, which the differential test showed in 17 statements.
 
+`java.util.regex` folds case one character at a time: `ß` did not match `ss`, and `ı` matched `[a-z]`. Refusing such text would fail a query for one German or Turkish name, and folding it
+would change what `.` matches. So the pattern is rewritten with explicit case variants, only for text or patterns with such a character. Splitting a literal in halves keeps `ssss` quadratic, not exponential.
+
 Best of three runs, with the setup of [schema-jobs.md](schema-jobs.md):
 
 | Statement, in ms | 100 rows | MySQL | 100,000 rows | MySQL |

@@ -32,6 +32,10 @@ The check of existing rows takes no locks, since each later version is checked b
 
 78 values of 25 types were each converted to all 25, on both servers: 1,382 equal outcomes, 534 refusals and 34 differences. Assignment rules were the wrong guess for 23: MySQL trims trailing spaces
 unless both types are `VARCHAR` with equally long length fields, and converts only integers to an `ENUM` index. Those are fixed or refused. In the other 11 both fail, MySQL with 1292 and cellgate with 1264 or 1366.
+After those changes, the same matrix gives 1,377 equal outcomes, 562 refusals and the 11 differing error codes. In 202 conversions of a column with a unique global index, the row, the index and the duplicate check agreed.
+
+At first a stored value that did not convert read as `NULL`, since the job had checked every row. A forced recovery can restore an older version, so such a read now fails with the conversion's error.
+For the same reason, the initial value of an added column is converted when it is read, and not in the catalog.
 
 Four shards of five replicas without link delay, and MySQL, each on the same three cores of a busy machine. One run of each `ALTER`, in this order; `k` has an index:
 

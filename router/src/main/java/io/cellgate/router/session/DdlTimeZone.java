@@ -6,8 +6,13 @@ import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +33,55 @@ final class DdlTimeZone {
               Catalog.resolveDatabaseName(alter.table().database(), database),
               alter.table().name());
       alter.alterations().forEach(clause -> checkClause(clause, table));
+      checkExpressions(alter, table);
+    }
+  }
+
+  /**
+   * Refuses a check or generated column that {@code alter} could evaluate for existing rows in the
+   * wrong zone.
+   */
+  private static void checkExpressions(
+      DdlStatement.AlterTable alter, @Nullable TableDefinition table) {
+    List<String> expressions = new ArrayList<>();
+    List<String> zonedNames = new ArrayList<>(List.of("UNIX_TIMESTAMP", "FROM_UNIXTIME"));
+    List<DdlStatement.ColumnSpec> columns = new ArrayList<>();
+    alter
+        .getClauses(DdlStatement.ChangeColumn.class)
+        .forEach(change -> columns.add(change.column()));
+    if (table != null) {
+      table.columns().stream()
+          .filter(column -> column.type().kind() == TypeKind.TIMESTAMP)
+          .forEach(column -> zonedNames.add(column.name()));
+      if (!columns.isEmpty()) {
+        table.columns().stream()
+            .filter(ColumnDefinition::isGenerated)
+            .forEach(column -> expressions.add(column.getGeneration().getText()));
+        table.constraints().checks().forEach(check -> expressions.add(check.condition().getText()));
+      }
+    }
+    alter.getClauses(DdlStatement.AddColumn.class).forEach(add -> columns.add(add.column()));
+    alter.getClauses(DdlStatement.AddCheck.class).forEach(check -> expressions.add(check.text()));
+    for (DdlStatement.ColumnSpec column : columns) {
+      if (isTimestamp(column)) {
+        zonedNames.add(column.name());
+      }
+      DdlStatement.Generation generation = column.generation();
+      if (generation != null) {
+        expressions.add(column.name() + " AS " + generation.text());
+      }
+    }
+    // The new columns are not resolved yet, so the expressions are searched and not bound.
+    Pattern zonedName =
+        Pattern.compile(
+            zonedNames.stream()
+                .map(Pattern::quote)
+                .collect(Collectors.joining("|", "(?<!\\w)(", ")(?!\\w)")),
+            Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
+    for (String expression : expressions) {
+      if (zonedName.matcher(expression).find()) {
+        throw createError("evaluating " + expression);
+      }
     }
   }
 
@@ -58,7 +112,7 @@ final class DdlTimeZone {
     boolean dependsOnZone =
         clause.expressionText() != null
             ? fillsRows
-            : isCurrentTime ? fillsRows && !isTimestamp : isTimestamp;
+            : isCurrentTime ? (fillsRows && !isTimestamp) : isTimestamp;
     if (dependsOnZone) {
       throw createError("this DEFAULT");
     }

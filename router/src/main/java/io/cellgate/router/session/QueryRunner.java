@@ -122,7 +122,11 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
           template =
               StatementTemplate.of(
                   MetadataQueries.rewrite(
-                      statement.getStatement(), catalog, statement.getDatabase(), state.getUser()),
+                      statement.getStatement(),
+                      catalog,
+                      statement.getDatabase(),
+                      state.getUser(),
+                      state.getSettings().planOptions.timeZone()),
                   statement.getDatabase());
           startAttempt();
         };

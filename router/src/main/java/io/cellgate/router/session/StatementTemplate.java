@@ -303,7 +303,12 @@ final class StatementTemplate {
 
   private Statement rewriteStatement(Catalog catalog, SessionState state) {
     return isMetadataQuery
-        ? MetadataQueries.rewrite(getStatement(), catalog, database, state.getUser())
+        ? MetadataQueries.rewrite(
+            getStatement(),
+            catalog,
+            database,
+            state.getUser(),
+            state.getSettings().planOptions.timeZone())
         : getStatement();
   }
 }

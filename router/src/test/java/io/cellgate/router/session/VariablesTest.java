@@ -56,6 +56,10 @@ class VariablesTest extends SessionFixture {
     for (String statement :
         List.of(
             "ALTER TABLE visits MODIFY at DATETIME",
+            "SELECT day FROM days",
+            "ALTER TABLE visits ADD hour INT AS (HOUR(at)) STORED",
+            "ALTER TABLE visits ADD CHECK (at > '2024-01-01')",
+            "ALTER TABLE days MODIFY at TIMESTAMP(3)",
             "ALTER TABLE visits ADD created DATETIME DEFAULT CURRENT_TIMESTAMP",
             "ALTER TABLE visits ALTER at SET DEFAULT '2024-01-01'",
             "INSERT INTO days (at) VALUES (NOW())",

@@ -227,7 +227,6 @@ final class ColumnBuilder {
     conversions = previous.conversions();
     if (!ColumnConversion.keepsStoredForm(previous.type(), type)) {
       ColumnConversion conversion = new ColumnConversion(storageIndex, previous.type(), type);
-      absentValue = conversion.convertIfValid(absentValue);
       storageIndex = allocateStorageIndex.getAsInt();
       conversions = Stream.concat(conversions.stream(), Stream.of(conversion)).toList();
     }

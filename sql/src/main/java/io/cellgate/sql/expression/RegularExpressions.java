@@ -6,6 +6,7 @@ import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -19,11 +20,11 @@ final class RegularExpressions {
   /** Ends a match that backtracks without bound, as {@code regexp_time_limit} does. */
   private static final int MAX_EXTRA_READS = 1 << 24;
 
-  private static final Pattern POSIX_CLASS =
-      Pattern.compile("\\\\.|\\[:(\\^?)([a-z]+):]", Pattern.DOTALL);
+  private static final Pattern PROPERTY_OR_ESCAPE =
+      Pattern.compile("\\\\([pP])\\{(?!I[ns])(\\w+)}|\\[:(\\^?)(\\w+):]|\\\\.", Pattern.DOTALL);
   private static final Map<Source, Pattern> PATTERNS = new ConcurrentHashMap<>();
 
-  private record Source(String pattern, int flags) {}
+  private record Source(String pattern, int flags, boolean needsFullFolding) {}
 
   /** Text that counts the reads of its characters. */
   private static final class MeteredText implements CharSequence {
@@ -81,9 +82,15 @@ final class RegularExpressions {
 
   static Object replaceMatches(Call call, Object[] values) {
     Matcher matcher = createMatcher(call, values);
+    String text = (String) values[0];
     StringBuilder result = new StringBuilder();
     // ICU replaces nothing in empty text.
-    while (!values[0].equals("") && findNext(matcher)) {
+    while (!text.isEmpty() && findNext(matcher)) {
+      // After an empty match, Matcher advances by one char, even into a surrogate pair.
+      if (matcher.start() < text.length()
+          && Character.isLowSurrogate(text.charAt(matcher.start()))) {
+        continue;
+      }
       StringFunctions.checkLength(
           result.length()
               + ((String) values[3]).chars().filter(character -> character == '$').count()
@@ -109,9 +116,13 @@ final class RegularExpressions {
   }
 
   private static Matcher createMatcher(Call call, Object[] values) {
-    Source source =
-        new Source(
-            (String) values[1], getFlags(call.getOperandType(0).collation(), (String) values[2]));
+    String pattern = (String) values[1];
+    int flags = getFlags(call.getOperandType(0).collation(), (String) values[2]);
+    boolean needsFullFolding =
+        ((flags & Pattern.CASE_INSENSITIVE) != 0 || pattern.contains("(?"))
+            && (FullCaseFolding.hasIrregularCharacter((String) values[0])
+                || FullCaseFolding.hasIrregularCharacter(pattern));
+    Source source = new Source(pattern, flags, needsFullFolding);
     if (PATTERNS.size() > MAX_CACHED_PATTERNS) {
       PATTERNS.clear();
     }
@@ -150,17 +161,27 @@ final class RegularExpressions {
               + " characters");
     }
     String translated =
-        POSIX_CLASS
+        PROPERTY_OR_ESCAPE
             .matcher(source.pattern())
-            .replaceAll(match ->
-                match.group(2) == null
-                    ? "$0"
-                    : match.group(1).isEmpty() ? "\\\\p{$2}" : "\\\\P{$2}");
+            .replaceAll(RegularExpressions::translateProperty);
     try {
-      return Pattern.compile(translated, source.flags());
+      Pattern pattern = Pattern.compile(translated, source.flags());
+      boolean ignoresCase = (source.flags() & Pattern.CASE_INSENSITIVE) != 0;
+      return source.needsFullFolding()
+          ? Pattern.compile(
+              new FullCaseFolding(translated, ignoresCase).translatePattern(), source.flags())
+          : pattern;
     } catch (PatternSyntaxException exception) {
       throw SqlError.INVALID_REGEXP.toException(
           "Syntax error in regular expression: " + exception.getDescription());
     }
+  }
+
+  /** Returns the replacement that gives a property or POSIX class its name in {@link Pattern}. */
+  private static String translateProperty(MatchResult match) {
+    if (match.group(3) != null) {
+      return match.group(3).isEmpty() ? "\\\\p{Is$4}" : "\\\\P{Is$4}";
+    }
+    return match.group(1) == null ? "$0" : "\\\\$1{Is$2}";
   }
 }

@@ -67,6 +67,13 @@ public record SessionTimeZone(int offsetSeconds) {
         || expression.getOperands().stream().anyMatch(SessionTimeZone::dependsOnZone);
   }
 
+  /** Returns the stored {@code value} of {@code type} as the session shows it. */
+  public Object localizeValue(SqlType type, Object value) {
+    return type.kind() == TypeKind.TIMESTAMP
+        ? ((LocalDateTime) value).plusSeconds(offsetSeconds)
+        : value;
+  }
+
   public boolean isUtc() {
     return offsetSeconds == 0;
   }

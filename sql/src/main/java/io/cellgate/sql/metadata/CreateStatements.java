@@ -5,6 +5,7 @@ import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.catalog.Database;
 import io.cellgate.sql.catalog.Names;
 import io.cellgate.sql.catalog.RowIdColumn;
+import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.parser.Keywords;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.schema.CheckConstraint;
@@ -42,12 +43,13 @@ final class CreateStatements {
             database.collation().getName());
   }
 
-  static String formatTable(TableDefinition table, long autoIncrementStart) {
+  static String formatTable(
+      TableDefinition table, long autoIncrementStart, SessionTimeZone timeZone) {
     String elements =
         Stream.of(
                 table.columns().stream()
                     .skip(RowIdColumn.getFirstVisibleColumn(table))
-                    .map(column -> formatColumn(column, table.collation())),
+                    .map(column -> formatColumn(column, table.collation(), timeZone)),
                 RowIdColumn.getVisibleIndexes(table).stream()
                     .filter(IndexDefinition::isEstablished)
                     .map(index -> formatIndex(table, index)),
@@ -79,7 +81,7 @@ final class CreateStatements {
   }
 
   /** Returns the default as SHOW COLUMNS prints it, or null if it is NULL or there is none. */
-  static @Nullable String formatDefault(ColumnDefinition column) {
+  static @Nullable String formatDefault(ColumnDefinition column, SessionTimeZone timeZone) {
     if (column.defaultKind() == DefaultKind.CURRENT_TIMESTAMP) {
       return formatCurrentTimestamp(column.type());
     }
@@ -97,7 +99,8 @@ final class CreateStatements {
       case Object value ->
           column.type().kind() == TypeKind.BIT
               ? "b'" + value + "'"
-              : TextFormat.formatString(column.type(), value);
+              : TextFormat.formatString(
+                  column.type(), timeZone.localizeValue(column.type(), value));
     };
   }
 
@@ -117,7 +120,8 @@ final class CreateStatements {
     return Names.quoteIdentifier(name);
   }
 
-  private static String formatColumn(ColumnDefinition column, Collation tableCollation) {
+  private static String formatColumn(
+      ColumnDefinition column, Collation tableCollation, SessionTimeZone timeZone) {
     SqlType type = column.type();
     StringBuilder text =
         new StringBuilder(quoteIdentifier(column.name())).append(' ').append(type.toSql());
@@ -137,7 +141,7 @@ final class CreateStatements {
     } else if (type.kind() == TypeKind.TIMESTAMP) {
       text.append(" NULL");
     }
-    String defaultText = formatDefault(column);
+    String defaultText = formatDefault(column, timeZone);
     if (defaultText != null) {
       boolean literal =
           column.defaultKind() == DefaultKind.CURRENT_TIMESTAMP

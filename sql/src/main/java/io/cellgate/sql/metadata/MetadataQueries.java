@@ -7,6 +7,7 @@ import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.List;
 import java.util.Objects;
@@ -56,11 +57,15 @@ public final class MetadataQueries {
 
   /** Rewrites a statement for which {@link #isMetadataQuery} holds. Its parameters stay. */
   public static Select rewrite(
-      Statement statement, Catalog catalog, @Nullable String currentDatabase, String currentUser) {
+      Statement statement,
+      Catalog catalog,
+      @Nullable String currentDatabase,
+      String currentUser,
+      SessionTimeZone timeZone) {
     if (statement instanceof ShowStatement show) {
       return rewriteShow(
           show,
-          new ShowResults(show, catalog, currentDatabase, currentUser)
+          new ShowResults(show, catalog, currentDatabase, currentUser, timeZone)
               .createTable()
               .toInline("result"));
     }
@@ -68,15 +73,16 @@ public final class MetadataQueries {
     if (select.from() == null) {
       return select;
     }
-    TableSource from = replaceTables(select.from(), catalog, currentDatabase);
+    TableSource from = replaceTables(select.from(), catalog, currentDatabase, timeZone);
     // Dump tools and drivers filter the tables of features that we lack by columns and functions
     // that we lack too. A filter on no rows has no effect.
     return select.withFrom(from, isEmpty(from) ? null : select.where());
   }
 
   /** Returns the rows of a table of information_schema. */
-  public static TableSource.Inline readTable(String name, String alias, Catalog catalog) {
-    return InformationSchema.createTable(name, catalog).toInline(alias);
+  public static TableSource.Inline readTable(
+      String name, String alias, Catalog catalog, SessionTimeZone timeZone) {
+    return InformationSchema.createTable(name, catalog, timeZone).toInline(alias);
   }
 
   private static boolean isInInformationSchema(TableName name, @Nullable String currentDatabase) {
@@ -126,18 +132,22 @@ public final class MetadataQueries {
   }
 
   private static TableSource replaceTables(
-      TableSource source, Catalog catalog, @Nullable String currentDatabase) {
+      TableSource source,
+      Catalog catalog,
+      @Nullable String currentDatabase,
+      SessionTimeZone timeZone) {
     return switch (source) {
       case TableSource.Table table when readsInformationSchema(table, currentDatabase) ->
           readTable(
               table.name().name(),
               Objects.requireNonNullElse(table.alias(), table.name().name()),
-              catalog);
+              catalog,
+              timeZone);
       case TableSource.Join join ->
           new TableSource.Join(
               join.type(),
-              replaceTables(join.left(), catalog, currentDatabase),
-              replaceTables(join.right(), catalog, currentDatabase),
+              replaceTables(join.left(), catalog, currentDatabase, timeZone),
+              replaceTables(join.right(), catalog, currentDatabase, timeZone),
               join.condition(),
               join.usingColumns(),
               join.natural());

@@ -2,6 +2,7 @@ package io.cellgate.sql.metadata;
 
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.RowIdColumn;
+import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.sql.schema.IndexDefinition;
@@ -62,7 +63,7 @@ final class SchemaTables {
     return result;
   }
 
-  static MetadataTable describeColumns(List<TableDefinition> tables) {
+  static MetadataTable describeColumns(List<TableDefinition> tables, SessionTimeZone timeZone) {
     MetadataTable result =
         new MetadataTable(
             """
@@ -86,7 +87,7 @@ final class SchemaTables {
             table.name(),
             column.name(),
             ordinal - firstColumn + 1,
-            CreateStatements.formatDefault(column),
+            CreateStatements.formatDefault(column, timeZone),
             column.nullable() ? "YES" : "NO",
             TypeNames.getName(type),
             hasLength ? type.length() : null,

@@ -12,6 +12,7 @@ import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.Database;
 import io.cellgate.sql.catalog.View;
+import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import java.util.List;
@@ -20,7 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The unfiltered result of one SHOW statement. */
 record ShowResults(
-    ShowStatement show, Catalog catalog, @Nullable String currentDatabase, String currentUser) {
+    ShowStatement show,
+    Catalog catalog,
+    @Nullable String currentDatabase,
+    String currentUser,
+    SessionTimeZone timeZone) {
   MetadataTable createTable() {
     return switch (show.subject()) {
       case DATABASES ->
@@ -35,7 +40,7 @@ record ShowResults(
                   Collation=TABLE_COLLATION Checksum Create_options Comment=TABLE_COMMENT
                   """);
       case COLUMNS ->
-          SchemaTables.describeColumns(List.of(getTable()))
+          SchemaTables.describeColumns(List.of(getTable()), timeZone)
               .project(
                   "Field=COLUMN_NAME Type=COLUMN_TYPE %s Null=IS_NULLABLE Key=COLUMN_KEY Default=COLUMN_DEFAULT Extra %s"
                       .formatted(
@@ -73,7 +78,7 @@ record ShowResults(
         yield MetadataTable.ofRow(
             List.of("Table", "Create Table"),
             table.name(),
-            CreateStatements.formatTable(table, catalog.getAutoIncrementStart(table)));
+            CreateStatements.formatTable(table, catalog.getAutoIncrementStart(table), timeZone));
       }
       case TRIGGERS ->
           new MetadataTable("Trigger Event Table Statement Timing Created sql_mode Definer");

@@ -25,6 +25,7 @@ import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.program.GuardedTable;
 import io.cellgate.sql.schema.CheckConstraint;
 import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
@@ -133,7 +134,7 @@ final class StatementBinder {
 
   TableSource.Inline readMetadataTable(String name, String alias) {
     cacheable = false;
-    return MetadataQueries.readTable(name, alias, context.catalog());
+    return MetadataQueries.readTable(name, alias, context.catalog(), context.options().timeZone());
   }
 
   @Nullable TableStatistics findStatistics(TableDefinition table) {
@@ -207,19 +208,26 @@ final class StatementBinder {
   }
 
   Plan createPlan(List<ResultColumn> columns, Plan.Access access, Operation operation) {
-    if (access == Plan.Access.WRITE && !context.options().timeZone().isUtc()) {
-      tables.forEach(table -> requireNoZoneDependence(table.definition()));
+    if (!context.options().timeZone().isUtc()) {
+      tables.forEach(
+          table -> requireNoZoneDependence(table.definition(), access == Plan.Access.WRITE));
     }
     return new Plan(
         columns, access, cacheable, List.copyOf(tables), List.copyOf(sessionValues), operation);
   }
 
-  /** Nodes evaluate the expressions of a table in UTC. */
-  private static void requireNoZoneDependence(TableDefinition table) {
+  /**
+   * Nodes evaluate the expressions of a table in UTC. MySQL computes a VIRTUAL column in the zone
+   * of each reader.
+   */
+  private static void requireNoZoneDependence(TableDefinition table, boolean isWrite) {
     Stream.concat(
-            table.constraints().checks().stream().map(CheckConstraint::condition),
+            table.constraints().checks().stream()
+                .filter(_ -> isWrite)
+                .map(CheckConstraint::condition),
             table.columns().stream()
-                .filter(ColumnDefinition::isGenerated)
+                .filter(column ->
+                    isWrite ? column.isGenerated() : column.defaultKind() == DefaultKind.VIRTUAL)
                 .map(ColumnDefinition::getGeneration))
         .filter(expression ->
             SessionTimeZone.dependsOnZone(
@@ -227,7 +235,7 @@ final class StatementBinder {
         .findFirst()
         .ifPresent(expression -> {
           throw SqlError.unsupported(
-              "writing table '%s' while time_zone is not UTC, because of its expression %s"
+              "using table '%s' while time_zone is not UTC, because of its expression %s; SET time_zone = '+00:00'"
                   .formatted(table.name(), expression.getText()));
         });
   }

@@ -157,7 +157,7 @@ public record ColumnConversion(int sourceIndex, SqlType sourceType, SqlType targ
    * Like {@link #convertValue}, but returns null for an invalid value. A row with one fails the
    * schema job, so no statement reads that result.
    */
-  public @Nullable Object convertIfValid(@Nullable Object value) {
+  @Nullable Object convertIfValid(@Nullable Object value) {
     try {
       return value == null ? null : convertValue(sourceType, targetType, value, "");
     } catch (DatabaseException error) {

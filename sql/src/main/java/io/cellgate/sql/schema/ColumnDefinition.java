@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param defaultValue the default if {@code defaultKind} is VALUE, already of {@code type}; its
  *     text if that is EXPRESSION; the {@link RowExpression} of a generated column
- * @param absentValue what rows that were written before ADD COLUMN read as
+ * @param absentValue what rows that were written before ADD COLUMN hold, prior to all conversions
  * @param storageIndex the position of its value in a {@link RowFormat} row
  * @param conversions the changes of type that gave it a new storage index, oldest first
  */

@@ -94,20 +94,25 @@ public final class StoredRow implements Row {
   /** Returns the value of a column that was added or converted after the row was written. */
   private @Nullable Object computeMissingValue(ColumnDefinition column) {
     if (column.isGenerated()) {
-      return GeneratedColumns.computeIfValid(columns, column, this);
+      return GeneratedColumns.computeStrictly(columns, column, this);
     }
     List<ColumnConversion> conversions = column.conversions();
-    for (int first = conversions.size() - 1; first >= 0; first--) {
-      ColumnConversion conversion = conversions.get(first);
-      if (locateValue(conversion.sourceIndex())) {
-        Object value = readValue(conversion.sourceIndex(), conversion.sourceType());
-        for (int next = first; next < conversions.size(); next++) {
-          value = conversions.get(next).convertIfValid(value);
-        }
-        return value;
-      }
+    int first = conversions.size() - 1;
+    while (first >= 0 && !locateValue(conversions.get(first).sourceIndex())) {
+      first--;
     }
-    return column.absentValue();
+    Object value =
+        first < 0
+            ? column.absentValue()
+            : readValue(conversions.get(first).sourceIndex(), conversions.get(first).sourceType());
+    // The schema job has checked each row, but a forced recovery can restore an older version.
+    for (int next = Math.max(first, 0); value != null && next < conversions.size(); next++) {
+      ColumnConversion conversion = conversions.get(next);
+      value =
+          ColumnConversion.convertValue(
+              conversion.sourceType(), conversion.targetType(), value, column.name());
+    }
+    return value;
   }
 
   /** Returns false if the row ends before {@code storageIndex}. */

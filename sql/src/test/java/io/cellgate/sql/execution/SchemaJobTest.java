@@ -3,6 +3,7 @@ package io.cellgate.sql.execution;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -13,6 +14,8 @@ import io.cellgate.sql.catalog.JobStatus;
 import io.cellgate.sql.catalog.SchemaJobMonitor;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.schema.RowFormat;
+import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.List;
 import java.util.Map;
@@ -199,6 +202,19 @@ class SchemaJobTest {
     database.run("ALTER TABLE t FORCE");
     assertThat(countStoredValues("secret")).isZero();
     assertThat(database.run("SELECT * FROM t ORDER BY id")).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"note", "added"})
+  void failsToReadRestoredRowThatDoesNotConvert(String column) {
+    byte[] oldRow = RowFormat.encode(getTable(), new Object[] {1L, "n", "1"});
+    database.run("DELETE FROM t");
+    database.run("ALTER TABLE t ADD added VARCHAR(9) DEFAULT 'text'");
+    database.run("ALTER TABLE t MODIFY " + column + " INT");
+    StoredRow row = new StoredRow(getTable()).reset(oldRow);
+    assertThatThrownBy(row::getValues)
+        .isInstanceOf(DatabaseException.class)
+        .hasMessageContaining("column '" + column + "'");
   }
 
   private long countStoredValues(String text) {

@@ -21,6 +21,7 @@ import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.expression.ParameterSlot;
+import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.NormalizedStatement;
@@ -129,7 +130,9 @@ final class TestDatabase implements StatementEnvironment {
 
     Statement statement = normalized.parse();
     if (MetadataQueries.isMetadataQuery(statement, "app")) {
-      statement = MetadataQueries.rewrite(statement, catalogCache.getCatalog(), "app", "root");
+      statement =
+          MetadataQueries.rewrite(
+              statement, catalogCache.getCatalog(), "app", "root", SessionTimeZone.UTC);
     }
     Plan plan =
         Planner.createPlan(
