@@ -1,7 +1,6 @@
 package io.cellgate.replication.consensus;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.replication.ClosedPosition;
@@ -70,7 +69,8 @@ final class EarlyElectionTest {
 
   @Test
   void firstWriteIsALeaseAboveTheLastEntryEvenIfTheClockWasBehind() {
-    long lastPosition = SECONDS.toNanos(2);
+    // The clock is 300 ms above it at the victory, when every promise has ended.
+    long lastPosition = node.replica.clock.getPosition() + MILLISECONDS.toNanos(700);
     receiveEntry(lastPosition);
     node.advanceMillis(1000);
     grantVotes(0);

@@ -237,9 +237,6 @@ final class Batch {
   private void holdReply(Reply reply, Runnable next) {
     if (reply instanceof Outcome outcome) {
       client.getReplyHold().acknowledgeCommit(outcome.position(), startNanoTime, next);
-    } else if (reply instanceof Reply.Executed executed
-        && client.isHoldRequired(executed.currentReads().position())) {
-      client.holdReply(executed.currentReads().position(), next);
     } else {
       next.run();
     }
@@ -254,13 +251,7 @@ final class Batch {
       participant.update(executed, snapshot.getFirstValidatedBatch());
       transaction.addGuards(executed.guards());
       snapshot.raiseCut(executed.snapshot());
-      Reply.CurrentReads reads = executed.currentReads();
-      if (!reads.isEmpty()) {
-        client
-            .getMonitor()
-            .getRecentWrites()
-            .recordCommit(participant.shard, reads.position(), reads.keyHashes());
-      }
+      transaction.currentReads.recordReads(participant.shard, executed.currentReads());
       DatabaseException error =
           executed.error() != null ? executed.error() : meterPages(participant, executed.pages());
       if (error != null) {

@@ -43,6 +43,7 @@ public final class PrimaryTransaction implements Transaction {
 
   final TransactionId id;
   final SnapshotState snapshot;
+  final CurrentReadRecorder currentReads;
   private final ClusterClient client;
   private final long minPosition;
   private final Map<Integer, Participant> participants = new TreeMap<>();
@@ -73,6 +74,7 @@ public final class PrimaryTransaction implements Transaction {
 
   public PrimaryTransaction(ClusterClient client, TransactionOptions options) {
     this.client = client;
+    this.currentReads = new CurrentReadRecorder(client);
     this.minPosition = options.minPosition();
     this.lockWaitTimeoutNanos = options.lockWaitTimeoutNanos();
     this.snapshot = new SnapshotState(options.isolation());
@@ -129,7 +131,7 @@ public final class PrimaryTransaction implements Transaction {
                     && participants.containsKey(requests.getFirst().shard())));
     if (singleShard) {
       startBatch(
-          requests, mayStatementWrite || hasWrites() ? Ending.COMMIT : Ending.RELEASE, callback);
+          requests, mayStatementWrite || hasWrites() ? Ending.COMMIT : Ending.RELEASE, currentReads.delaySuccess(callback));
       return;
     }
     execute(
@@ -183,7 +185,8 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   @Override
-  public void commit(Callback<Long> callback) {
+  public void commit(Callback<Long> onResult) {
+    Callback<Long> callback = currentReads.delaySuccess(onResult);
     if (!active) {
       callback.onFailure(getAbortCause());
     } else if (hasWrites()) {
@@ -282,7 +285,7 @@ public final class PrimaryTransaction implements Transaction {
 
   @Override
   public void whenLocksReleased(Runnable action) {
-    lockRelease.whenComplete(action);
+    lockRelease.whenComplete(active ? action : () -> currentReads.runWhenRecorded(action));
   }
 
   @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.runtime.Machine;
@@ -17,6 +18,7 @@ import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import io.cellgate.simulation.workload.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -164,6 +166,42 @@ final class RouterWritesScenarioTest extends Scenario {
     holdSiteCutBack();
     assertThat(getDurationMillis(run("a", planWrite(X)))).isLessThan(150);
     assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X, Y)))).containsExactly(1, 0);
+  }
+
+  /** Ten statements with 10 ms between them, and a commit of 40 ms plus its hold. */
+  @Test
+  void statementsOfAnOpenTransactionAreNotHeld() {
+    getMonitor("a").getHoldPolicy().forceHolding();
+    Statement[] statements = new Statement[10];
+    Arrays.fill(statements, Statement.create(Kind.APPEND, X).withDelay(MILLISECONDS.toNanos(10)));
+    runForMillis(1000);
+    SessionPlan plan = SessionPlan.create(Mode.COMMIT, statements);
+    SessionRecord transaction = start("a", plan.withIsolation(IsolationLevel.READ_COMMITTED));
+    while (!transaction.isFinished()) {
+      start("a", planWrite(OTHER_ROW));
+      start("b", planWrite(Y));
+      runForMillis(10);
+    }
+
+    assertThat(transaction.getError()).isNull();
+    assertThat(getDurationMillis(transaction)).isLessThan(220);
+  }
+
+  @Test
+  @OneReplicaPerNode
+  void readSeesWhatAStatementFoundAlreadyWrittenWhileRepliesAreHeld() {
+    getMonitor("a").getHoldPolicy().forceHolding();
+    for (int writeCount = 1; writeCount <= 10; writeCount++) {
+      Cancellable pause = getNode(1, 0).pause();
+      run("b", planWrite(X));
+      scheduler.schedule(MILLISECONDS.toNanos(30), pause::cancel);
+      Mode mode = writeCount % 2 == 0 ? Mode.AUTOCOMMIT : Mode.COMMIT;
+      SessionPlan plan = SessionPlan.create(mode, Statement.create(Kind.LOCK, X));
+      assertThat(run("a", plan.withIsolation(IsolationLevel.READ_COMMITTED)).getError()).isNull();
+
+      assertThat(countSeenWrites(run("a", planRead(Mode.CUT, X)))).containsExactly(writeCount);
+      runForMillis(300);
+    }
   }
 
   @Test

@@ -85,6 +85,22 @@ final class SharedPoolScenarioTest extends Scenario {
     assertThat(getCounter("router_reads_waited_for_primary_total")).isZero();
   }
 
+  /** The router has not begun to hold replies when the site is lost. */
+  @ParameterizedTest
+  @EnumSource
+  void withoutHeldRepliesReadsWaitAtMostForTheElection(Loss loss) {
+    runLoad(1500);
+    assertThat(getCounter("router_replies_held_total")).isZero();
+    loseSite(loss);
+    runLoad(2500);
+    simulation.waitForSessions();
+
+    assertThat(reads).allMatch(SessionRecord::isSuccessful);
+    assertThat(getMaxMillis(reads.stream())).isLessThan(500);
+    assertThat(getCounter("router_reads_waited_for_primary_total"))
+        .isLessThanOrEqualTo(reads.stream().filter(read -> getDurationMillis(read) > 4).count());
+  }
+
   @Test
   @SharedNodes
   void holdingRepliesAddsAtMostATenthToTheMedianWrite() {
