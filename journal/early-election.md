@@ -16,6 +16,24 @@ A release is sent only on a newer term. A primary that steps down for a clock al
 
 Empty entries can now lie below a closed position. They change no row. `SHOW CUT` can give two log indexes for one position, which differ by such entries only.
 
+### Why the promises suffice
+
+A second model reviewed this argument against the code. It is not model-checked.
+
+A lease rests on acknowledgements from a quorum, which shares a voter with the winner's quorum. That voter enters the new term before it computes its vote, and acknowledges no older term afterwards.
+So its vote covers its last promise, and the winner counts the remainder from the vote's arrival, which only lengthens it.
+
+| Case | Argument |
+|---|---|
+| Restarted voter | It starts with a promise of 900 ms, and refuses all votes for 800 ms |
+| Unverified voter | Its vote counts only if all five vote. The old primary votes only after it has stepped down |
+| Joint configuration | Leases and votes use the same `Quorum`, and a deferring primary changes no configuration |
+| Chain of elections | A promise is never shortened, whatever the term, and a deferring primary has no lease. The last entry's position only rises |
+| Transfer, release | Both come from a primary whose own deferral has ended and that has stepped down, and hold for the next term only |
+| Drift | The 900 ms are split between two clocks, each within 10% of the holder's, which relies on 720 ms |
+| Suspension | It lengthens a promise and a deferral, which use the monotonic clock. The holder's lease also counts missed time, as before |
+| Forced recovery | It needs no quorum, so it was never covered: the missing replicas must not run |
+
 ## Suspicion
 
 | Signal | Verdict |
@@ -33,7 +51,7 @@ In `SharedPoolScenarioTest`, five pauses of 220 ms of one node cause no election
 | Check | Change |
 |---|---|
 | `SinglePrimary`, `SnapshotsStayClosed` | They exempt empty entries, and test the first write after them |
-| `PrimaryIsComplete`, one election per term | They run at the end of the deferral. A primary that is reverted into its deferral may end it twice |
+| `PrimaryIsComplete`, one election per term | They run at the end of the deferral. A primary that is reverted into its deferral may end it twice. `SinglePrimary` also checks the winner of each term whenever a replica applies an entry |
 | `newPrimaryStartsALeaseAboveItsLastEntryEvenIfItsClockIsBehind` | Replaced by the same assertion on the first write, in `EarlyElectionTest` |
-| `readsThatWaitForAPrimaryAreCounted` | It required reads to wait in a site loss. Replaced by `readAboveAFailedShardIsCounted` |
+| `readsThatWaitForAPrimaryAreCounted` | It required reads to wait in a site loss. Replaced by `readAboveAFailedShardIsCounted` and `withoutHeldRepliesReadsWaitAtMostForTheElection`, whose limit is 500 ms instead of 2 s |
 | `readSeesAWriteThatItsPrimaryDoesNotKnowToBeCommitted` | Its clock advances in steps of 10 ms, since one jump now suspends the lease that it tests |

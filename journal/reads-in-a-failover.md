@@ -52,6 +52,12 @@ and a read skips a PREPARE that another participant lacks at its cut. `commit_wa
 | Connections with `read_mode` `strong` or `primary` are held only when they leave that mode | Their reads wait for an election anyway |
 | Reads with a client's token are held too | The token stays on a pooled connection. This costs token reads about 15 ms at the p99 at 3,000 reads/s, and 2 ms at 100,000, measured against point reads of the same run |
 
+**A mistake.** The first version also held each locking statement, because its keys raise other connections' cuts. The statement then waited, with its locks, for the site to close its shard's last commit.
+In the simulator, a transaction of ten statements 10 ms apart took 690 ms at `READ COMMITTED` and 240 ms at `REPEATABLE READ`. It takes 180 ms now that only its end waits (`CurrentReadRecorder`).
+
+**Why a skipped PREPARE commits above the cut.** A commit position is the highest of the PREPAREs, and the other participant has closed the cut without one. A deleted record is below that participant's watermark, and a
+forced recovery raises the watermark with its first entry, before the new epoch closes a position. In both cases the lookup answers `EXPIRED`, and the read waits.
+
 ### What each part gains
 
 The slowest read in `SharedPoolScenarioTest`, through a kill, pause or partition of a site:

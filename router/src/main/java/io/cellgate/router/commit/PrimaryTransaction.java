@@ -131,7 +131,9 @@ public final class PrimaryTransaction implements Transaction {
                     && participants.containsKey(requests.getFirst().shard())));
     if (singleShard) {
       startBatch(
-          requests, mayStatementWrite || hasWrites() ? Ending.COMMIT : Ending.RELEASE, currentReads.delaySuccess(callback));
+          requests,
+          mayStatementWrite || hasWrites() ? Ending.COMMIT : Ending.RELEASE,
+          currentReads.delaySuccess(callback));
       return;
     }
     execute(

@@ -20,6 +20,7 @@ public final class SinglePrimary {
   private record CommittedEntry(EntryId id, int payloadHash, boolean isEmpty, String nodeId) {}
 
   private final NavigableMap<Long, String> primariesByTerm = new TreeMap<>();
+  private final Map<Long, String> winnersByTerm = new HashMap<>();
   private final NavigableMap<Long, Long> highestTermsByTime = new TreeMap<>();
   private final Map<Long, CommittedEntry> entriesByIndex = new HashMap<>();
 
@@ -55,6 +56,15 @@ public final class SinglePrimary {
     }
   }
 
+  /** Records that {@code nodeId} leads {@code term}, perhaps still in its deferral. */
+  public void recordWinner(String nodeId, long term) {
+    String earlier = winnersByTerm.put(term, nodeId);
+    if (earlier != null && !earlier.equals(nodeId)) {
+      throw createViolation("%s and %s both won term %d".formatted(earlier, nodeId, term));
+    }
+  }
+
+  /** Records the end of a winner's deferral. */
   public void recordElection(String nodeId, long term, long time) {
     if (RecoveryEpoch.fromTerm(term) > RecoveryEpoch.fromTerm(getHighestTerm())) {
       // A forced recovery may discard committed entries.

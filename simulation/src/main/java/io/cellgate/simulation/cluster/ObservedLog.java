@@ -78,6 +78,10 @@ final class ObservedLog implements ReplicatedLog {
   @Override
   public LogEntry getCommittedEntry(long index) {
     LogEntry entry = log.getCommittedEntry(index);
+    ReplicaSpec primary = log.findPrimary();
+    if (primary != null) {
+      check.recordWinner(primary.id(), log.getTerm());
+    }
     check.recordCommitted(nodeId, entry);
     return entry;
   }

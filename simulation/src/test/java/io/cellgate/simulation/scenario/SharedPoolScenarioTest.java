@@ -138,7 +138,10 @@ final class SharedPoolScenarioTest extends Scenario {
                 - getCounter("replication_primary_transfers_total"))
         .isEqualTo(electionCount + SHARD_COUNT / 3);
     assertThat(getMaxMillis(reads.stream())).isLessThanOrEqualTo(25);
-    assertThat(getMaxMillis(writes.stream())).isLessThan(900);
+    assertThat(getMaxMillis(writes.stream())).isLessThan(500);
+    assertThat(getCounter("replication_silent_site_detections_total"))
+        .as("at most one for each node of the other sites")
+        .isLessThanOrEqualTo(4);
   }
 
   @Test
