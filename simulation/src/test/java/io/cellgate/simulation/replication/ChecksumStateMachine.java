@@ -153,7 +153,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
         invariants.checkWrite(entry.getId());
       }
       state = state.apply(entry);
-      invariants.checkState(state);
+      invariants.checkState(state, log.getTerm());
     }
   }
 
@@ -278,7 +278,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
           () -> replica.storedState = stopped ? replica.storedState : image,
           _ -> {
             state = image;
-            invariants.checkState(state);
+            invariants.checkState(state, log.getTerm());
             imageLoaded = false;
             onInstalled.run();
             installing = false;

@@ -1,6 +1,7 @@
 package io.cellgate.simulation.replication;
 
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.consensus.RaftMessage.Append;
 import io.cellgate.simulation.cluster.SimulatedPlacement;
 import io.cellgate.simulation.replication.ChecksumStateMachine.State;
 import io.cellgate.simulation.runtime.InvariantViolation;
@@ -16,8 +17,13 @@ final class LogInvariants {
   /** Allows for rounding in the conversion between a drifting clock and real time. */
   private static final long ROUNDING_NANOS = 10;
 
-  /** {@code state} is null for an entry applied before {@link #expireCommits}. */
-  private record Commit(State state, long time, long highestLogTerm) {}
+  /**
+   * The first application of an entry.
+   *
+   * @param state null for an entry applied before {@link #expireCommits}
+   * @param maxCommitTerm the entry was committed in this term or an earlier one
+   */
+  private record Commit(State state, long time, long maxCommitTerm) {}
 
   private final Scheduler scheduler;
   private final List<SimulatedReplica> replicas;
@@ -59,7 +65,8 @@ final class LogInvariants {
         .anyMatch(commit -> commit.state() != null && commit.state().last().equals(entry));
   }
 
-  void checkState(State state) {
+  /** Checks the {@code state} of a replica that is in {@code replicaTerm}. */
+  void checkState(State state, long replicaTerm) {
     EntryId entry = state.last();
     if (entry.index() < commits.size()) {
       State expected = commits.get((int) entry.index()).state();
@@ -71,7 +78,7 @@ final class LogInvariants {
     while (commits.size() < entry.index()) {
       commits.add(new Commit(null, 0, 0));
     }
-    commits.add(new Commit(state, scheduler.getTime(), getHighestLogTerm()));
+    commits.add(new Commit(state, scheduler.getTime(), Math.min(replicaTerm, getHighestLogTerm())));
     if (state.configuration() != null) {
       SimulatedPlacement.checkPlacement(state.configuration());
     }
@@ -122,10 +129,27 @@ final class LogInvariants {
             "ExclusiveLease", replica.getId() + " has a lease as term " + term + " starts");
       }
     }
-    // During the winner's deferral, a later primary can commit older entries that the winner lacks.
+    checkCompleteness(term, firstIndex);
+  }
+
+  /** Checks the sender of {@code append}, which may be deposed before its deferral ends. */
+  void checkAppend(Append append) {
+    if (append.previous().term() < append.term()) {
+      append.entries().stream()
+          .filter(entry -> entry.term() == append.term())
+          .findFirst()
+          .ifPresent(first -> checkCompleteness(append.term(), first.index()));
+    }
+  }
+
+  /**
+   * Raft's Leader Completeness: a primary has every entry that an earlier term committed. A later
+   * term can commit older entries that it lacks.
+   */
+  private void checkCompleteness(long term, long firstIndex) {
     if (commits.stream()
         .skip(firstIndex)
-        .filter(commit -> commit.highestLogTerm() <= term)
+        .filter(commit -> commit.maxCommitTerm() <= term)
         .anyMatch(commit -> commit.state() != null && commit.state().last().term() < term)) {
       throw new InvariantViolation("PrimaryIsComplete", "term " + term + " lacks " + firstIndex);
     }

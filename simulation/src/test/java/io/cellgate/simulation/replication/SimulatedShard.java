@@ -10,6 +10,8 @@ import io.cellgate.core.topology.Topology;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.ReplicationStatus;
+import io.cellgate.replication.consensus.RaftMessage.Append;
+import io.cellgate.replication.peer.PeerLinks;
 import io.cellgate.simulation.runtime.InvariantViolation;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.NetworkOptions;
@@ -67,6 +69,12 @@ final class SimulatedShard {
         new NetworkOptions(
             MILLISECONDS.toNanos(roundTripMillis) / 2, MILLISECONDS.toNanos(1), 1 << 20);
     network = new SimulatedNetwork(scheduler, networkOptions, random.split());
+    network.addSendListener((_, _, message) -> {
+      if (message instanceof PeerLinks.Envelope envelope
+          && envelope.message() instanceof Append append) {
+        invariants.checkAppend(append);
+      }
+    });
     List<ReplicaSpec> nodes =
         Stream.of("a-0", "a-1", "b-0", "b-1", "c-0")
             .map(id -> new ReplicaSpec(id, id.substring(0, 1), 0, id))
