@@ -58,6 +58,14 @@ Routers had six threads, and nodes the JVM's default inlining, except in the fir
 - ZGC, with a touched heap of 1,280 MiB as in [the patch](alternatives/zgc-nodes.patch), made the loops 8% dearer than the tuned G1. Its effect on p99 is unknown, because its runs were overloaded.
 - In the run that held, routers used 10.3 cores and nodes 6.0. Write p50 was 97 ms.
 
+## Checks
+
+- **Rounds under faults.** The threshold is an option, and a third of the simulator's seeds set it to zero.
+- **Leases.** An idle primary needs an acknowledgement within 470 ms of a heartbeat: 720 less 250. `IdleLeaseScenarioTest` finds no lapse at a round trip of 450 ms, nor at 300 ms with syncs of up to 400 ms.
+- **`PrimaryIsComplete` was wrong**, and failed seed 70 of `RandomFaultsTest` with reverts on 06870279. In its trace, `b-1` wins term 13 at 53.99 s, with 4,315 entries of which 4,312 are committed, and stalls in its deferral.
+  Entry 4,316 of term 12 is first committed at 56.30 s, by term 14. `b-1` resumes 20 ms later, and commits nothing. The check used the term that created the entry, where Raft's rule is about the term that committed it.
+  It now bounds that term by the term of the first replica that applies the entry. It also runs on a winner's first append, since a winner may never end its deferral.
+
 ## Not done
 
 A write still takes about ten messages, and replicas are still object graphs. Delaying the acknowledgements of followers outside the quorum would save two messages,

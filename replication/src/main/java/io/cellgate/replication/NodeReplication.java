@@ -118,7 +118,11 @@ public final class NodeReplication {
     this.options = options;
     EventLoop loop = environment.loop();
     scheduler =
-        new PollScheduler(loop, environment.topology().getShardCount(), environment.counters());
+        new PollScheduler(
+            loop,
+            environment.topology().getShardCount(),
+            options.busyPollsPerSecond(),
+            environment.counters());
     rollbackRecord = new RollbackRecord(environment.rollbackRecordDisk());
     log =
         new SharedLog(

@@ -1,6 +1,7 @@
 package io.cellgate.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.Counters;
@@ -19,9 +20,6 @@ final class PollScheduler {
   static final long BUSY_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
   static final long LOAD_WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
-  /** Below this many requests in a window, a delayed round would have too few polls to combine. */
-  static final int MIN_BUSY_REQUEST_COUNT = 500;
-
   /** A timer that would fire more than this before its deadline is moved, to save its wake-up. */
   private static final long MAX_TIMER_LEAD_NANOS = MILLISECONDS.toNanos(50);
 
@@ -29,6 +27,7 @@ final class PollScheduler {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final EventLoop loop;
+  private final int busyPollsPerSecond;
   private final @Nullable LongSupplier[] pollsByShard;
   private final long[] deadlinesByShard;
   private final LongAdder pollCount;
@@ -47,8 +46,9 @@ final class PollScheduler {
   private int windowRequestCount;
   private boolean busy;
 
-  PollScheduler(EventLoop loop, int shardCount, Counters counters) {
+  PollScheduler(EventLoop loop, int shardCount, int busyPollsPerSecond, Counters counters) {
     this.loop = loop;
+    this.busyPollsPerSecond = busyPollsPerSecond;
     this.pollsByShard = new LongSupplier[shardCount];
     this.deadlinesByShard = new long[shardCount];
     this.pollCount = counters.getCounter("replication_polls_total");
@@ -133,7 +133,7 @@ final class PollScheduler {
   private void updateLoad(long now) {
     long elapsedNanos = now - windowStart;
     if (elapsedNanos >= LOAD_WINDOW_NANOS) {
-      busy = windowRequestCount * LOAD_WINDOW_NANOS / elapsedNanos >= MIN_BUSY_REQUEST_COUNT;
+      busy = windowRequestCount * SECONDS.toNanos(1) / elapsedNanos >= busyPollsPerSecond;
       windowStart = now;
       windowRequestCount = 0;
     }

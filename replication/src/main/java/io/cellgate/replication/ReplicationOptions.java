@@ -12,6 +12,7 @@ package io.cellgate.replication;
  * @param cachedBytes the node's newest entries that stay in memory; up to 8 times this until they
  *     are read
  * @param messageBytes the entries of one message end once they reach this size
+ * @param busyPollsPerSecond from this rate of requested polls, a node delays them to form rounds
  */
 public record ReplicationOptions(
     long idleIntervalNanos,
@@ -20,7 +21,11 @@ public record ReplicationOptions(
     long retainedBytes,
     long cachedBytes,
     int messageBytes,
-    LogRetention retention) {
+    LogRetention retention,
+    int busyPollsPerSecond) {
+  /** Below this rate, a delayed round would have too few polls to combine. */
+  private static final int DEFAULT_BUSY_POLLS_PER_SECOND = 5000;
+
   /** How much more is cached while a state machine or a follower is about to read it. */
   public static final int UNREAD_CACHE_FACTOR = 8;
 
@@ -42,7 +47,8 @@ public record ReplicationOptions(
         retainedBytes,
         cachedBytes,
         messageBytes,
-        LogRetention.RUNNING_NODES);
+        LogRetention.RUNNING_NODES,
+        DEFAULT_BUSY_POLLS_PER_SECOND);
   }
 
   /** Returns the defaults for a node that hosts {@code replicaCount} replicas. */
@@ -55,7 +61,8 @@ public record ReplicationOptions(
         Math.min(512 << 20, (128 << 20) + extraCount * (4 << 20)),
         Math.min(16 << 20, (4 << 20) + extraCount * (256 << 10)),
         256 << 10,
-        LogRetention.create(LogRetention.DEFAULT_DISK_PERCENT));
+        LogRetention.create(LogRetention.DEFAULT_DISK_PERCENT),
+        DEFAULT_BUSY_POLLS_PER_SECOND);
   }
 
   public long getMaxUnreadBytes() {
@@ -70,7 +77,8 @@ public record ReplicationOptions(
         retainedBytes,
         Math.min(cachedBytes, maxBytes),
         messageBytes,
-        retention);
+        retention,
+        busyPollsPerSecond);
   }
 
   public ReplicationOptions withRetention(LogRetention newRetention) {
@@ -81,6 +89,19 @@ public record ReplicationOptions(
         retainedBytes,
         cachedBytes,
         messageBytes,
-        newRetention);
+        newRetention,
+        busyPollsPerSecond);
+  }
+
+  public ReplicationOptions withBusyPollsPerSecond(int newBusyPollsPerSecond) {
+    return new ReplicationOptions(
+        idleIntervalNanos,
+        failbackDelayNanos,
+        segmentBytes,
+        retainedBytes,
+        cachedBytes,
+        messageBytes,
+        retention,
+        newBusyPollsPerSecond);
   }
 }

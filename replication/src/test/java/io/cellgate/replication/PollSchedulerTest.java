@@ -25,7 +25,9 @@ final class PollSchedulerTest {
 
   private final ManualLoop loop = new ManualLoop();
   private final Counters counters = new Counters();
-  private final PollScheduler scheduler = new PollScheduler(loop, SHARD_COUNT, counters);
+  private final PollScheduler scheduler =
+      new PollScheduler(
+          loop, SHARD_COUNT, ReplicationOptions.DEFAULT.busyPollsPerSecond(), counters);
   private final List<Long> pollTimes = new ArrayList<>();
 
   private static final class ManualLoop implements EventLoop {

@@ -73,6 +73,11 @@ public final class SeedRun {
     ClusterConfig config =
         ClusterConfig.draw(random, chooseValue(shardCount, shardCounts, random), chosenNodesPerSite)
             .withDrawnKeyLists(new SplittableRandom(Long.reverseBytes(seed)));
+    if (seed % 3 == 2) {
+      // The simulated load is below the default threshold for delayed rounds of polls.
+      config =
+          config.withLimits(config.replication().withBusyPollsPerSecond(0), config.nodeLimits());
+    }
     scheduler.trace(config.toString());
     simulation = new Simulation(config, scheduler, random.split());
     double missRate = CACHE_MISS_RATES[layoutRandom.nextInt(CACHE_MISS_RATES.length)];

@@ -64,17 +64,18 @@ public record ClusterConfig(
             chooseValue(random, 50_000L, 1_000_000L, 10_000_000L),
             chooseValue(random, 2 << 10, 1 << 20)),
         new ReplicationOptions(
-            chooseMillis(random, 50, 100, 100),
-            chooseMillis(random, 1000, 5000, 20_000),
-            shortLog ? 1 << 10 : chooseValue(random, 1 << 10, 8 << 10, 1 << 20),
-            shortLog ? 0 : chooseValue(random, 0, 16 << 10, 128 << 20),
-            chooseValue(random, 1 << 10, 16 << 10, 4 << 20),
-            chooseValue(random, 256, 1 << 20),
-            chooseValue(
-                random,
-                LogRetention.RUNNING_NODES,
-                LogRetention.RUNNING_NODES,
-                ReplicationOptions.DEFAULT.retention())),
+                chooseMillis(random, 50, 100, 100),
+                chooseMillis(random, 1000, 5000, 20_000),
+                shortLog ? 1 << 10 : chooseValue(random, 1 << 10, 8 << 10, 1 << 20),
+                shortLog ? 0 : chooseValue(random, 0, 16 << 10, 128 << 20),
+                chooseValue(random, 1 << 10, 16 << 10, 4 << 20),
+                chooseValue(random, 256, 1 << 20))
+            .withRetention(
+                chooseValue(
+                    random,
+                    LogRetention.RUNNING_NODES,
+                    LogRetention.RUNNING_NODES,
+                    ReplicationOptions.DEFAULT.retention())),
         new NodeLimits(
             shortLog ? chooseMillis(random, 300, 1000) : chooseMillis(random, 2000, 7000, 7000),
             chooseMillis(random, 1000, 60_000),
