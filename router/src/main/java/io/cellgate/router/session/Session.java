@@ -444,6 +444,8 @@ final class Session implements CommandHandler {
     state.setPreparedCollation(null);
     if (nextOffset < payload.length) {
       if (!connection.allowsMultiStatements()) {
+        // The semicolon can be in the body of a trigger or routine, which is error 1235.
+        parseTemplate(normalized, payload, offset);
         throw SqlError.SYNTAX.toException(
             "The query has several statements, but the client did not enable multi-statements");
       }
@@ -461,11 +463,16 @@ final class Session implements CommandHandler {
     }
   }
 
-  private void executeNormalized(NormalizedStatement normalized, byte[] text, int offset) {
+  private StatementTemplate parseTemplate(NormalizedStatement normalized, byte[] text, int offset) {
     ParseCost cost = ParseCost.measureStatement(text, offset, normalized.getNextOffset());
     setParseBytes(cost.getParsingBytes());
     StatementTemplate template = server.statements.getTemplate(normalized, state.getDatabase());
     setParseBytes(cost.getRetainedBytes());
+    return template;
+  }
+
+  private void executeNormalized(NormalizedStatement normalized, byte[] text, int offset) {
+    StatementTemplate template = parseTemplate(normalized, text, offset);
     List<Literal> literals = normalized.getParameters();
     @Nullable Object[] parameters = new Object[literals.size()];
     for (int index = 0; index < parameters.length; index++) {
