@@ -41,6 +41,7 @@ final class ForeignKeyScenarioTest extends Scenario {
           "REPLACE INTO leaves VALUES (?, ?, NULL)",
           "INSERT INTO leaves VALUES (?, NULL, ?) ON DUPLICATE KEY UPDATE code = ?",
           "UPDATE children SET parent_id = ? WHERE id = ?",
+          "UPDATE children SET id = ? WHERE id = ?",
           "UPDATE parents SET id = ? WHERE id = ?",
           "UPDATE parents SET code = ? WHERE id = ?",
           "DELETE FROM parents WHERE id = ?",

@@ -9,6 +9,7 @@ import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -72,8 +73,13 @@ public final class ForeignKeyGraph {
         .values()
         .forEach(edges ->
             edges.sort(
-                Comparator.comparing(
-                    edge -> edge.child.definition().database() + "/" + edge.link.key().name())));
+                Comparator.comparingInt((Edge edge) ->
+                        requireNonNull(edge.parent)
+                            .definition()
+                            .indexes()
+                            .indexOf(edge.getParentIndex()))
+                    .thenComparing(edge ->
+                        edge.child.definition().database() + "/" + edge.link.key().name())));
   }
 
   public List<Edge> getEdgesToParents(TableDefinition child) {
@@ -88,11 +94,11 @@ public final class ForeignKeyGraph {
   public List<Integer> getReferencingColumns(TableDefinition child) {
     return getEdgesToParents(child).stream()
         .flatMap(edge ->
-            edge.isPending
-                ? Stream.concat(
-                    edge.getChildIndex().getSourceColumns(child).stream(),
-                    child.getPrimaryKey().columns().stream())
-                : edge.link.key().columns().stream().map(child::findColumn))
+            Stream.concat(
+                child.getPrimaryKey().columns().stream(),
+                edge.isPending
+                    ? edge.getChildIndex().getSourceColumns(child).stream()
+                    : edge.link.key().columns().stream().map(child::findColumn)))
         .toList();
   }
 
@@ -102,31 +108,52 @@ public final class ForeignKeyGraph {
         .toList();
   }
 
-  /**
-   * Returns the edges whose actions can follow, at any depth, from a DELETE of rows of {@code
-   * parent}.
-   */
-  private List<Edge> findDeleteActions(TableDefinition parent) {
-    List<Edge> edges = new ArrayList<>(getEdgesToChildren(parent));
-    edges.removeIf(edge -> !edge.link.key().onDelete().changesChildren());
-    Set<Long> visitedIds = new HashSet<>();
-    for (int index = 0; index < edges.size(); index++) {
-      TableDefinition child = edges.get(index).child.definition();
-      if (visitedIds.add(child.id())) {
-        getEdgesToChildren(child).stream()
-            .filter(edge ->
-                edge.link.key().onDelete().changesChildren()
-                    || edge.link.key().onUpdate().changesChildren())
-            .forEach(edges::add);
-      }
-    }
-    return edges;
+  public DeleteEffects findDeleteEffects(TableDefinition parent) {
+    DeleteEffects effects = new DeleteEffects();
+    effects.addDeletion(parent);
+    return effects;
   }
 
-  /** Returns whether a DELETE of rows of {@code parent} can change rows of {@code table}. */
-  public boolean canCascade(TableDefinition parent, TableDefinition table) {
-    return findDeleteActions(parent).stream()
-        .anyMatch(edge -> edge.child.definition().id() == table.id());
+  /** What the actions of a DELETE can change, at any depth. */
+  public final class DeleteEffects {
+    private final Set<Long> deletedTableIds = new HashSet<>();
+    private final Map<Long, Set<Integer>> assignedColumnsByTableId = new HashMap<>();
+
+    private DeleteEffects() {}
+
+    public boolean canChange(long tableId) {
+      return deletedTableIds.contains(tableId) || assignedColumnsByTableId.containsKey(tableId);
+    }
+
+    public boolean canAssign(long tableId, int column) {
+      return assignedColumnsByTableId.getOrDefault(tableId, Set.of()).contains(column);
+    }
+
+    private void addDeletion(TableDefinition parent) {
+      for (Edge edge : getEdgesToChildren(parent)) {
+        ForeignKey.Action action = edge.link.key().onDelete();
+        if (action == ForeignKey.Action.SET_NULL) {
+          addAssignment(edge);
+        } else if (action == ForeignKey.Action.CASCADE
+            && deletedTableIds.add(edge.child.definition().id())) {
+          addDeletion(edge.child.definition());
+        }
+      }
+    }
+
+    private void addAssignment(Edge edge) {
+      TableDefinition child = edge.child.definition();
+      List<Integer> columns = edge.link.key().columns().stream().map(child::findColumn).toList();
+      if (assignedColumnsByTableId
+          .computeIfAbsent(child.id(), _ -> new HashSet<>())
+          .addAll(columns)) {
+        getEdgesToChildren(child).stream()
+            .filter(next ->
+                next.link.key().onUpdate().changesChildren()
+                    && !Collections.disjoint(next.getParentIndex().columns(), columns))
+            .forEach(this::addAssignment);
+      }
+    }
   }
 
   private void addEdge(

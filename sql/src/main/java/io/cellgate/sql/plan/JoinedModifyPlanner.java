@@ -1,7 +1,5 @@
 package io.cellgate.sql.plan;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.core.shard.Locking;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
@@ -51,7 +49,13 @@ final class JoinedModifyPlanner {
     delete
         .targets()
         .forEach(name -> planner.addTarget(getTarget(planner.values.getScope(), name), "DELETE"));
-    return planner.createPlan(delete.orderBy(), delete.limit(), true);
+    if (delete.tables() instanceof TableSource.Table) {
+      planner.checkDeleteActions(delete.limit());
+    }
+    return planner.createPlan(
+        delete.orderBy().isEmpty() ? planner.chooseOrder() : delete.orderBy(),
+        delete.limit(),
+        true);
   }
 
   static Plan planUpdate(Statement.Update update, StatementBinder binder) {
@@ -94,6 +98,25 @@ final class JoinedModifyPlanner {
     }
     updatesByTable.put(table, null);
     values.addTarget(definition, table.alias(), verb);
+  }
+
+  /** For joins, which include IN and EXISTS, MySQL too has plans that select all rows first. */
+  private void checkDeleteActions(@Nullable Expression limit) {
+    TableDefinition table = values.getScope().tables().getFirst().getDefinition();
+    DeleteActions actions = new DeleteActions(table, binder.getForeignKeys());
+    actions.checkLimit(limit);
+    if (where != null) {
+      values.visitValue(
+          where,
+          "where clause",
+          (node, slots) -> {
+            BitSet columns = slots.get(0, table.columns().size());
+            columns.stream().forEach(actions::checkColumn);
+            if (node instanceof Expression.Subquery && !columns.isEmpty()) {
+              actions.checkSubquery(values.getSubqueryTables());
+            }
+          });
+    }
   }
 
   private void bindAssignments(List<Statement.Assignment> assignments) {
@@ -155,13 +178,17 @@ final class JoinedModifyPlanner {
     return isOther ? values.addValue(node, table.getDefinition().columns().size()) : null;
   }
 
-  /** Whether an update of a unique key meets a duplicate depends on the order of its rows. */
+  /**
+   * Whether an update of a unique key meets a duplicate, or a deletion a child, depends on the
+   * order of its rows.
+   */
   private List<Select.OrderItem> chooseOrder() {
     List<Select.OrderItem> order = new ArrayList<>();
     updatesByTable.forEach((table, update) -> {
-      if (table.getDefinition().indexes().stream()
-          .anyMatch(
-              index -> index.unique() && requireNonNull(update).canChangeAny(index.columns()))) {
+      if (update == null
+          ? !binder.getForeignKeys().getEdgesToChildren(table.getDefinition()).isEmpty()
+          : table.getDefinition().indexes().stream()
+              .anyMatch(index -> index.unique() && update.canChangeAny(index.columns()))) {
         order.addAll(orderByPrimaryKey(table));
       }
     });

@@ -104,6 +104,12 @@ final class ModifyPlanner {
           "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column.");
     }
     if (involvesOtherShards(update)) {
+      if (update == null && !scan.path().selectsAtMostOneRow()) {
+        DeleteActions actions = new DeleteActions(table.getDefinition(), binder.getForeignKeys());
+        actions.checkLimit(keySelect.limit());
+        from.getFilters()
+            .forEach(filter -> from.getColumnSlots(filter).forEach(actions::checkColumn));
+      }
       return binder.createPlan(List.of(), Plan.Access.WRITE, createModifyInRouter(update, scan));
     }
     Route route =
@@ -141,13 +147,14 @@ final class ModifyPlanner {
   }
 
   /**
-   * Whether an update meets a duplicate depends on the order of its rows, by default that of {@code
-   * scan}.
+   * Whether an update meets a duplicate, or a deletion a child, depends on the order of its rows,
+   * by default that of {@code scan}.
    */
   private Operation createModifyInRouter(@Nullable RowUpdate update, TableScan scan) {
     TableDefinition definition = table.getDefinition();
     List<Select.OrderItem> orderBy =
-        update == null || !keySelect.orderBy().isEmpty()
+        (update == null && binder.getForeignKeys().getEdgesToChildren(definition).isEmpty())
+                || !keySelect.orderBy().isEmpty()
             ? keySelect.orderBy()
             : Stream.concat(
                     scan.path().index().columns().stream(),

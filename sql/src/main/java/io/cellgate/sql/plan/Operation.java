@@ -130,8 +130,10 @@ public sealed interface Operation {
       boolean rereadsRows =
           update == null
               && targets.stream()
-                  .anyMatch(
-                      target -> foreignKeys.canCascade(target.getDefinition(), table.definition()));
+                  .anyMatch(target ->
+                      foreignKeys
+                          .findDeleteEffects(target.getDefinition())
+                          .canChange(table.definition().id()));
       return new ModifiedTable(
           new RowChange(table.definition(), update, rereadsRows),
           RouterTarget.of(table, foreignKeys),

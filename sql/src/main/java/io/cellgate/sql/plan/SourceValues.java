@@ -35,6 +35,10 @@ final class SourceValues {
     return scope;
   }
 
+  List<SubqueryTable> getSubqueryTables() {
+    return context.slots().getSubqueryTables();
+  }
+
   List<Select.Item> getItems() {
     return items;
   }

@@ -3,6 +3,7 @@ package io.cellgate.sql.program;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.schema.ForeignKeyLink;
+import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
 import java.util.Arrays;
@@ -29,12 +30,20 @@ final class ParentChecks {
       Object[] values = isSelected.test(edge) ? edge.link().readChildValues(table, newRow) : null;
       if (values != null
           && (oldRow == null
-              || !Arrays.deepEquals(values, edge.link().readChildValues(table, oldRow)))
+              || !Arrays.deepEquals(values, edge.link().readChildValues(table, oldRow))
+              || changesPrimaryKey(oldRow, newRow))
           && !lockParent(edge, values, newRow)) {
         return edge.link().key().createMissingParentError(table);
       }
     }
     return null;
+  }
+
+  /** Such a row can move to a range that a search for children, or a schema job, has passed. */
+  private boolean changesPrimaryKey(Row oldRow, Row newRow) {
+    return !Arrays.equals(
+        Keys.encodeKey(table, table.getPrimaryKey(), oldRow),
+        Keys.encodeKey(table, table.getPrimaryKey(), newRow));
   }
 
   private boolean lockParent(ForeignKeyGraph.Edge edge, Object[] values, Row row) {

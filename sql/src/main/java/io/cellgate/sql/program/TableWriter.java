@@ -176,8 +176,7 @@ final class TableWriter {
       requireUnusedKey(table.getPrimaryKey(), newRow);
     }
     newStore.put(newPrimaryKey, newRowBytes);
-    // A row that moves can escape the scan of the job.
-    checkPendingDefinition(newStore, moves ? null : oldRow, newRow);
+    checkPendingDefinition(newStore, oldRow, newRow);
     for (IndexDefinition index : getSecondaryIndexes()) {
       byte[] oldKey = Keys.encodeKey(table, index, oldRow);
       byte[] newKey = Keys.encodeKey(table, index, newRow);

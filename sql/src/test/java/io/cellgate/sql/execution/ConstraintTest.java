@@ -67,6 +67,43 @@ class ConstraintTest {
     assertThat(database.run("SELECT code FROM uses")).containsExactly("b");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SET NULL | WHERE parent_id IS NULL",
+        "SET NULL | WHERE parent_id IS NULL AND id + 1 IN (SELECT id FROM parents)",
+        "CASCADE | ORDER BY id LIMIT 2"
+      })
+  void refusesDeleteWhoseActionsChangeItsSelection(String action, String clauses) {
+    TestDatabase database = createDatabase(2);
+    database.run("UPDATE children SET parent_id = IF(id = 0, NULL, 0)");
+    database.run(
+        "ALTER TABLE children ADD FOREIGN KEY (parent_id) REFERENCES children (id) ON DELETE "
+            + action);
+
+    database.assertFails("DELETE FROM children " + clauses, 1235);
+    assertThat(
+            database.run(
+                "DELETE children FROM children JOIN (SELECT id FROM children %s) s USING (id)"
+                    .formatted(clauses)))
+        .containsExactly("affected 1, matched 1");
+  }
+
+  @Test
+  void refusesDeleteWhoseActionsChangeItsCorrelatedSubquery() {
+    TestDatabase database = createDatabase(2);
+    database.run("ALTER TABLE children ADD " + FOREIGN_KEY + " ON DELETE CASCADE");
+
+    database.assertFails(
+        "DELETE FROM parents WHERE (SELECT COUNT(*) FROM children WHERE children.id < parents.id) > 0",
+        1235);
+    assertThat(
+            database.run(
+                "DELETE FROM parents WHERE NOT EXISTS (SELECT 1 FROM children WHERE parent_id = parents.id)"))
+        .containsExactly("affected 1, matched 1");
+  }
+
   @Test
   void findsChildBehindRowsThatItsStatementHasDeleted() {
     TestDatabase database = createDatabase(300);
