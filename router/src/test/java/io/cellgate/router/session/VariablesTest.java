@@ -69,6 +69,18 @@ class VariablesTest extends SessionFixture {
   }
 
   @Test
+  void timeZoneAppliesToDefaultsOnlyInShowCreateTable() throws SQLException {
+    execute(
+        connection,
+        "CREATE TABLE visits (at TIMESTAMP DEFAULT '2024-01-01')",
+        "SET time_zone = '+03:00'");
+    assertThat(queryRows(connection, "SHOW CREATE TABLE visits").getFirst())
+        .contains("DEFAULT '2024-01-01 03:00:00'");
+    assertThat(queryRows(connection, "SHOW COLUMNS FROM visits").getFirst())
+        .contains("2024-01-01 00:00:00");
+  }
+
+  @Test
   void fixedCutCannotBeMadeFresher() throws SQLException {
     execute(connection, "START TRANSACTION READ ONLY", "SET max_staleness = '1s'", TOTAL);
     assertFails(connection, "SET max_staleness = '10ms'", 1568);

@@ -6,7 +6,6 @@ import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.Database;
 import io.cellgate.sql.catalog.JobStatus;
 import io.cellgate.sql.catalog.TableStatistics;
-import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.parser.Keywords;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
@@ -18,7 +17,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -65,57 +63,50 @@ final class InformationSchema {
           SQL_MODE DEFINER
           """);
 
-  private static final NavigableMap<String, BiFunction<Catalog, SessionTimeZone, MetadataTable>>
-      TABLES = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private static final NavigableMap<String, Function<Catalog, MetadataTable>> TABLES =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   static {
-    EMPTY_TABLES.forEach((name, columns) -> defineTable(name, _ -> new MetadataTable(columns)));
-    defineTable("SCHEMATA", InformationSchema::describeDatabases);
-    defineTable(
-        "TABLES", catalog -> SchemaTables.describeTables(catalog, getAllTablesAndViews(catalog)));
-    defineTable("VIEWS", ViewTables::describeViews);
+    EMPTY_TABLES.forEach((name, columns) -> TABLES.put(name, _ -> new MetadataTable(columns)));
+    TABLES.put("SCHEMATA", InformationSchema::describeDatabases);
     TABLES.put(
-        "COLUMNS",
-        (catalog, timeZone) ->
-            SchemaTables.describeColumns(getAllTablesAndViews(catalog), timeZone));
-    defineTable("STATISTICS", catalog -> SchemaTables.describeIndexes(getAllTables(catalog)));
-    defineTable(
+        "TABLES", catalog -> SchemaTables.describeTables(catalog, getAllTablesAndViews(catalog)));
+    TABLES.put("VIEWS", ViewTables::describeViews);
+    TABLES.put("COLUMNS", catalog -> SchemaTables.describeColumns(getAllTablesAndViews(catalog)));
+    TABLES.put("STATISTICS", catalog -> SchemaTables.describeIndexes(getAllTables(catalog)));
+    TABLES.put(
         "TABLE_CONSTRAINTS",
         catalog -> ConstraintTables.describeConstraints(getAllTables(catalog)));
-    defineTable(
+    TABLES.put(
         "KEY_COLUMN_USAGE",
         catalog -> ConstraintTables.describeConstraintColumns(getAllTables(catalog)));
-    defineTable(
+    TABLES.put(
         "CHECK_CONSTRAINTS", catalog -> ConstraintTables.describeChecks(getAllTables(catalog)));
-    defineTable("REFERENTIAL_CONSTRAINTS", ConstraintTables::describeForeignKeys);
-    defineTable("PARTITIONS", catalog -> SchemaTables.describePartitions(getAllTables(catalog)));
-    defineTable("SCHEMA_JOBS", InformationSchema::describeJobs);
-    defineTable("CHARACTER_SETS", _ -> describeCharacterSets());
-    defineTable("COLLATIONS", _ -> describeCollations());
-    defineTable(
+    TABLES.put("REFERENTIAL_CONSTRAINTS", ConstraintTables::describeForeignKeys);
+    TABLES.put("PARTITIONS", catalog -> SchemaTables.describePartitions(getAllTables(catalog)));
+    TABLES.put("SCHEMA_JOBS", InformationSchema::describeJobs);
+    TABLES.put("CHARACTER_SETS", _ -> describeCharacterSets());
+    TABLES.put("COLLATIONS", _ -> describeCollations());
+    TABLES.put(
         "COLLATION_CHARACTER_SET_APPLICABILITY",
         _ -> describeCollations().project("COLLATION_NAME CHARACTER_SET_NAME"));
-    defineTable("ENGINES", _ -> describeEngines());
-    defineTable("KEYWORDS", _ -> describeKeywords());
+    TABLES.put("ENGINES", _ -> describeEngines());
+    TABLES.put("KEYWORDS", _ -> describeKeywords());
   }
 
   private InformationSchema() {}
-
-  private static void defineTable(String name, Function<Catalog, MetadataTable> factory) {
-    TABLES.put(name, (catalog, _) -> factory.apply(catalog));
-  }
 
   static Set<String> getTableNames() {
     return Collections.unmodifiableSet(TABLES.keySet());
   }
 
-  static MetadataTable createTable(String name, Catalog catalog, SessionTimeZone timeZone) {
-    BiFunction<Catalog, SessionTimeZone, MetadataTable> factory = TABLES.get(name);
+  static MetadataTable createTable(String name, Catalog catalog) {
+    Function<Catalog, MetadataTable> factory = TABLES.get(name);
     if (factory == null) {
       throw SqlError.UNKNOWN_TABLE_IN_CONTEXT.toException(
           "Unknown table '" + name + "' in " + Catalog.INFORMATION_SCHEMA);
     }
-    return factory.apply(catalog, timeZone);
+    return factory.apply(catalog);
   }
 
   static MetadataTable describeDatabases(Catalog catalog) {

@@ -73,16 +73,15 @@ public final class MetadataQueries {
     if (select.from() == null) {
       return select;
     }
-    TableSource from = replaceTables(select.from(), catalog, currentDatabase, timeZone);
+    TableSource from = replaceTables(select.from(), catalog, currentDatabase);
     // Dump tools and drivers filter the tables of features that we lack by columns and functions
     // that we lack too. A filter on no rows has no effect.
     return select.withFrom(from, isEmpty(from) ? null : select.where());
   }
 
   /** Returns the rows of a table of information_schema. */
-  public static TableSource.Inline readTable(
-      String name, String alias, Catalog catalog, SessionTimeZone timeZone) {
-    return InformationSchema.createTable(name, catalog, timeZone).toInline(alias);
+  public static TableSource.Inline readTable(String name, String alias, Catalog catalog) {
+    return InformationSchema.createTable(name, catalog).toInline(alias);
   }
 
   private static boolean isInInformationSchema(TableName name, @Nullable String currentDatabase) {
@@ -132,22 +131,18 @@ public final class MetadataQueries {
   }
 
   private static TableSource replaceTables(
-      TableSource source,
-      Catalog catalog,
-      @Nullable String currentDatabase,
-      SessionTimeZone timeZone) {
+      TableSource source, Catalog catalog, @Nullable String currentDatabase) {
     return switch (source) {
       case TableSource.Table table when readsInformationSchema(table, currentDatabase) ->
           readTable(
               table.name().name(),
               Objects.requireNonNullElse(table.alias(), table.name().name()),
-              catalog,
-              timeZone);
+              catalog);
       case TableSource.Join join ->
           new TableSource.Join(
               join.type(),
-              replaceTables(join.left(), catalog, currentDatabase, timeZone),
-              replaceTables(join.right(), catalog, currentDatabase, timeZone),
+              replaceTables(join.left(), catalog, currentDatabase),
+              replaceTables(join.right(), catalog, currentDatabase),
               join.condition(),
               join.usingColumns(),
               join.natural());

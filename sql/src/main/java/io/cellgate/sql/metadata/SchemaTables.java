@@ -63,7 +63,7 @@ final class SchemaTables {
     return result;
   }
 
-  static MetadataTable describeColumns(List<TableDefinition> tables, SessionTimeZone timeZone) {
+  static MetadataTable describeColumns(List<TableDefinition> tables) {
     MetadataTable result =
         new MetadataTable(
             """
@@ -87,7 +87,8 @@ final class SchemaTables {
             table.name(),
             column.name(),
             ordinal - firstColumn + 1,
-            CreateStatements.formatDefault(column, timeZone),
+            // As in MySQL, only SHOW CREATE TABLE uses the session's zone.
+            CreateStatements.formatDefault(column, SessionTimeZone.UTC),
             column.nullable() ? "YES" : "NO",
             TypeNames.getName(type),
             hasLength ? type.length() : null,

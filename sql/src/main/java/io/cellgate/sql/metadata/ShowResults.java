@@ -40,7 +40,7 @@ record ShowResults(
                   Collation=TABLE_COLLATION Checksum Create_options Comment=TABLE_COMMENT
                   """);
       case COLUMNS ->
-          SchemaTables.describeColumns(List.of(getTable()), timeZone)
+          SchemaTables.describeColumns(List.of(getTable()))
               .project(
                   "Field=COLUMN_NAME Type=COLUMN_TYPE %s Null=IS_NULLABLE Key=COLUMN_KEY Default=COLUMN_DEFAULT Extra %s"
                       .formatted(

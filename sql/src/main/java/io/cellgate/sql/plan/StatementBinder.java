@@ -134,7 +134,7 @@ final class StatementBinder {
 
   TableSource.Inline readMetadataTable(String name, String alias) {
     cacheable = false;
-    return MetadataQueries.readTable(name, alias, context.catalog(), context.options().timeZone());
+    return MetadataQueries.readTable(name, alias, context.catalog());
   }
 
   @Nullable TableStatistics findStatistics(TableDefinition table) {

@@ -68,8 +68,8 @@ public record RowChange(TableDefinition table, @Nullable RowUpdate update, boole
       failure = e;
     }
     // A row that a cascade has deleted first is not among the matched rows.
-long matchedCount = update == null ? changedCount : rows.size();
-new WriteResult(changedCount, matchedCount, unclaimedIds, failure).writeTo(output);
+    long matchedCount = update == null ? changedCount : rows.size();
+    new WriteResult(changedCount, matchedCount, unclaimedIds, failure).writeTo(output);
     return failure != null || !unclaimedIds.isEmpty();
   }
 
