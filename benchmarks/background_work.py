@@ -121,9 +121,10 @@ def print_latency(label: str, generator: subprocess.Popen) -> None:
     error_count = sum(requests["refused_count"] + requests["failed_count"] for requests in classes.values())
     print(f"{label}: p50/p99 ms: {latencies}; {summary['writes_per_second']:.0f} writes/s, "
           f"{error_count} errors, {summary['wrong_answer_count']} wrong", flush=True)
-    print("point read p99 by second in site a:", *(
-        row["requests"]["latency"]["p99_millis"] for row in report["timeline"]
-        if row["request_class"].lower() == "point_read" and row["site"] == "a" and row["second"] >= 0))
+    for request_class, site in [("point_read", "a"), ("point_read", "c"), ("single_shard_write", "a")]:
+        print(f"{request_class} p99 by second in site {site}:", *(
+            str(row["requests"]["latency"]["p99_millis"]).split(".")[0] for row in report["timeline"]
+            if row["request_class"].lower() == request_class and row["site"] == site and row["second"] >= -3))
     if generator.returncode != 0:
         raise RuntimeError(f"bench exited with {generator.returncode}")
 
