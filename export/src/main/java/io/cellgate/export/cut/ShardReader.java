@@ -34,6 +34,9 @@ public final class ShardReader {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
 
+  /** A page that has yielded for this long is read anyway, so that the export always advances. */
+  private static final long MAX_DEFERRAL_NANOS = SECONDS.toNanos(1);
+
   /**
    * How to choose among the holders.
    *
@@ -80,7 +83,7 @@ public final class ShardReader {
 
     private PendingPage(ShardRequest work) {
       this.work = work;
-      this.firstReply = sendRequest(work);
+      this.firstReply = sendRequest(work, policy.lowPriority());
     }
 
     /** Waits for the page, and tries all replicas in turn if the first one fails. */
@@ -100,7 +103,7 @@ public final class ShardReader {
         if (attemptCount % replicas.size() == 0) {
           Thread.sleep(RETRY_DELAY);
         }
-        reply = sendRequest(work).join();
+        reply = sendRequest(work, policy.lowPriority() && elapsedNanos < MAX_DEFERRAL_NANOS).join();
       }
       return ((Reply.Rows) reply).page();
     }
@@ -171,9 +174,9 @@ public final class ShardReader {
     return requireNonNull(result.get());
   }
 
-  private CompletableFuture<Reply> sendRequest(ShardRequest work) {
+  private CompletableFuture<Reply> sendRequest(ShardRequest work, boolean lowPriority) {
     SnapshotRequest.ScanSnapshot scan =
-        new SnapshotRequest.ScanSnapshot(snapshotId, policy.lowPriority(), work);
+        new SnapshotRequest.ScanSnapshot(snapshotId, lowPriority, work);
     return client.call(
         replicas.get(replicaIndex),
         sinceCut == null ? scan : new SnapshotRequest.ScanChanges(sinceCut.snapshotId(), scan));

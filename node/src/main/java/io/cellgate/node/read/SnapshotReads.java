@@ -42,6 +42,9 @@ public final class SnapshotReads {
   private static final int MAX_CONCURRENT_SCANS = 4;
   static final String CORRUPTION_REASON = "its files are corrupted";
 
+  /** A replica that applies this far behind gets no reads, so the throttle sees no congestion. */
+  private static final long MAX_APPLY_LAG_NANOS = MILLISECONDS.toNanos(250);
+
   /** A scan runs beside the event loop, so its time counts for only this fraction. */
   private static final int SCAN_COST_DIVISOR = 4;
 
@@ -276,6 +279,8 @@ public final class SnapshotReads {
       call.fail(
           ClusterError.NOT_FRESH,
           "Refused: replica " + context.spec().id() + " is a primary, which serves no export");
+    } else if (request.lowPriority() && hasApplyLag()) {
+      refuseScan(call);
     } else {
       ProgramRunner programs = context.programs().createWithEmptyCache();
       KeyValueReader olderView = older == null ? null : older.view;
@@ -299,6 +304,11 @@ public final class SnapshotReads {
                             older.getId(), requireNonNull(olderView), checkpoint)));
           });
     }
+  }
+
+  private boolean hasApplyLag() {
+    return context.log().getCommitted().position() - context.state().getClosedPosition()
+        > MAX_APPLY_LAG_NANOS;
   }
 
   /** Answers {@code call} with the result of {@code read}, which runs off the event loop. */
