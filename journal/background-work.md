@@ -16,7 +16,9 @@ An index build ran on all shards at once, and took the median write from 90 ms t
 | Peers | A congested peer lowers the share too, since followers apply what a primary indexes or sends | The price is that one overloaded node slows all background work to the least share |
 | Schema jobs | The router gets a permit before it begins a batch's transaction | Delaying the transaction on the node would age its snapshot. The price is one round trip per page |
 
-`ReadScheduler`, `catchUpBytesPerSecond` and the export's refusals are deleted, and so are the three tests and two mutants of those fixed rates. `BackgroundThrottleTest` replaces them.
+`ReadScheduler` and `catchUpBytesPerSecond` are deleted, and so are the three tests and two mutants of those fixed rates. `BackgroundThrottleTest` replaces them.
+The test that stalled commits lift the rate had lost its rate, so `UnflushedBacklogTest` checks that for entries. For file copies it is untested.
+Deleting the export's refusal at 250 ms of apply lag was a mistake, and it is back: a replica that is behind gets no reads, so it never counts as congested.
 
 ## Measurements
 
@@ -29,4 +31,22 @@ One run on a quiet machine, whose figures are in [the manual](../docs/resilience
 | Export | Median read 218 ms | Each start flushes and checkpoints 768 engines, here on one disk, and nothing throttles that. The tables had only about 120 MB |
 | Catch-up | Median 5.5 s, 62,867 errors | The load was at its limit before: with 200 sellers, cross-shard writes had a p99 of 4.9 s with all nodes up, and they share the clients' pools. The survivors reported congestion in most intervals of the outage. The run cannot separate that from the catch-up |
 
-Next: repeat with 2 million buyers, read the p99 by second that the script now prints, and pass checkpoints through a `BackgroundQueue`.
+## The throttle against the fixed rates
+
+`background_work.py node site --read-rate 50000 --write-rate 12500 --downtime 35 --duration 20` on 32 cores, once per version. No run had a wrong answer or a copy.
+The old version's CPUs waited 87 s for their host and the new one's 23 s, and the versions differ in much else, so this shows no gain of the throttle itself.
+
+| Down | Version | Catch-up | Point read p50, p99 | Errors | Site c's read p99 in the first second, before the restart |
+|---|---|---|---|---|---|
+| One node | 28e42ed3 | 15.2 s | 132 ms, 4.3 s | 2 | 4.1 s |
+| | Throttle | 14.4 s | 198 ms, 2.5 s | 0 | 0.3 s |
+| Site c | 28e42ed3 | 13.6 s | 301 ms, over 1% failed | 84,936 | 9.6 s |
+| | Throttle | 12.9 s | 29 ms, 3.9 s | 0 | 2.6 s |
+
+The throttle stays. Most of the latency precedes the restart, but not all: during one node's catch-up, site c's read p99 rose from 0.3 to 2.7 s, for a reason not found.
+The survivors were congested in most intervals, so the share was probably at its minimum, and acted as a fixed rate.
+
+The load of the first catch-up run (`--buyers 200000 --read-rate 25000 --write-rate 25000`, here with `--downtime 28 --duration 18`) collapses before the node returns. Over 1% of requests failed from the first
+measured second; in all, 681,120 failed, and 11 writes/s succeeded. 28e42ed3 had not finished the same run at its timeout of 110 s, and printed no latency.
+
+The export still has no baseline. Its checkpoints could pass through a `BackgroundQueue`.

@@ -61,7 +61,8 @@ public record ReplicationOptions(
         Math.min(512 << 20, (128 << 20) + extraCount * (4 << 20)),
         Math.min(16 << 20, (4 << 20) + extraCount * (256 << 10)),
         256 << 10,
-        LogRetention.create(LogRetention.DEFAULT_DISK_PERCENT),
+        LogRetention.create(
+            LogRetention.DEFAULT_DISK_PERCENT, LogRetention.DEFAULT_RESERVE_PERCENT),
         DEFAULT_BUSY_POLLS_PER_SECOND);
   }
 

@@ -12,6 +12,8 @@ import io.cellgate.server.config.NodeLayout;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -26,6 +28,7 @@ class LogArchiveIT {
   @Test
   void nodeCatchesUpFromTheArchiveOfRestartedPeers() throws Exception {
     try (TestCluster cluster = TestCluster.start(1, NodeLayout.NODE_PER_REPLICA)) {
+      removeDiskReserve(cluster);
       try (Connection connection = cluster.connect("a")) {
         Queries.execute(connection, "CREATE TABLE documents (id INT PRIMARY KEY, body LONGBLOB)");
       }
@@ -67,6 +70,18 @@ class LogArchiveIT {
           });
       Waiting.waitUntil("the archives are deleted", () -> listArchiveBytes(cluster).sum() == 0);
     }
+  }
+
+  /** With the default reserve, a host whose disk is 95% full would archive nothing. */
+  private static void removeDiskReserve(TestCluster cluster) throws IOException {
+    Path file = cluster.getConfig().getFile();
+    String topology = Files.readString(file);
+    String newTopology = topology.replaceFirst("(\"log_reserve_percent\" *:) *5", "$1 0");
+    assertThat(newTopology).isNotEqualTo(topology);
+    List.of("a", "b", "c").forEach(cluster::killSite);
+    Files.writeString(file, newTopology);
+    cluster.startStopped();
+    cluster.waitUntilServing();
   }
 
   private static String formatBody(Object id) {

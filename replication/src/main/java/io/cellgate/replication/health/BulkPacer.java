@@ -30,9 +30,13 @@ public final class BulkPacer {
   private static final long ENTRY_COST_NANOS = 5000;
   private static final long ENTRY_BYTE_COST_NANOS = 5;
 
+  /** Not 0, since a peer's engines may need further entries before they can flush. */
+  private static final double BACKLOGGED_BYTES_PER_SECOND = 1 << 20;
+
   private final BackgroundThrottle throttle;
   private long nextThrottledTime;
   private boolean peerBacklogged;
+  private long nextBackloggedTime = Long.MIN_VALUE;
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private long nextSendTime;
   private long lastSendTime;
@@ -69,11 +73,9 @@ public final class BulkPacer {
     return waitNanos > 0 ? Math.max(waitNanos, BURST_NANOS / 2) : 0;
   }
 
-  /**
-   * Like {@link #getWaitNanos}, but also waits while the peer stores too many unapplied entries.
-   */
+  /** Like {@link #getWaitNanos}, but slower while the peer has too many unflushed entries. */
   public long getEntryWaitNanos(long now) {
-    return peerBacklogged ? HealthMonitor.INTERVAL_NANOS : getWaitNanos(now);
+    return peerBacklogged && now < nextBackloggedTime ? BURST_NANOS : getWaitNanos(now);
   }
 
   void setPeerBacklogged(boolean backlogged) {
@@ -88,6 +90,11 @@ public final class BulkPacer {
 
   /** Counts {@code entryCount} entries of {@code bytes} as sent. Negative values return them. */
   public void recordEntries(int entryCount, long bytes, long now) {
+    if (peerBacklogged) {
+      nextBackloggedTime =
+          Math.max(nextBackloggedTime, now - HealthMonitor.INTERVAL_NANOS)
+              + (long) (bytes * 1e9 / BACKLOGGED_BYTES_PER_SECOND);
+    }
     recordCost(entryCount * ENTRY_COST_NANOS + bytes * ENTRY_BYTE_COST_NANOS, now);
     recordLinkSend(bytes, now);
   }

@@ -192,7 +192,29 @@ public final class LogArchive {
                     extentsByStore.getOrDefault(storesByShard.get(range.getKey()), List.of())))
             .toList();
     long sequence = getNextSequence();
-    writeFile(() -> files.writeFile(sequence, additions, readEntries), 1, callback);
+    writeFile(() -> writeOrDeleteFile(sequence, additions, readEntries), 1, callback);
+  }
+
+  /** A partial file would occupy the last free space of a full disk, outside of any limit. */
+  private WrittenFile writeOrDeleteFile(
+      long sequence, List<Addition> additions, Function<List<Extent>, List<LogEntry>> readEntries)
+      throws IOException {
+    try {
+      return files.writeFile(sequence, additions, readEntries);
+    } catch (IOException error) {
+      tryDeleteFile(sequence);
+      throw error;
+    }
+  }
+
+  /** The next start deletes a file that stays. */
+  private void tryDeleteFile(long sequence) {
+    tryOperation(
+        "shorten",
+        () -> {
+          files.deleteFile(sequence);
+          return sequence;
+        });
   }
 
   private void writeFile(DiskOperation<WrittenFile> write, int attempt, Runnable callback) {
@@ -260,13 +282,7 @@ public final class LogArchive {
     deleting = true;
     loop.executeBlocking(
         () -> {
-          // The next start deletes a file that stays.
-          tryOperation(
-              "shorten",
-              () -> {
-                files.deleteFile(sequence);
-                return sequence;
-              });
+          tryDeleteFile(sequence);
           return hasNextFile ? readSections(sequence + 1) : Optional.<Collection<Section>>empty();
         },
         sections -> {

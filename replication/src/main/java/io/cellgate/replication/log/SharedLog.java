@@ -15,11 +15,9 @@ import java.util.function.LongConsumer;
 
 /** The write-ahead log of all replicas of a node. Belongs to the event loop. */
 public final class SharedLog {
-  /** Well above what engines that keep up leave unflushed. A start reads all of it. */
-  private static final long MAX_UNFLUSHED_BYTES = 1 << 30;
-
   private final Disk disk;
   private final long clusterId;
+  private final long maxUnflushedBytes;
   private final SegmentFiles files;
   private final LogWriter writer;
   private final LogPurger purger;
@@ -47,6 +45,7 @@ public final class SharedLog {
     this.disk = disk;
     this.clusterId = clusterId;
     this.frameListener = frameListener;
+    maxUnflushedBytes = options.retention().maxUnflushedBytes();
     files = new SegmentFiles(disk, clusterId, options.segmentBytes(), loop.getRandom().nextLong());
     writer = new LogWriter(loop, files, counters, this::onWritten);
     backgroundReads = new BackgroundReads(loop, files);
@@ -191,13 +190,13 @@ public final class SharedLog {
     return indexes;
   }
 
-  /** Returns whether the engines are so far behind the log that a catch-up must wait for them. */
+  /** Returns whether the engines are so far behind the log that a catch-up must slow down. */
   public boolean isBacklogged() {
     long liveBytes = 0;
     for (LogStore store : storesByShard.values()) {
       liveBytes += store.durable.extents.getLiveBytes();
     }
-    return liveBytes > MAX_UNFLUSHED_BYTES;
+    return liveBytes > maxUnflushedBytes;
   }
 
   public LogArchive getArchive() {

@@ -19,6 +19,7 @@ import java.util.HexFormat;
  *     turn it on if read latency matters more. See journal/reads-in-a-failover.md
  * @param replaceAfter how long a node is down before its replicas are rebuilt on other nodes
  * @param logDiskPercent the share of its disk in which a node keeps log for nodes that are down
+ * @param logReservePercent the share of its disk that this log leaves free
  * @param generation that of the last forced recovery; a process that has stored a higher one keeps
  *     that
  */
@@ -39,6 +40,7 @@ public record ClusterSettings(
     boolean commitWait,
     Duration replaceAfter,
     int logDiskPercent,
+    int logReservePercent,
     ClusterGeneration generation) {
   public static final int DEFAULT_ROUTER_CACHE_MEBIBYTES = 256;
   public static final int DEFAULT_PACING_INTERVAL_MICROS = 1000;
@@ -70,6 +72,7 @@ public record ClusterSettings(
         false,
         DEFAULT_REPLACE_AFTER,
         LogRetention.DEFAULT_DISK_PERCENT,
+        LogRetention.DEFAULT_RESERVE_PERCENT,
         ClusterGeneration.INITIAL);
   }
 
@@ -104,6 +107,7 @@ public record ClusterSettings(
         commitWait,
         newReplaceAfter,
         logDiskPercent,
+        logReservePercent,
         newGeneration);
   }
 

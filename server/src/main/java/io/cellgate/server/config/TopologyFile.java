@@ -85,6 +85,7 @@ public final class TopologyFile {
             .put("pacing_interval_us", settings.pacingIntervalMicros())
             .put("replace_after", Durations.format(settings.replaceAfter()))
             .put("log_disk_percent", settings.logDiskPercent())
+            .put("log_reserve_percent", settings.logReservePercent())
             .put("read_log", settings.readLog())
             .put("commit_wait", settings.commitWait());
     ClusterGeneration generation = findNewestGeneration(config);
@@ -183,6 +184,7 @@ public final class TopologyFile {
             fields.readValue(
                 "replace_after", ClusterSettings.DEFAULT_REPLACE_AFTER, Durations::parse),
             fields.readInteger("log_disk_percent", LogRetention.DEFAULT_DISK_PERCENT, 1, 45),
+            fields.readInteger("log_reserve_percent", LogRetention.DEFAULT_RESERVE_PERCENT, 0, 50),
             fields.readValue(
                 "cluster_generation", ClusterGeneration.INITIAL, ClusterGeneration::parse));
     Map<String, PlacementMap.Change> changes = new HashMap<>();

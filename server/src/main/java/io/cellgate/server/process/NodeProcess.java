@@ -332,7 +332,9 @@ public final class NodeProcess {
                         memory
                             .replication()
                             .withRetention(
-                                LogRetention.create(config.getSettings().logDiskPercent())),
+                                LogRetention.create(
+                                    config.getSettings().logDiskPercent(),
+                                    config.getSettings().logReservePercent())),
                         createCluster,
                         specs.stream().map(ReplicaSpec::shard).toList())),
             MEDIA_ERROR_TIMEOUT);

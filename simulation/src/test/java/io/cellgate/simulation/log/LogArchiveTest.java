@@ -8,9 +8,11 @@ import io.cellgate.replication.LogRetention;
 import io.cellgate.replication.log.EntryLog;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The entries that a node keeps below the base of its log, for replicas that lack them. */
@@ -101,7 +103,9 @@ final class LogArchiveTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 6, 1280})
   void archivesThatShareADiskLeaveItsReserveFree(int nodeCount) {
-    LogRetention retention = LogRetention.create(LogRetention.DEFAULT_DISK_PERCENT);
+    LogRetention retention =
+        LogRetention.create(
+            LogRetention.DEFAULT_DISK_PERCENT, LogRetention.DEFAULT_RESERVE_PERCENT);
     long totalBytes = 1L << 40;
     long fileBytes = 8 << 20;
     long freeBytes = totalBytes / 2;
@@ -126,6 +130,39 @@ final class LogArchiveTest {
     assertThat(node.countRetainedEntries(0, NEEDED_INDEX + 1, _ -> 1)).isBetween(150L, 199L);
     assertThat(node.getLog(0).getRetainedIndex()).isEqualTo(node.getLog(0).getBase().index());
     assertThat(node.countRetainedEntries(1, NEEDED_INDEX + 1, _ -> 1)).isEqualTo(500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, true, true", "0, true, false", "0, false, true", "0, false, false",
+    "50, true, true", "50, true, false", "50, false, true", "50, false, false",
+    "100, true, true", "100, true, false", "100, false, true", "100, false, false"
+  })
+  void missingOrTruncatedFileShortensTheRangeAndArchivingContinues(
+      int filePercentile, boolean deletesFile, boolean restarts) throws IOException {
+    appendThrough(1, 600);
+    List<String> names =
+        node.files.listFiles().stream().filter(name -> name.endsWith(".archive")).sorted().toList();
+    String name = names.get((names.size() - 1) * filePercentile / 100);
+    if (deletesFile) {
+      node.files.deleteFile(name);
+    } else {
+      node.files.openFile(name).truncate(20);
+    }
+    if (restarts) {
+      node.restart();
+      node.shards.forEach(shard -> node.startReplica(shard, stored));
+    }
+    node.countRetainedEntries(0, NEEDED_INDEX + 1, _ -> 1);
+    long retainedIndex = node.getLog(0).getRetainedIndex();
+    assertThat(retainedIndex).isGreaterThan(NEEDED_INDEX);
+
+    appendThrough(1, 900);
+    assertThat(node.countRetainedEntries(0, retainedIndex + 1, _ -> 1))
+        .isEqualTo(900 - retainedIndex);
+    node.neededIndexes.clear();
+    node.runFor(5000);
+    assertThat(node.files.listFiles()).hasSameElementsAs(node.listSegments());
   }
 
   @Test

@@ -93,7 +93,7 @@ final class ChecksumStateMachine implements ReplicatedLog.Listener, SnapshotStor
           if (stopped) {
             return;
           }
-          if (!installing) {
+          if (!installing && replica.flushEnabled) {
             replica.storedState = state;
             log.compactThrough(state.last());
           }

@@ -31,6 +31,7 @@ final class SimulatedReplica {
   final double clockDrift;
   SimulatedDisk disk = new SimulatedDisk();
   State storedState = State.INITIAL;
+  boolean flushEnabled = true;
   MemoryFiles receivedFiles = new ReceivedFiles();
   ReplicatedLog log;
   ChecksumStateMachine stateMachine;
