@@ -17,6 +17,7 @@ import subprocess
 import time
 import urllib.request
 from concurrent.futures import ProcessPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 
 CELLGATE = os.environ.get("CELLGATE", str(Path(__file__).resolve().parents[1] / "bin" / "cellgate"))
@@ -25,7 +26,7 @@ ROW_BYTES = 1000
 BATCH_ROW_COUNT = 200
 TASK_ROW_COUNT = 20_000
 LOADER_COUNT = 16
-POLL_SECONDS = 0.25
+POLL_SECONDS = 0.1
 TIMEOUT_SECONDS = 3600
 CHECKSUM_QUERY = "SELECT COUNT(*), SUM(LENGTH(REPLACE(v, 'A', ''))) FROM ballast"
 # Recent versions reach an engine after 7 s, and it flushes every 60 s.
@@ -77,6 +78,16 @@ def read_metric(page: str, name: str) -> list[float]:
     return [float(value) for value in re.findall(rf"^cellgate_{name}\b\S* (\S+)$", page, re.M)]
 
 
+def fetch_metrics(port: int) -> str:
+    with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as reply:
+        return str(reply.read().decode())
+
+
+def count_congested_intervals(ports: list[int]) -> float:
+    name = "node_congested_intervals_total"
+    return sum(sum(read_metric(fetch_metrics(port), name)) for port in ports)
+
+
 def evict_page_cache(directory: Path) -> None:
     for table in directory.glob("node-*/state/**/generation-*/*.sst"):
         try:
@@ -96,27 +107,39 @@ def measure_rebuild(options: argparse.Namespace, node_id: str) -> str:
     evict_page_cache(options.data_dir)
     command = [CELLGATE, "cluster", "start", f"--data-dir={options.data_dir}"]
     start_time = None
+    peer_ports = [peer["http_port"] for peer in nodes if peer is not node]
+    earlier_congested_count = 0.0
+    received_bytes = [0.0]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL):
         for _ in range(int(TIMEOUT_SECONDS / POLL_SECONDS)):
             time.sleep(POLL_SECONDS)
             try:
-                with urllib.request.urlopen(f"http://127.0.0.1:{node['http_port']}/metrics") as reply:
-                    page = reply.read().decode()
+                page = fetch_metrics(node["http_port"])
             except OSError:
                 continue
-            start_time = start_time or time.monotonic()
+            if start_time is None:
+                start_time = time.monotonic()
+                earlier_congested_count = count_congested_intervals(peer_ports)
+            if time.monotonic() - start_time >= len(received_bytes):
+                name = "replication_snapshot_received_bytes_total"
+                received_bytes.append(sum(read_metric(page, name)))
             serving_flags = read_metric(page, "node_replica_serving")
             if serving_flags and all(serving_flags):
                 break
         else:
             raise SystemExit(f"{node_id} does not serve after {TIMEOUT_SECONDS} s")
         seconds = time.monotonic() - start_time
+    congested_count = (
+        count_congested_intervals([node["http_port"], *peer_ports]) - earlier_congested_count
+    )
+    rates = " ".join(f"{(end - start) / 1e6:.0f}" for start, end in pairwise(received_bytes))
     tables = (options.data_dir / node_id).glob("state/**/generation-*/*.sst")
     megabytes = sum(table.stat().st_size for table in tables) / 1e6
     copy_count = sum(read_metric(page, "replication_snapshots_installed_total"))
     return (
         f"{node_id}: {len(serving_flags)} replicas, {copy_count:.0f} copies, {megabytes:,.0f} MB"
-        f" of tables in {seconds:.1f} s: {megabytes / seconds:.0f} MB/s"
+        f" of tables in {seconds:.1f} s: {megabytes / seconds:.0f} MB/s\n"
+        f"  congested intervals: {congested_count:.0f}; MB by second: {rates}"
     )
 
 
