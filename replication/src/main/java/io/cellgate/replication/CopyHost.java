@@ -32,6 +32,11 @@ record CopyHost(
   }
 
   @Override
+  public long getReportAgeNanos(ReplicaSpec peer, long now) {
+    return health.getPeer(peer.nodeId()).getReportAgeNanos(now);
+  }
+
+  @Override
   public EntryId getCommitted() {
     return replica.getCommitted();
   }

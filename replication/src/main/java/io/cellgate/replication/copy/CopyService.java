@@ -35,6 +35,9 @@ public final class CopyService {
 
     List<ReplicaSpec> getVoters();
 
+    /** Returns the time since the last health report from the node of {@code peer}. */
+    long getReportAgeNanos(ReplicaSpec peer, long now);
+
     EntryId getCommitted();
 
     /** Returns whether the primary of {@code term} may replace the log through {@code index}. */

@@ -13,17 +13,22 @@ public final class NodeCopies {
   /** Each sender holds a checkpoint and up to 2 MiB. */
   private static final int MAX_SENDER_COUNT = 24;
 
-  private static final Comparator<Request> SLACK_ORDER = Comparator.comparingInt(Request::getSlack);
+  /** An interrupted copy precedes new ones, since compactions on its source outdate its files. */
+  private static final Comparator<Request> PRIORITY_ORDER =
+      Comparator.comparingInt(Request::getSlack)
+          .thenComparing(request -> !request.hasReceivedFiles());
 
   /** A replica that needs a copy of its shard's state. */
   interface Request {
     /** See {@link CopyMessage.Offer#slack}. */
     int getSlack();
 
+    boolean hasReceivedFiles();
+
     /** The copy may run until it calls {@link #removeRequest}. */
     void onGranted();
 
-    /** Asks a running copy to call {@link #removeRequest} soon. */
+    /** The turn has ended, and the copy must stop. */
     void onPreempted();
   }
 
@@ -42,6 +47,10 @@ public final class NodeCopies {
     grantTurns();
   }
 
+  boolean isRunning(Request request) {
+    return running.contains(request);
+  }
+
   void removeRequest(Request request) {
     waiting.remove(request);
     running.remove(request);
@@ -50,17 +59,17 @@ public final class NodeCopies {
 
   /** The least slack goes first. Only a shard that cannot commit interrupts another's copy. */
   private void grantTurns() {
+    if (waiting.size() + running.size() > MAX_RUNNING_COUNT
+        && waiting.stream().anyMatch(request -> request.getSlack() < 0)) {
+      List<Request> preempted = running.stream().filter(request -> request.getSlack() >= 0).toList();
+      running.removeAll(preempted);
+      preempted.forEach(Request::onPreempted);
+    }
     while (!waiting.isEmpty() && running.size() < MAX_RUNNING_COUNT) {
-      Request next = Collections.min(waiting, SLACK_ORDER);
+      Request next = Collections.min(waiting, PRIORITY_ORDER);
       waiting.remove(next);
       running.add(next);
       next.onGranted();
-    }
-    if (waiting.stream().anyMatch(request -> request.getSlack() < 0)) {
-      running.stream()
-          .filter(request -> request.getSlack() >= 0)
-          .toList()
-          .forEach(Request::onPreempted);
     }
   }
 

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces the state of a follower that has an {@link Offer}. In each turn that {@link NodeCopies}
- * grants, it copies an image from one source. Any replica can be the source, but an image is
+ * grants, it tries one source after another. Any replica can be the source, but an image is
  * installed only if the present primary has approved its last entry.
  */
 final class SnapshotReceiver implements NodeCopies.Request {
@@ -37,6 +37,15 @@ final class SnapshotReceiver implements NodeCopies.Request {
 
   /** After this time, a source is asked again for the size of an image that did not fit. */
   private static final long REQUIRED_SPACE_EXPIRY_NANOS = MINUTES.toNanos(1);
+
+  /**
+   * A turn outlasts failed attempts for this long without progress. Otherwise every queued copy
+   * would fail on a restarting source, and then copy across sites.
+   */
+  private static final long TURN_TIMEOUT_NANOS = SECONDS.toNanos(35);
+
+  /** A neighbor that is not offered is asked only if it has reported within this time. */
+  private static final long NEIGHBOR_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   private final CopyService service;
   private final EventLoop loop;
@@ -50,6 +59,8 @@ final class SnapshotReceiver implements NodeCopies.Request {
 
   /** Whether a turn, the delay after one, or a cleanup has not ended. They use the sink. */
   private boolean busy;
+
+  private long turnDeadline;
 
   /** The images since the last installation. Each has cost its source a flush. */
   private long imageCount;
@@ -126,8 +137,18 @@ final class SnapshotReceiver implements NodeCopies.Request {
   }
 
   @Override
+  public boolean hasReceivedFiles() {
+    return !sink.isEmpty();
+  }
+
+  @Override
   public void onGranted() {
     busy = true;
+    turnDeadline = loop.nanoTime() + TURN_TIMEOUT_NANOS;
+    prepareAttempt();
+  }
+
+  private void prepareAttempt() {
     List<FileSink.Usage> usages = new ArrayList<>();
     service.runDiskTask(
         () -> usages.add(sink.measureUsage()),
@@ -143,8 +164,8 @@ final class SnapshotReceiver implements NodeCopies.Request {
 
   private void startAttempt(FileSink.Usage usage) {
     long now = loop.nanoTime();
-    if (channel == null) {
-      endTurn(0);
+    if (channel == null || !service.node.isRunning(this)) {
+      scheduleRetry(0);
     } else if (requiredBytes > 0
         && now < requiredBytesExpiry
         && requiredBytes > usage.usableBytes() - service.node.getReservedBytes()) {
@@ -153,18 +174,19 @@ final class SnapshotReceiver implements NodeCopies.Request {
       requiredBytes = 0;
       attempt =
           new Attempt(
-              selector.chooseSource(rankSources(channel.offer), usage, getSlack() < 0, now));
+              selector.chooseSource(rankSources(channel.offer, now), usage, getSlack() < 0, now));
     }
   }
 
   /** Puts this site first, and followers before the primary. Shards spread over the followers. */
-  private List<String> rankSources(Offer offer) {
+  private List<String> rankSources(Offer offer, long now) {
     List<ReplicaSpec> ranked = new ArrayList<>(offer.sources());
     Collections.rotate(ranked.subList(0, ranked.size() - 1), spec.shard());
     if (offer.slack() >= 0) {
       // A voter that has paused for a moment is missing from the offer.
       host.getVoters().stream()
           .filter(voter -> voter.site().equals(spec.site()) && !voter.equals(spec))
+          .filter(voter -> host.getReportAgeNanos(voter, now) < NEIGHBOR_TIMEOUT_NANOS)
           .forEach(ranked::add);
     }
     ranked.sort(Comparator.comparing(source -> !source.site().equals(spec.site())));
@@ -179,19 +201,32 @@ final class SnapshotReceiver implements NodeCopies.Request {
   }
 
   private void endTurn(long retryDelayNanos) {
+    scheduleRetry(retryDelayNanos);
+    service.node.removeRequest(this);
+  }
+
+  private void scheduleRetry(long retryDelayNanos) {
     long backoffNanos =
         attempt == null || attempt.last == null
             ? 0
             : Math.min(imageCount * RETRY_DELAY_NANOS, MAX_BACKOFF_NANOS);
     attempt = null;
-    service.node.removeRequest(this);
     scheduleCleanup();
-    loop.schedule(
-        Math.max(retryDelayNanos, backoffNanos),
-        () -> {
-          busy = false;
-          requestTurn();
-        });
+    loop.schedule(Math.max(retryDelayNanos, backoffNanos), this::retryCopy);
+  }
+
+  private void retryCopy() {
+    boolean keepsTurn = service.node.isRunning(this) && loop.nanoTime() < turnDeadline;
+    if (keepsTurn && channel != null) {
+      prepareAttempt();
+    } else if (keepsTurn && hasReceivedFiles()) {
+      // The source may have been the primary. Its successor sends the next offer.
+      scheduleRetry(RETRY_DELAY_NANOS);
+    } else {
+      service.node.removeRequest(this);
+      busy = false;
+      requestTurn();
+    }
   }
 
   /** Arranges to delete the received files if the replica catches up from a log instead. */
@@ -206,6 +241,7 @@ final class SnapshotReceiver implements NodeCopies.Request {
   private void cleanUpIfPast(long committedIndex) {
     cleanupScheduled = false;
     if (!stopped && channel == null && host.getCommitted().index() > committedIndex) {
+      service.node.removeRequest(this);
       onPreempted();
       if (!busy) {
         busy = true;
@@ -325,9 +361,12 @@ final class SnapshotReceiver implements NodeCopies.Request {
     @Override
     public void onEnd(FileDownload.Outcome outcome) {
       selector.recordOutcome(download, outcome, loop.nanoTime());
+      if (download.getWrittenBytes() > 0 && outcome == FileDownload.Outcome.SOURCE_FAILED) {
+        turnDeadline = loop.nanoTime() + TURN_TIMEOUT_NANOS;
+      }
       switch (outcome) {
         case COMPLETE -> loadImage();
-        case CANCELLED, SOURCE_FAILED, CORRUPTED -> endTurn(RETRY_DELAY_NANOS);
+        case CANCELLED, SOURCE_FAILED, CORRUPTED -> scheduleRetry(RETRY_DELAY_NANOS);
         case NO_SPACE -> waitForSpace(download.getRemainingBytes());
         case SINK_FAILED -> waitForSpace(download.getTotalBytes());
       }

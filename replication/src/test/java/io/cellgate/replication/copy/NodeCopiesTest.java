@@ -40,10 +40,23 @@ class NodeCopiesTest {
   void shardThatCannotCommitPreemptsOnlyThoseThatCan() {
     running.getFirst().slack = -1;
     Request blocked = addRequest(-1);
-    assertThat(preempted).isEqualTo(running.subList(1, running.size()));
 
-    copies.removeRequest(preempted.getFirst());
+    assertThat(preempted).isEqualTo(running.subList(1, NodeCopies.MAX_RUNNING_COUNT));
+    assertThat(preempted).noneMatch(copies::isRunning);
     assertThat(running.getLast()).isSameAs(blocked);
+  }
+
+  @Test
+  void interruptedCopyPrecedesNewOnesOfTheSameSlack() {
+    Request older = addRequest(1);
+    Request interrupted = addRequest(1);
+    interrupted.hasReceivedFiles = true;
+    Request degraded = addRequest(0);
+
+    for (Request expected : List.of(degraded, interrupted, older)) {
+      copies.removeRequest(running.removeFirst());
+      assertThat(running.getLast()).isSameAs(expected);
+    }
   }
 
   private Request addRequest(int slack) {
@@ -55,6 +68,12 @@ class NodeCopiesTest {
 
   private final class Request implements NodeCopies.Request {
     int slack;
+    boolean hasReceivedFiles;
+
+    @Override
+    public boolean hasReceivedFiles() {
+      return hasReceivedFiles;
+    }
 
     @Override
     public int getSlack() {

@@ -4,7 +4,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.file.MemoryFiles;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.replication.copy.CompetingCopies;
+import io.cellgate.replication.copy.CopyService;
 import io.cellgate.replication.copy.CopyStatus;
+import io.cellgate.replication.copy.FileDownload;
+import io.cellgate.replication.copy.FileSetId;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -70,6 +78,82 @@ final class ReplicaCopyTest {
 
     assertThat(earlierBytes + receiver.getCounter(RECEIVED_BYTES))
         .isLessThan(IMAGE_BYTES + STATE_BYTES);
+  }
+
+  @Test
+  void copyKeepsItsTurnWhileItsSourceRestarts() {
+    copyHalfOfImage();
+    CompetingCopies others = new CompetingCopies(receiver.log.getCopyService(), 20, 1);
+    neighbor.kill();
+    shard.runFor(3000);
+    assertThat(others.getGrantCount()).isEqualTo(3);
+    neighbor.start();
+    shard.waitUntilHealthy();
+
+    assertThat(receiver.getCounter(RECEIVED_BYTES)).isLessThan(IMAGE_BYTES + STATE_BYTES);
+    assertThat(others.getGrantCount()).isEqualTo(4);
+  }
+
+  @Test
+  void copyWithoutAnIntactSourceReleasesItsTurn() {
+    shard.getReplicas(0, 1, 2, 4).forEach(source -> source.stateMachine.corruptImages());
+    receiver.start();
+    shard.waitUntil("a chunk", () -> receiver.getCounter(RECEIVED_BYTES) > 0);
+    CompetingCopies others = new CompetingCopies(receiver.log.getCopyService(), 4, 1);
+    assertThat(shard.waitUntil("the release", () -> others.getGrantCount() == 4)).isLessThan(45_000);
+
+    others.finishAll();
+    neighbor.restart();
+    shard.waitUntilHealthy();
+  }
+
+  @Test
+  void preemptedCopyStopsAndResumes() {
+    copyHalfOfImage();
+    CompetingCopies urgent = new CompetingCopies(receiver.log.getCopyService(), 4, -1);
+    long receivedBytes = receiver.getCounter(RECEIVED_BYTES);
+    shard.runFor(40_000);
+    assertThat(urgent.getGrantCount()).isEqualTo(4);
+    assertThat(receiver.getCounter(RECEIVED_BYTES)).isEqualTo(receivedBytes);
+    assertThat(neighbor.stateMachine.getOpenSourceCount()).isZero();
+
+    urgent.finishAll();
+    shard.waitUntilHealthy();
+    assertThat(receiver.getCounter(RECEIVED_BYTES)).isLessThan(IMAGE_BYTES + STATE_BYTES);
+  }
+
+  @Test
+  void silentNeighborDoesNotDelayAQueuedCopy() {
+    receiver.start();
+    CompetingCopies others = new CompetingCopies(receiver.log.getCopyService(), 4, 1);
+    neighbor.machine.getProcess().pause();
+    shard.runFor(10_000);
+    others.finishAll();
+
+    assertThat(shard.waitUntil("a chunk", () -> receiver.getCounter(RECEIVED_BYTES) > 0))
+        .isLessThan(500);
+    neighbor.machine.getProcess().resume();
+    shard.waitUntilHealthy();
+  }
+
+  /** The simulated connection is writable below 1 MiB, and a chunk has up to 64 KiB. */
+  @ParameterizedTest
+  @CsvSource({"256, 256", "65536, 1088"})
+  void downloadsOfOneNodeShareItsBufferAndItsConnection(long bufferKib, long maxQueuedKib) {
+    receiver.start();
+    shard.waitUntilHealthy();
+    long sentBytes = neighbor.getCounter(SENT_BYTES);
+    LongAdder receivedBytes = new LongAdder();
+    for (int count = 0; count < 8; count++) {
+      startDownload(bufferKib << 10, receivedBytes);
+    }
+    shard.waitUntil("a high rate", () -> receivedBytes.sum() > IMAGE_BYTES);
+    Cancellable partition = shard.network.partition((_, target) -> target.equals(receiver.machine));
+    shard.runFor(1000);
+
+    assertThat(neighbor.getCounter(SENT_BYTES) - sentBytes - receivedBytes.sum()).isLessThanOrEqualTo(maxQueuedKib << 10);
+    partition.cancel();
+    shard.waitUntil("all downloads", () -> receivedBytes.sum() > 8 * IMAGE_BYTES);
   }
 
   @Test
@@ -188,6 +272,29 @@ final class ReplicaCopyTest {
     neighbor.stateMachine.setChunkDelay(MILLISECONDS.toNanos(1500));
     receiver.start();
     shard.waitUntil("half a copy", () -> receiver.getCounter(RECEIVED_BYTES) >= IMAGE_BYTES / 2);
+  }
+
+  private void startDownload(long bufferBytes, LongAdder receivedBytes) {
+    AtomicReference<FileDownload> download = new AtomicReference<>();
+    FileDownload.Listener listener =
+        new FileDownload.Listener() {
+          @Override
+          public void onListed(byte[] description) {
+            download.get().acceptFiles();
+          }
+
+          @Override
+          public long getBufferBytes() {
+            return bufferBytes;
+          }
+
+          @Override
+          public void onEnd(FileDownload.Outcome outcome) {
+            assertThat(outcome).isEqualTo(FileDownload.Outcome.COMPLETE);
+          }
+        };
+    CopyService copies = receiver.log.getCopyService();
+    download.set(copies.startDownload("b-0", new FileSetId(FileSetId.Kind.STATE, 0), new MemoryFiles(), receivedBytes, listener));
   }
 
   private CopyStatus findStatus() {
