@@ -4,7 +4,7 @@
 
 ## Problem
 
-A replica counts toward no quorum while it [copies its shard](copying-replicas.md). At 400 MB/s a node of 2.6 TB takes almost two hours, and a site loss meanwhile stops each shard that it has not copied yet.
+A replica counts toward no quorum while it [copies its shard](copying-replicas.md). Even at the goal of 400 MB/s a node of 2.6 TB would take almost two hours, and a site loss meanwhile stops each shard that it has not copied yet.
 After a site loss, one more failed node stops half of the shards. Both need a voter that counts within seconds: one that stores new entries before it has any rows.
 
 ## Rules

@@ -2,7 +2,7 @@
 
 Verdict: open. Test: `StateTransferLimitsTest.siteLossDuringALongTransferStopsWritesForAtMost30Seconds`
 
-Known issue: if a site is lost while a surviving replica still needs its shard's whole state, that shard commits nothing until the transfer ends. At 400 MB/s that exceeds 30 s from 12 GB, or from 3.7 GB on a link of 1 Gbit/s. Return a node that was down before its shards' logs move on, and take a site down only once all replicas have caught up.
+Known issue: if a site is lost while a surviving replica still needs its shard's whole state, that shard commits nothing until the transfer ends. At the 207 MB/s measured for a shard of 2 GB, that exceeds 30 s from 6 GB, or from 3.7 GB on a link of 1 Gbit/s. Return a node that was down before its shards' logs move on, and take a site down only once all replicas have caught up.
 
 Found by a model tester of recovery: writes stopped for 61 s with a shard of 1 GB.
 
