@@ -61,7 +61,8 @@ public final class NodeCopies {
   private void grantTurns() {
     if (waiting.size() + running.size() > MAX_RUNNING_COUNT
         && waiting.stream().anyMatch(request -> request.getSlack() < 0)) {
-      List<Request> preempted = running.stream().filter(request -> request.getSlack() >= 0).toList();
+      List<Request> preempted =
+          running.stream().filter(request -> request.getSlack() >= 0).toList();
       running.removeAll(preempted);
       preempted.forEach(Request::onPreempted);
     }

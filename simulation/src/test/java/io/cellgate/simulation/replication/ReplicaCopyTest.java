@@ -10,17 +10,17 @@ import io.cellgate.replication.copy.CopyService;
 import io.cellgate.replication.copy.CopyStatus;
 import io.cellgate.replication.copy.FileDownload;
 import io.cellgate.replication.copy.FileSetId;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.LongAdder;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The emptied replica b-1 copies an image of 10 MiB under writes. The primary is a-0. */
@@ -100,7 +100,8 @@ final class ReplicaCopyTest {
     receiver.start();
     shard.waitUntil("a chunk", () -> receiver.getCounter(RECEIVED_BYTES) > 0);
     CompetingCopies others = new CompetingCopies(receiver.log.getCopyService(), 4, 1);
-    assertThat(shard.waitUntil("the release", () -> others.getGrantCount() == 4)).isLessThan(45_000);
+    assertThat(shard.waitUntil("the release", () -> others.getGrantCount() == 4))
+        .isLessThan(45_000);
 
     others.finishAll();
     neighbor.restart();
@@ -151,7 +152,8 @@ final class ReplicaCopyTest {
     Cancellable partition = shard.network.partition((_, target) -> target.equals(receiver.machine));
     shard.runFor(1000);
 
-    assertThat(neighbor.getCounter(SENT_BYTES) - sentBytes - receivedBytes.sum()).isLessThanOrEqualTo(maxQueuedKib << 10);
+    assertThat(neighbor.getCounter(SENT_BYTES) - sentBytes - receivedBytes.sum())
+        .isLessThanOrEqualTo(maxQueuedKib << 10);
     partition.cancel();
     shard.waitUntil("all downloads", () -> receivedBytes.sum() > 8 * IMAGE_BYTES);
   }
@@ -294,7 +296,13 @@ final class ReplicaCopyTest {
           }
         };
     CopyService copies = receiver.log.getCopyService();
-    download.set(copies.startDownload("b-0", new FileSetId(FileSetId.Kind.STATE, 0), new MemoryFiles(), receivedBytes, listener));
+    download.set(
+        copies.startDownload(
+            "b-0",
+            new FileSetId(FileSetId.Kind.STATE, 0),
+            new MemoryFiles(),
+            receivedBytes,
+            listener));
   }
 
   private CopyStatus findStatus() {
