@@ -38,6 +38,18 @@ Storing `VIRTUAL` values leaves reads, indexes and exports unchanged. A column t
 - Creating a missing parent with an incompatible type is error 1215, not 3780.
 - With a `CHAR(4)` child of a `VARCHAR(8)` parent in `utf8mb4_0900_ai_ci`, MySQL accepted the child, but then neither cascaded nor restricted, and left orphans. We do not copy that.
 
+## Comparison with MySQL and with real schemas
+
+A model tester ran random writes on three tables with random keys, which included cycles, diamonds, composite keys and case-insensitive text, and compared every table with MySQL after each.
+The first 10,729 statements found [P701](bugs/P701-order-of-referential-actions.md). After its fix, 7,200 statements (158 refused) left six errors 1451 for 1062, and two DELETEs
+of several tables, one with another count and one with other rows, in which MySQL read one table as a constant and the actions ran in another order.
+That run gave `REPLACE ... SELECT` the option `SQL_BUFFER_RESULT`: without it, MySQL's scan sees the statement's own cascades.
+
+On real processes, nine writers on three routers ran 36,000 statements in 130 s, beside 45 schema changes and five kills. None of 2,717 audits found an orphan. Links had no delay.
+
+The 157 migrations of django-oscar 4.2.2 and Django's own applications passed, but created none of their 44 `CHECK` constraints ([P702](bugs/P702-frameworks-omit-checks.md)).
+Now its 93 tables, with 133 foreign keys, have MySQL's definitions, except for parentheses in `CHECK`.
+
 ## Timings
 
 These are from a busy development machine, with both servers on the same three cores: 4 shards in six nodes without link delay, and one MySQL with default durability.

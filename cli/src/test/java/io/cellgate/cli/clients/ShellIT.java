@@ -48,7 +48,7 @@ class ShellIT {
         """;
     assertThat(runScript(shell, cluster.createDatabase(), script))
         .startsWith("1\té\n2\tb\n")
-        .contains("name\tvarchar(10)", "8.0.15-cellgate", "Uptime:");
+        .contains("name\tvarchar(10)", "8.0.16-cellgate", "Uptime:");
   }
 
   @ParameterizedTest

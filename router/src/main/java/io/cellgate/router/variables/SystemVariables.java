@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The definitions of the system variables. A value is a number, a String or null. Immutable. */
 public final class SystemVariables {
   /** Clients adapt to this number. From 8.0.16 on, ORMs generate CHECK constraints. */
-  public static final String VERSION = "8.0.15-cellgate";
+  public static final String VERSION = "8.0.16-cellgate";
 
   static final String AUTOCOMMIT = "autocommit";
   static final String CHARACTER_SET_CLIENT = "character_set_client";
