@@ -68,12 +68,24 @@ virtual machine, whose disk gave `fio` 109,000 to 129,000 reads/s. One run each,
 
 Under uniform reads, `strace` showed no `pread64` on a node's loop. The loop takes a third of the node's CPU: 11% for the search that finds the miss, and 3.5% to wake threads. The read itself takes 46%, of which a third is in the kernel.
 
-Four causes were found by reading, and changed together. Each has a unit test, except the threshold.
+Four causes were found by reading, and changed together. Each has a unit test.
 
 - Writes queued behind reads for threads, and were refused when reads had filled the queue. Transactions now have their own queues.
 - Every loaded row entered the row cache, which evicts the oldest, so cold reads made hot rows cold. A row now enters at its second read.
-- A dry run of thousands of fast reads counted as one slow read, and left two threads for all scans. Its slowest read counts now. For single keys, 4 ms instead of 20 count as slow. I expected that to shorten writes on an overloaded disk; the table does not show it.
-- A RESOLVE whose PREPARE had no room for its values read and decoded them on the loop.
+- A dry run of thousands of fast reads counted as one slow read, and left two threads for all scans. Its slowest read counts now. The second build also counted a single key as slow from 4 ms instead of 20, to shorten writes on an overloaded disk. The table shows no such gain, and a healthy disk of 8 ms would keep two threads, so that was reverted.
+- A RESOLVE whose PREPARE had no room for its values read and decoded them on the loop. Off the loop, 24 could run at once just when memory is short, so large ones now take the decoding permit.
 
 **What remains.** When misses exceed the disks of a whole site, routers move a share of all its reads to another site, because they cannot tell a hit from a miss beforehand. Hits then pay that round trip,
-and the log's syncs share the overloaded disk. Sending every read to the local node first, which would refuse only misses, needs a refusal that [does not lower its share](latency-routing.md).
+and the log's syncs share the overloaded disk.
+
+[alternatives/memory-only-reads.patch](alternatives/memory-only-reads.patch) sends such a read to the local node first, which refuses a miss at once and keeps its share. It applies for 10 s after a refusal by the node's disk.
+One cluster start each, with 300 MB, 1,000 IOPS on both nodes and 4,000 cold reads/s, on a machine with a load of 100:
+
+| | Without | With |
+|---|---|---|
+| p99 of a cached read with healthy disks and 1,000 cold reads/s, which is the noise, ms | 58 | 44 |
+| The same under overload, three intervals of 6 s | 130, 92, 99 | 79, 56, 36 |
+| Statements refused in them | 0, 0, 0 | 0, 0, 116 |
+
+It is not applied: the refusals are unexplained, and it has no test. In the simulator, disks of 15, 22 and 30 ms gave the same latencies with and without it. At 30 ms the share fell from latency alone, without any refusal,
+so a refusal is the wrong trigger. A reply that says whether it read the disk would let routers measure hits and misses separately.

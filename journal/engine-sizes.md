@@ -13,7 +13,7 @@ All figures are single runs of the engine alone, on three cores of a busy virtua
 |---|---|---|
 | Block cache | The nodes of a host share a quarter of its memory | RocksJava cannot resize a cache, but an unfilled one takes no memory, so it follows the data by itself. A local cluster keeps its small cache, because it shares its machine |
 | Table size | The multiple of 64 MiB at which a replica's tables fit its descriptors, set at each open and flush | Below |
-| Indexes | A restart point every 8 entries | 0.15% of the data instead of 0.49%. Filters take 0.12% with rows of 1 KB, and 1.09% with 100 bytes. The cost of the longer search in a block was not measured |
+| Indexes | A restart point every 8 entries | 0.15% of the data instead of 0.49%. Filters take 0.12% with rows of 1 KB, and 1.09% with 100 bytes. The longer search in a block [does not show in the mix](memory-tree.md#cost), whose rows are mostly cached |
 | Write buffers | Half of the cache, and at most 512 MiB in all | A node flushes at 256 MiB of log, so larger ones would stay empty. By calculation, five times that would save a fifth of the compaction, and replay five times as much at a start |
 | Compaction threads | A quarter of the cores, from 4 to 16; two compactions for each replica | Not measured |
 | Cache shards | One for each 2 MiB instead of 16, up to 64 | Not measured |

@@ -20,7 +20,19 @@ They were calculated, not run.
 ## Cost
 
 A node with an explicit `-Xmx` has half of its former budgets. Below 2 GiB, a transaction may take 1/32 of the heap on a shard, instead of an eighth and at most 64 MiB.
-The collector may use more of the larger heap; resident memory was not compared.
+The former limits do not fit. In sixteenths of the heap, of which 14 may be assigned, they would need 23.5 up to 512 MiB, 16.5 at 2 GiB and 15.5 at 4 GiB, for decoding, open transactions and PREPAREs.
+The manual's upgrade steps give the `-Xmx` that keeps them.
+
+The tree first divided `Runtime.maxMemory`, which omits a survivor space of the serial collector. A node with one replica then allowed less than 64 MiB by default. It now divides `-Xmx`.
+
+The mix, on 16 shards at 6,000 reads/s with all processes on three cores of a busy machine, in alternating runs. The first build has the former heap, fractions, index format, cache shards, compaction settings and row cache admission:
+
+| | `-Xmx2g`, former settings | `-Xmx4g` |
+|---|---|---|
+| Reads per CPU second | 2,529; 2,603; 2,399 | 2,581; 2,305; 2,644 |
+| Mean resident MiB of a node | 430; 441; 433 | 457; 482; 460 |
+
+The difference in CPU is within the noise, and a node takes 7% more memory. Higher rates were not compared; there the collector may use more of the larger heap.
 
 ## What the tree does not bound
 

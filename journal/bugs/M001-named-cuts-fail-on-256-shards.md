@@ -20,4 +20,4 @@ the budget's refusals were removed with it.
 
 On real processes, 256 shards with a limit of 20,000 held six named cuts on under 2,000 descriptors for a node. All six had their copies after a restart of the cluster, and one was exported.
 
-**Cost.** A replica reads each of its checkpoints once on the event loop when it starts, which opens those again that were closed meanwhile.
+The fix caused [P301](P301-checkpoint-opens-with-truncated-manifest.md). At first it also made a starting replica open its checkpoints again on the event loop, for their end markers. The engine now reads those when it opens.
