@@ -53,7 +53,7 @@ final class DdlTimeZone {
       table.columns().stream()
           .filter(column -> column.type().kind() == TypeKind.TIMESTAMP)
           .forEach(column -> zonedNames.add(column.name()));
-      if (!columns.isEmpty()) {
+      if (!columns.isEmpty() || !alter.getClauses(DdlStatement.SetCheckEnforced.class).isEmpty()) {
         table.columns().stream()
             .filter(ColumnDefinition::isGenerated)
             .forEach(column -> expressions.add(column.getGeneration().getText()));
@@ -79,7 +79,7 @@ final class DdlTimeZone {
                 .collect(Collectors.joining("|", "(?<!\\w)(", ")(?!\\w)")),
             Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
     for (String expression : expressions) {
-      if (zonedName.matcher(expression).find()) {
+      if (table == null || zonedName.matcher(expression).find()) {
         throw createError("evaluating " + expression);
       }
     }
