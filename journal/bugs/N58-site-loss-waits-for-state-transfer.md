@@ -8,7 +8,7 @@ Found by a model tester of recovery: writes stopped for 61 s with a shard of 1 G
 
 **Cause.** With three replicas left, each commit needs all of them. The transfer was limited to 16 MiB/s, and to the node's 64 MiB/s, although commits waited for it.
 
-**Fixed part.** Neither limit applies while commits are stalled (`StateTransferLimitsTest.transferThatCommitsWaitForIsNotRateLimited`). The same reproduction stopped
+**Fixed part.** Neither limit applies while commits are stalled (`UnflushedBacklogTest.catchUpThatCommitsWaitForIsNotRateLimited`). The same reproduction stopped
 writes for 4 s, in one run.
 
 **What is left.** The time still grows with the shard. A copy now [survives a new primary](../copying-replicas.md), and such shards go first, four at a time. A bound needs a

@@ -68,7 +68,7 @@ final class UpCommand implements Runnable {
       names = "--replace-after",
       paramLabel = "DURATION",
       description =
-          "How long a node is down before its replicas are rebuilt elsewhere (default: 30m).")
+          "How long a node is down before its replicas are rebuilt elsewhere; six times this for shards that lack no other (default: 30m).")
   private @Nullable Duration replaceAfter;
 
   @Override
