@@ -265,8 +265,9 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    processBatchedInput();
-    if (isClosed || !hasUnfinishedWork()) {
+    // The channel stops being writable before this event, so processInput may have left commands.
+    boolean hasBufferedCommands = isAuthenticated && !isCommandRunning && input.isReadable();
+    if (isClosed || !(hasBufferedCommands || hasUnfinishedWork())) {
       releaseResources();
       return;
     }

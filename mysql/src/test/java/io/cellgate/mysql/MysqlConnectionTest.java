@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -130,6 +132,29 @@ class MysqlConnectionTest {
       assertThat(client.readEchoedRow()).startsWith(index);
     }
     assertThat(client.channel.config().isAutoRead()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commandsReadInTheSamePassAsDisconnectStillRun(boolean runsBatchBeforeInactiveEvent) {
+    List<Runnable> batchTasks = new ArrayList<>();
+    WireClient client = new WireClient(false, batchTasks::add);
+    client.sendLogin(
+        0, UTF8MB4, HandshakeResponse.SHA1_PLUGIN, client.scramble(EchoHandler.PASSWORD));
+    client.handler.delaysResponses = true;
+    byte[] command = WireClient.createPackets(new byte[] {QUERY, 1, 'a'}, 0);
+    client.sendBytes(new ByteWriter().writeRaw(command).writeRaw(command).toByteArray());
+    assertThat(client.handler.delayedResponses).isEmpty();
+    if (runsBatchBeforeInactiveEvent) {
+      client.channel.closeFuture().addListener(_ -> List.copyOf(batchTasks).forEach(Runnable::run));
+    }
+    client.channel.close().syncUninterruptibly();
+    for (int index = 0; index < 2; index++) {
+      assertThat(client.handler.delayedResponses).as("command %d", index).hasSize(1);
+      client.handler.delayedResponses.removeFirst().run();
+    }
+    client.channel.runPendingTasks();
+    client.disconnect();
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.concurrent.Executor;
 
 /** Exchanges raw packets with a connection whose handler is an {@link EchoHandler}. */
 final class WireClient {
@@ -43,6 +44,11 @@ final class WireClient {
   }
 
   WireClient(boolean requireTls) {
+    this(requireTls, Runnable::run);
+  }
+
+  /** {@code batchExecutor} runs the stages of the connection's {@link ClientBatch}. */
+  WireClient(boolean requireTls, Executor batchExecutor) {
     ServerSettings settings =
         new ServerSettings(
             "8.0.36",
@@ -61,7 +67,7 @@ final class WireClient {
                 new DescriptorBudget(() -> descriptorLimit, () -> 0),
                 Runnable::run));
     MysqlConnection connection =
-        new MysqlConnection(channel, 7, settings, new ClientBatch(Runnable::run));
+        new MysqlConnection(channel, 7, settings, new ClientBatch(batchExecutor));
     handler = new EchoHandler(connection.getResponses());
     connection.start(handler);
     PayloadReader greeting = new PayloadReader(readPayload());
