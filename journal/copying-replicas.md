@@ -56,7 +56,7 @@ One run each, before copies yielded to requests.
 The source's event loop spent 0.6 CPU seconds per GB, and its other threads as much. The receiver's loop spent 1.5 and its disk threads 1.4, its start included.
 
 After copies began to [yield to requests](background-work.md), `benchmarks/rebuild_rate.py --shards 8 --gigabytes 2 --read-rate 1000` ran once, with nine processes and the generator on the same three cores.
-No answer was wrong. The rates are near the throttle's minimum of 100 MB/s per link, and **miss the goal of 400 MB/s**. Whether the cores or the syncs on the shared disk held it there was not traced.
+No answer was wrong. The rates are near the throttle's minimum of 100 MB/s per link, and **miss the goal of 400 MB/s**.
 
 | Rebuild of seven replicas | MB/s | Point read p99 | Write p99 |
 |---|---|---|---|
@@ -64,10 +64,35 @@ No answer was wrong. The rates are near the throttle's minimum of 100 MB/s per l
 | A node of site b | 102 | 47 ms | 131 ms |
 | A node of site c | 112 | 46 ms | 334 ms |
 
+A second run logged the throttle's inputs, and gave 100 and 127 MB/s. The guess that the copy's syncs delay the log was wrong: the cores were 83% busy, and event loops were late.
+
+| Rebuild | Intervals | With a late loop, summed over six nodes | With a slow sync | In which the main source backed off |
+|---|---|---|---|---|
+| None | 60 | 5 | 1 | 2 |
+| A node of site b | 91 | 28 | 5 | 30 |
+| A node of site c | 76 | 20 | 6 | 24 |
+
+The share is multiplied by 1.1 or by 0.7, so it falls to its minimum once over 21% of the intervals are congested, on any of the six nodes. Four fifths of a rebuild come from one neighbor, so that minimum is nearly the node's rate.
+The constants were left: read p99 had already tripled. Reaching 400 MB/s under requests probably needs the chunks off the event loops. There is no run on a quiet machine.
+
+## Faults on real processes
+
+A model ran each once.
+
+| Case | Result |
+|---|---|
+| 256 shards of 4 MB; the neighbor restarts during a rebuild | **The remaining 190 shards were all copied across sites.** A failed attempt went to the end of the queue, so every queued copy tried the neighbor and excluded it. Now a copy keeps its turn, and interrupted copies go first |
+| The same after that fix, with TLS | The restarted neighbor sent 516 of 800 MB. A fifth of the shards have no neighbor, and a copy with less than 1 MiB received does not wait |
+| Site a is lost during that rebuild | 57 replicas did not serve, and 50 copies stopped, until it returned: an emptied replica cannot vote, and a copy needs a primary |
+| The disk is too small, and later fills during the copy | The copy waits, deletes its files, and ends 5 s after space is freed |
+| Kills after the new generation is linked, and before and after `ACTIVE` is replaced | No table is copied again, and the checksum of the rows equals another site's |
+| 13.5 MB/s of updates, while a slow source sends 400 MB at 11 MB/s | One copy; the replica serves 17 s after it |
+| An emptied holder of two named cuts, killed between them | Under 1 MB is received for both. Its incremental export equals another site's |
+
 ## What failed, and what is left
 
 - The pacer starts at 256 KiB/s, so the first 3.5 s of a link carry under 50 MB. That halves the rate for 2 GB, and is a tenth of the time for 12 GB. It protects narrow links, and was left.
-- The first version offered only followers that had answered within 500 ms, so a neighbor's short pause would have sent a whole shard across sites. Neighbors are now always asked first.
+- The first version offered only followers that had answered within 500 ms, so a neighbor's short pause would have sent a whole shard across sites. Asking a neighbor always cost each shard a timeout when it hung, so it is now asked if it has reported within 5 s.
 - RocksDB deleted a checkpoint's old MANIFEST in the background, after it had been listed. A test under load found that; checkpoints now delete at once.
 - Four simulator tests had used the fixed rate to make a copy slow. They now slow or fill the receiver's disk, with the same assertions.
 - Chunks pass through the node's event loop, 240 KiB per task. A loop of its own, or `sendfile` without TLS, would remove that cost; neither was built.
