@@ -49,6 +49,7 @@ On real processes, nine writers on three routers ran 36,000 statements in 130 s,
 
 The 157 migrations of django-oscar 4.2.2 and Django's own applications passed, but created none of their 44 `CHECK` constraints ([P702](bugs/P702-frameworks-omit-checks.md)).
 Now its 93 tables, with 133 foreign keys, have MySQL's definitions, except for parentheses in `CHECK`.
+The 89 tables that TypeORM creates for Vendure 3.9.1 are identical to MySQL's. Neither shop's queries were run.
 
 ## Timings
 
@@ -62,3 +63,6 @@ They are indications only. The checkout has `BEGIN`, a stock update, three inser
 | Insert 50,000 children of one parent, one run | 0.87 s | 0.63 s |
 | Validate their foreign key, one run | 3.2 s | 0.42 s |
 | Delete them by cascade, one run | 1.03 s | 0.42 s |
+
+For a table without constraints, 19,200 single-row writes from 32 connections cost 960, 1,123 and 907 µs of server CPU each on 28e42ed3, and 1,045, 962 and 965 µs in alternating runs
+with constraints and that day's other changes. The warmup was only as long as the run, so this shows no difference smaller than about 20%.

@@ -138,6 +138,7 @@ class StatementTest extends SessionFixture {
   @Test
   void multiStatementsRunInOrderAndStopAtFirstError() throws SQLException {
     assertFails(connection, INCREMENT + "; " + INCREMENT, 1064);
+    assertFails(connection, "CREATE PROCEDURE p() BEGIN SELECT 1; END", 1235);
     Connection client = server.connectWithOptions("mysql", "allowMultiQueries=true");
     Statement statement = client.createStatement();
     statement.execute(TOTAL + ";" + "SET @a = 1;".repeat(5000) + INCREMENT + ";" + TOTAL + ";");
