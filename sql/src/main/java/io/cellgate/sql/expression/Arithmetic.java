@@ -196,10 +196,12 @@ final class Arithmetic {
     }
     BigDecimal result =
         onDecimals.apply(Numbers.toDecimal(values[0]), Numbers.toDecimal(values[1]));
-    // A zero loses its scale in MySQL, and with it the digits that a later quotient carries.
-    return checkRange(
-        call,
-        result.signum() == 0 && call.operator() != Operator.MULTIPLY ? BigDecimal.ZERO : result);
+    // A zero loses its scale in MySQL, unless it is a sum of zeros. JSON and a later quotient show
+    // that.
+    boolean losesScale =
+        result.signum() == 0
+            && (call.operator() != Operator.ADD || Numbers.toDecimal(values[0]).signum() != 0);
+    return checkRange(call, losesScale ? BigDecimal.ZERO : result);
   }
 
   private static Object checkRange(Call call, double result) {
