@@ -87,3 +87,30 @@ site's closed position, and they ended in bursts on all shards. So they seem to 
 At 100,000 reads/s all 85 elections ended within 60 ms of each other. Read-only transactions had a p99 of about 65 ms before the fault, and point reads stayed at 200 to 360 ms for 4 s after it, far longer than any shard stood still.
 That suggests saturated event loops on the four surviving nodes. Routers also stopped holding three times in that run, at unknown moments, so the threshold for stopping was doubled afterwards.
 The write p50 before the fault was 93 ms and the p99 116 to 131 ms; the run of the old build beside it failed on a wrong option.
+
+### A partition at 100,000 reads/s
+
+Quiet 32-core machine, 256 shards, 7 cores and four nodes per site, no TLS, 35 s of warmup, a partition of 12 s, three alternating runs. The builds differ by more than this design.
+The host starved one run of 28e42ed3, whose latency was 7 s before the fault, so it is left out.
+
+| | 28e42ed3 | 493b5a57 |
+|---|---|---|
+| Every shard writes after | 1.59, 1.68 s | 1.23, 1.26, 1.23 s |
+| Point read p99 in the first second | 905, 918 ms | 96, 133, 239 ms |
+| p99 of reads without a token, worst second | 1,180, 1,139 ms | 762, 389, 485 ms |
+| Reads over 250 ms | 6.8%, 9.5% | 1.3%, 0.8%, 0.8% |
+| Write p50 before the fault, slower surviving site, median second | 96, 92 ms | 101, 96, 97 ms |
+| Write p99, likewise | 228, 138 ms | 136, 113, 111 ms |
+
+Both builds fall behind from the partition's tenth second until the run ends; the cause was not profiled. **In each run one of the three routers stopped holding 10 to 15 s before the fault.** The output does not say which,
+so it may be a survivor. `commit_wait` prevents that, and was not measured here. No election and no silence preceded the fault.
+
+### Faults with TLS
+
+`cellgate verify` on 6 shards with `commit_wait`, on four cores of a machine with a load average near 100. No run had a wrong answer.
+
+| Run | Result |
+|---|---|
+| 200 s, faults drawn from site partitions, pauses and kills, node crashes, transfers and late RESOLVEs | Passed. The longest write outage was 1.9 s |
+| Eight pauses of 200 ms, of a node or of a site's nodes | Passed. 7 detections of silence, and no election |
+| Eight busy loops on the same cores, just after the start | No silence, and no election other than 3 transfers. **It failed the availability check**: 70 to 84% were served, mostly because the client's connections were all busy. The old build was not run |
