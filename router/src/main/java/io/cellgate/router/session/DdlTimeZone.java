@@ -126,7 +126,7 @@ final class DdlTimeZone {
   private static boolean mayBeTimestamp(
       @Nullable TableDefinition table, String columnName, boolean ifUnknown) {
     int column = table == null ? -1 : table.findColumn(columnName);
-    return table == null || column < 0
+    return (table == null || column < 0)
         ? ifUnknown
         : table.getColumnType(column).kind() == TypeKind.TIMESTAMP;
   }
