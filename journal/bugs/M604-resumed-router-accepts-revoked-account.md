@@ -14,6 +14,9 @@ the account's or a lock's validity, the router discards the rows and runs the st
 Logins, the status page, other statements that need rights, and other statements and pings of a lock's holder ask a second host first.
 
 **Cost.** None for root without named locks, and no message for plain reads. The others wait for one round trip within the site; so does a `SELECT` on a long snapshot or a named cut.
+On real processes (32 shards, 40 ms between sites, a busy machine), an account's median login and read stayed within about 1 ms of root's, also with another site paused.
+With the nodes of the router's own site paused, the round trip crosses sites: a login took 42 ms against root's 1, and a read of a named cut or long snapshot 81 ms against 41.
+The 14 test cases that expect a refusal fail on the code before the fix. They use the fake cluster; no hidden suspension was repeated on real processes.
 
 | Rejected fix | Cost |
 |---|---|
