@@ -54,7 +54,7 @@ def insert_rows(port: int, first_id: int) -> int:
         for row_id, value in enumerate(values, first_id)
     ]
     statements = [
-        "INSERT INTO ballast VALUES " + ",".join(rows[start : start + BATCH_ROW_COUNT])
+        "INSERT INTO ballast VALUES " + ",".join(rows[start:start + BATCH_ROW_COUNT])
         for start in range(0, TASK_ROW_COUNT, BATCH_ROW_COUNT)
     ]
     run_sql(port, ";\n".join(statements))
