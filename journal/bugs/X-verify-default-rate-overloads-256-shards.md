@@ -18,3 +18,20 @@ These are all runs of `verify --duration 90s --faults kill-site --seed 42` with 
 | 500 | None | 68% | Failed |
 
 The workload and the limit of 80% are unchanged. The manual now gives the rate for 256 shards.
+
+## On six cores
+
+With `--rate 100 --seed 701583707`, site b is down for 50 s. These single runs shared six pinned cores with other load. All failed; none lost a write or gave a wrong answer.
+
+| Commit | Load average | Elections | Replica reads served | Autocommit writes served | Longest write outage |
+|---|---|---|---|---|---|
+| 28e42ed3 | 40 to 75 | 1,850 | 53% | 25% | 21 s |
+| d2039dc9 | 30 to 85 | 4,647 | 30% | 12% | 83 s |
+| f3b41511 | 70 to 90 | About 4,100 | 29% | 11% | 71 s |
+| 59013f20 | 75 to 185 | About 5,600 | 17% | 6% | 101 s |
+
+The later commits exceed the limit of 30 s for an outage, so this is probably a regression. It is not fixed, and has no test.
+
+In a sample of d2039dc9, the nodes' blocking threads used 4.0 cores, and each event loop got 0.08. Their most frequent stacks create checkpoints of retained cuts, up to 24 at once per node.
+Primaries then lose their quorums or hand over. An unconfirmed cause: before a321c601, the budget of file descriptors kept most cuts of long snapshots in memory.
+A limit per node on concurrent checkpoints of those cuts has not been tried.
