@@ -1,9 +1,9 @@
 # Bugs
 
 Model testers found these in 8202c94 and in its fixes. N is a bug with a reproduction on 8202c94. L, W, S, C, B and T come from older notes: lost data, wrong answers, security, crashes,
-broken promises and suspect tests. F is a later find of a tester, X one that was made while fixing another, and M one from [the merge](../merge.md) or later.
+broken promises and suspect tests. F is a later find of a tester, X one that was made while fixing another, and M or P one from [the merge](../merge.md) or later.
 
-Of 345 files, 278 are fixed, 24 are open, 4 were not reproduced, and 39 break no promise.
+Of 353 files, 288 are fixed, 22 are open, 4 were not reproduced, and 39 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -50,12 +50,12 @@ Of 345 files, 278 are fixed, 24 are open, 4 were not reproduced, and 39 break no
 | [N41](N41-catch-up-out-of-memory.md) | A node that catches up runs out of memory at every start | fixed | `CatchUpMemoryScenarioTest` |
 | [N42](N42-wide-transaction-out-of-memory.md) | One wide UPDATE ends most nodes | fixed | `PrepareMemoryScenarioTest` |
 | [N43](N43-old-peer-halts-processes.md) | One process of an earlier release halts the upgraded ones | fixed | `MalformedMessageIT` |
-| [N44](N44-snapshots-use-up-descriptors.md) | Long snapshots use up the descriptors, and nodes exit | fixed | `CheckpointDescriptorsTest`, `RetainedSnapshotScenarioTest` |
+| [N44](N44-snapshots-use-up-descriptors.md) | Long snapshots use up the descriptors, and nodes exit | fixed | `CheckpointDescriptorsTest` |
 | [N45](N45-range-guard-livelock.md) | Clients that guard a range retry on 1213 without end | fixed | `LockQueueScenarioTest` |
 | [N46](N46-read-committed-scan-starves.md) | At READ COMMITTED an UPDATE or DELETE starves beside unrelated inserts | fixed | `LockQueueScenarioTest` |
 | [N47](N47-undetected-deadlocks.md) | Deadlocks behind an insert, or of over 32 transactions, are never detected | fixed | `GapLockTest`, `LockQueueScenarioTest` |
 | [N48](N48-missing-table-crash-loop.md) | One missing table file makes a node exit at every start | fixed | `EngineErrorsTest` |
-| [N49](N49-state-transfer-of-large-rows.md) | The state transfer of large rows restarts without end | fixed | `StateTransferLimitsTest` |
+| [N49](N49-state-transfer-of-large-rows.md) | The state transfer of large rows restarts without end | fixed | `ReplicaCopyTest` |
 | [N50](N50-concurrent-inserts-fill-heap.md) | Concurrent INSERTs of 1 MB fill a router's heap | fixed | `RouterLimitsIT` |
 | [N51](N51-each-connection-reads-catalog.md) | After an ALTER, each connection reads the whole catalog | fixed | `CatalogRefreshTest` |
 | [N52](N52-large-rows-on-many-shards.md) | Large rows on many shards end the router, or cannot be dumped | fixed | `LargeRowsTest`, `PageMeterScenarioTest` |
@@ -298,8 +298,8 @@ Of 345 files, 278 are fixed, 24 are open, 4 were not reproduced, and 39 break no
 | [X-nodes](X-nodes-prepares-in-doubt.md) | PREPAREs in doubt fill the budget of healthy shards | open | `OverduePrepareScenarioTest` |
 | [X-nodes](X-nodes-scan-follows-inserts.md) | A locking scan follows ascending inserts, and a retry is the youngest transaction | breaks no promise |  |
 | [X-nodes](X-nodes-shared-holders-depose-primary.md) | Many waiters behind many shared locks depose the primary | fixed | `SharedHoldersScenarioTest` |
-| [X-nodes](X-nodes-transfer-fails-in-last-flush.md) | A state transfer that fails in its last flush keeps its files | fixed | `StateTransferTest` |
-| [X-nodes](X-nodes-transfer-onto-full-disk.md) | A state transfer that does not fit fills the disk every second | fixed | `StateTransferTest` |
+| [X-nodes](X-nodes-transfer-fails-in-last-flush.md) | A state transfer that fails in its last flush keeps its files | fixed | `StateTransferTest`, `ReplicaCopyTest` |
+| [X-nodes](X-nodes-transfer-onto-full-disk.md) | A state transfer that does not fit fills the disk every second | fixed | `ReplicaCopyTest` |
 | [X-nodes](X-nodes-uncharged-allocations.md) | Some allocations of a node are charged late or never | fixed | `AllocationScenarioTest`, `ProbeMemoryTest` |
 | [X-nodes](X-nodes-uncharged-page-work.md) | Three kinds of work are charged to no page | fixed | `PageCostTest` |
 | [X-reads](X-reads-in-doubt-row-gives-lock-timeout.md) | A plain SELECT on primaries gets 1205 for a row in doubt | fixed | `InDoubtReadTest` |
@@ -344,14 +344,22 @@ Of 345 files, 278 are fixed, 24 are open, 4 were not reproduced, and 39 break no
 | [X-status](X-status-stopped-replica-is-starting.md) | A replica that stays stopped is reported as starting | fixed | `HistoryConflictIT` |
 | [X-verify](X-verify-default-rate-overloads-256-shards.md) | `verify` at its default rate fails on 256 shards | breaks no promise |  |
 | [X-verify](X-verify-outage-of-unwritten-shard.md) | On 256 shards, `verify` reports an outage of a shard that it did not write to | fixed | `VerifyCoverageIT` |
-| [M001](M001-named-cuts-fail-on-256-shards.md) | No named cut can be created on 256 shards | fixed | `NamedCutScenarioTest`, `NamedCutIdsTest` |
+| [M001](M001-named-cuts-fail-on-256-shards.md) | No named cut can be created on 256 shards | fixed | `CheckpointDescriptorsTest`, `NamedCutIdsTest` |
 | [M101](M101-reverted-primary-commits-alone.md) | A reverted primary commits an entry that no follower holds | fixed | `RevertedPrimaryTest` |
 | [M401](M401-upsert-with-explicit-and-generated-ids.md) | An upsert with explicit and generated ids stores other rows than MySQL | fixed | `InsertIdsTest` |
 | [M501](M501-lock-expiry-denies-commit.md) | A write that committed gets error 1317 when its named lock expires | fixed | `NamedLockTest` |
 | [M601](M601-reader-continues-in-another-history.md) | A reader continues on a primary whose history lacks what it read | fixed | `RestoredShardScenarioTest`, `ForcedRecoveryScenarioTest` |
 | [M602](M602-statement-spans-restore.md) | One statement on primaries reads two states across a restore of all nodes | fixed | `RestoredShardScenarioTest` |
-| [M603](M603-position-jump-hides-suspension.md) | A position jump that the router has missed hides a suspension | open | `SuspendedHostScenarioTest` |
-| [M604](M604-resumed-router-accepts-revoked-account.md) | A resumed router accepts a revoked account | open | `AccountFreshnessTest` |
+| [M603](M603-position-jump-hides-suspension.md) | A position jump that the router has missed hides a suspension | fixed | `SuspendedHostScenarioTest` |
+| [M604](M604-resumed-router-accepts-revoked-account.md) | A resumed router accepts a revoked account | fixed | `AccountFreshnessTest` |
+| [P101](P101-rebuilt-replica-misses-term-starts.md) | A rebuilt replica can miss the list of term starts | fixed | `RevertedMajorityTest` |
+| [P301](P301-checkpoint-opens-with-truncated-manifest.md) | A checkpoint that is damaged while closed opens with older rows | fixed | `CheckpointDescriptorsTest` |
+| [P401](P401-unverified-follower-accepts-closed-position.md) | An unverified follower accepts a reverted primary's closed position | fixed | `RevertedPrimaryTest` |
+| [P501](P501-command-before-disconnect-is-dropped.md) | A command that is read in the same pass as the disconnect is dropped | fixed | `MysqlConnectionTest` |
+| [P601](P601-reverted-primary-reports-resolve.md) | A reverted primary reports a PREPARE that it has forgotten as resolved | fixed | `OutcomeScenarioTest` |
+| [P602](P602-snapshot-leaves-no-term-starts.md) | A replica that was rebuilt from a snapshot can miss its primary's list of terms | fixed | `RevertedMajorityTest` |
+| [P701](P701-order-of-referential-actions.md) | Referential actions change other rows than in MySQL | fixed | `ConstraintTest` |
+| [P702](P702-frameworks-omit-checks.md) | Frameworks silently omit CHECK constraints | fixed | `ShellIT` |
 
 ## Entries in another's file
 
@@ -364,6 +372,9 @@ C2, C3, C6 and C12 were seen on 711bf83, and no longer showed when a model teste
 ## Leads
 
 Seen once, or by reading. None has been reproduced as a bug of its own. The leads that were tried have X files.
+
+**Could differ from MySQL**
+- One generated `DELETE` with a join, whose cascades change the joined tables, left other rows than MySQL. That is judged to depend on MySQL's plan, but no test shows MySQL giving our rows (P701).
 
 **Could crash, hang or refuse**
 - [node-allocations.md](../node-allocations.md) and [router-allocations.md](../router-allocations.md) list what is charged to no budget.
@@ -381,14 +392,14 @@ Seen once, or by reading. None has been reproduced as a bug of its own. The lead
 - A host that loses packets kept its primaries for longer than 4.5 s in one simulator seed of ten.
 - `verify --rate 100` on 256 shards reported longest write outages of 11.8 and 14.3 s in site losses, on a busy machine. They were not traced.
 - By reading, a node that is restored from a backup older than its present replica of a shard starts that replica only once that shard and shard 0 have primaries.
-- By reading, the leases of named locks rest on the router's clock alone, and a `force-recovery` that stalls for 30 s between its check and its request can split the cluster generation.
+- By reading, a `force-recovery` that stalls for 30 s between its check and its request can split the cluster generation.
 - The simulator's `Machine.getUndetectableNanos` omits a backward step of the wall clock that a paused process has not read, so a seed can report a false `Freshness` failure.
 - Rows that a node loads from disk are in no memory budget, and a guard from another shard can read the disk on the event loop. Planning the largest join holds a router's event loop for about 1 s.
 
 **Checks since the merge.** Seeds 1 to 10,000 pass on 0dae52ac, and `verify --rate 100` passes on 93799e58 with 256 shards and three site losses. Before chained checksums, the second host
 and cluster generations were added, 105 of 107 reproductions passed; the others are N11 and N40's S3. Three records of clients' requests under faults and moves had no lost write or wrong read.
-Seed 10422 fails `SinglePrimary` on 93799e58, and is a case of L1: a follower's disk is corrupted 21 ms after its primary is reverted, so it loses the entries that the primary has forgotten,
-and accepts a closed position above them. The simulator excludes a disk fault before a revert, but not one just after it.
+With early elections and the log archive, 1,500 seeds pass on f3b41511 and 150 on d2039dc9. On six contended cores, `verify` found no wrong answer, but
+[failed on availability](X-verify-default-rate-overloads-256-shards.md), and worse than on 28e42ed3.
 All mutants apply, but only new ones and some refreshed ones were run. A hold of two hours was not run.
 
 **Fixes that no second tester has run on real processes:** C16, F155 and X-nodes-prepares-in-doubt's partial fix. The router's recheck of the epoch in F84 has no test.

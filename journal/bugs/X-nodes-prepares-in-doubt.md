@@ -2,7 +2,7 @@
 
 Verdict: open. Test: `OverduePrepareScenarioTest.twoLargePreparesInDoubtLeaveTheBudgetToHealthyShards`
 
-Known issue: if cross-shard commits of over 1/32 of a node's heap in total (64 MiB by default) stay in doubt, as after two overlapping losses of a quorum, that node can refuse large commits between healthy shards with 9002. Restore the quorums, or split the transactions.
+Known issue: if cross-shard commits of over 1/64 of a node's heap in total (64 MiB by default) stay in doubt, as after two overlapping losses of a quorum, that node can refuse large commits between healthy shards with 9002. Restore the quorums, or split the transactions.
 
 Found by a model's reading of the fix of N42, and shown on real processes with heaps of 256 MiB. A transaction of 25 MB committed while one of its shards was down. The healthy participant kept its PREPARE, and refused
 the next large commit between healthy shards with 9002.
