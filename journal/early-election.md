@@ -55,3 +55,20 @@ In `SharedPoolScenarioTest`, five pauses of 220 ms of one node cause no election
 | `newPrimaryStartsALeaseAboveItsLastEntryEvenIfItsClockIsBehind` | Replaced by the same assertion on the first write, in `EarlyElectionTest` |
 | `readsThatWaitForAPrimaryAreCounted` | It required reads to wait in a site loss. Replaced by `readAboveAFailedShardIsCounted` and `withoutHeldRepliesReadsWaitAtMostForTheElection`, whose limit is 500 ms instead of 2 s |
 | `readSeesAWriteThatItsPrimaryDoesNotKnowToBeCommitted` | Its clock advances in steps of 10 ms, since one jump now suspends the lease that it tests |
+
+## A partition at 100,000 reads/s
+
+256 shards on twelve nodes, on the quiet machine, three runs each. One run of 28e42ed3 was starved by its host, and is left out. The builds also differ in other changes.
+
+```sh
+SITE_CORES=7 SHARDS=256 UP_OPTIONS="--nodes-per-site 4" benchmarks/run-scenario OUT --warmup 35s --read-rate 100000 --scenario site-partition --fault-duration 12s --duration 27s
+```
+
+| Measure | 28e42ed3 | With early elections and held replies |
+|---|---|---|
+| Every shard wrote after | 1.59 to 1.68 s | 1.23 to 1.26 s |
+| Read p99 in the worst second | 1,139 to 1,180 ms | 389 to 762 ms |
+| Write p50 before the fault | 92 to 96 ms | 96 to 101 ms |
+| Write p99 before the fault | 138 to 228 ms | 111 to 136 ms |
+
+In each run, one of the three routers stopped holding replies 10 to 15 s before the fault, for an unknown reason. Both builds fall behind from the partition's tenth second, which was not profiled.
