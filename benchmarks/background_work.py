@@ -65,7 +65,8 @@ class Benchmark:
         while time.time() < start_time + self.options.duration:
             build_count += 1
             cursor.execute(f"CREATE INDEX index_{time.time_ns()} ON listings (listing_id)")
-        print(f"index: {build_count} builds, {build_count * self.options.buyers / (time.time() - start_time):.0f} rows/s")
+        row_rate = build_count * self.options.buyers / (time.time() - start_time)
+        print(f"index: {build_count} builds, {row_rate:.0f} rows/s")
         print_latency("index", generator)
 
     def measure_export(self) -> None:
@@ -141,7 +142,8 @@ def run_benchmark() -> None:
     with tempfile.TemporaryDirectory() as directory:
         benchmark = Benchmark(options, pathlib.Path(directory))
         try:
-            benchmark.run_command("cluster", "up", f"--shards={options.shards}", *os.environ.get("UP_OPTIONS", "").split())
+            up_options = os.environ.get("UP_OPTIONS", "").split()
+            benchmark.run_command("cluster", "up", f"--shards={options.shards}", *up_options)
             subprocess.run(benchmark.bench_command + ["--load-only"], check=True, stdout=subprocess.DEVNULL)
             for kind in options.kinds:
                 if kind in ("node", "site"):

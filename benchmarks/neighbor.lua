@@ -1,4 +1,6 @@
 -- The clients of measure-neighbors, for sysbench. Command `prepare` loads their tables.
+local connection
+
 sysbench.cmdline.options = {
   case = {"The statement to repeat", "point"},
   row_count = {"Rows in table items", 400000},
@@ -17,7 +19,8 @@ local statements = {
     return sysbench.tid % 2 == 0 and "UPDATE items SET amount = amount + 1 WHERE id = 1"
       or "SELECT amount FROM items WHERE id = 1"
   end,
-  ["wide-rows"] = function() return "SELECT body FROM documents WHERE id = " .. sysbench.rand.uniform(1, WIDE_ROW_COUNT) end,
+  ["wide-rows"] = function() return "SELECT body FROM documents WHERE id = "
+    .. "" .. sysbench.rand.uniform(1, WIDE_ROW_COUNT) end,
   ["multi-row-update"] = function()
     local first_id = draw_id()
     return ("UPDATE items SET amount = amount + 1 WHERE id BETWEEN %d AND %d"):format(first_id, first_id + 1000)
@@ -44,7 +47,8 @@ end
 
 function prepare()
   thread_init()
-  connection:query("CREATE TABLE items (id BIGINT PRIMARY KEY, category INT, amount BIGINT, text VARCHAR(120), KEY (category))")
+  connection:query("CREATE TABLE items (id BIGINT PRIMARY KEY, category INT, amount BIGINT, text "
+    .. "VARCHAR(120), KEY (category))")
   connection:query("CREATE TABLE events (owner BIGINT, id BIGINT, amount BIGINT, PRIMARY KEY (owner, id))")
   connection:query("CREATE TABLE documents (id BIGINT PRIMARY KEY, body MEDIUMTEXT)")
   insert_rows("items", sysbench.opt.row_count, function(id)
