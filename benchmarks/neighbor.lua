@@ -19,8 +19,9 @@ local statements = {
     return sysbench.tid % 2 == 0 and "UPDATE items SET amount = amount + 1 WHERE id = 1"
       or "SELECT amount FROM items WHERE id = 1"
   end,
-  ["wide-rows"] = function() return "SELECT body FROM documents WHERE id = "
-    .. "" .. sysbench.rand.uniform(1, WIDE_ROW_COUNT) end,
+  ["wide-rows"] = function()
+    return "SELECT body FROM documents WHERE id = " .. sysbench.rand.uniform(1, WIDE_ROW_COUNT)
+  end,
   ["multi-row-update"] = function()
     local first_id = draw_id()
     return ("UPDATE items SET amount = amount + 1 WHERE id BETWEEN %d AND %d"):format(first_id, first_id + 1000)
