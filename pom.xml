@@ -17,6 +17,7 @@
     <module>router</module>
     <module>server</module>
     <module>export</module>
+    <module>backup</module>
     <module>simulation</module>
     <module>workload</module>
     <module>cli</module>

@@ -23,6 +23,11 @@
     </dependency>
     <dependency>
       <groupId>io.cellgate</groupId>
+      <artifactId>cellgate-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cellgate</groupId>
       <artifactId>cellgate-export</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -221,6 +226,25 @@
                     </exec>
                   </target>
                 </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>license-maven-plugin</artifactId>
+            <version>2.4.0</version>
+            <configuration>
+              <outputDirectory>${distribution.directory}</outputDirectory>
+              <excludedScopes>test,provided</excludedScopes>
+              <excludedArtifacts>cellgate-.*|mysql-connector-j</excludedArtifacts>
+              <force>true</force>
+            </configuration>
+            <executions>
+              <execution>
+                <phase>prepare-package</phase>
+                <goals>
+                  <goal>add-third-party</goal>
+                </goals>
               </execution>
             </executions>
           </plugin>

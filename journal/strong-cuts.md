@@ -16,6 +16,19 @@ The costs are arithmetic, not measurements.
 An autocommit read asks only its own shards. A cross-shard write can then commit above every answer, so each request carries its shard's answer as an uncertainty limit.
 A result of several pages could not move its cut later, so it runs again after a round to all shards.
 
+## Incomplete rounds in read-write transactions
+
+`DictionaryReadIT` failed once: a transaction saw an insert that followed its snapshot, while a shard was stalled for 463 ms. Two scenarios in `LockingScenarioTest` reproduce that symptom with a primary that misses the round.
+An incomplete round was discarded, so the snapshot could move at the first contact with any shard. The result was serializable, and so within the documented rules.
+
+| Option | Result |
+|---|---|
+| Each request carries its shard's answer as the uncertainty limit | Kept. Only a shard that did not answer can move the snapshot past a later write. A request grows by 7 bytes |
+| Wait for the missing shards | Not built: every transaction on healthy shards would wait for an election |
+| Bound the missing shard's limit by the router's own later commits | Not built: a cross-shard commit's position is not its position in that log |
+
+The test assumed complete rounds. It now reads the router's counter of incomplete ones, and repeats only an observation during which that rose.
+
 ## What failed
 
 - Skipping a primary that sent no reports made rounds incomplete whenever a site's only router, its tracker, was down. Now the shard must also have stopped advancing.

@@ -16,7 +16,12 @@
       <includes>
         <include>lib/*.jar</include>
         <include>native/*.so</include>
+        <include>THIRD-PARTY.txt</include>
       </includes>
+      <excludes>
+        <!-- Connector/J is under the GPL. -->
+        <exclude>lib/mysql-connector-j-*.jar</exclude>
+      </excludes>
     </fileSet>
     <fileSet>
       <directory>${project.basedir}/..</directory>
@@ -25,6 +30,7 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>systemd/**</include>
       </includes>
     </fileSet>
   </fileSets>

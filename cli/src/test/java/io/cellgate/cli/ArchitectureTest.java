@@ -22,6 +22,7 @@ class ArchitectureTest {
           "cli",
           "workload",
           "simulation",
+          "backup",
           "export",
           "server",
           "router",

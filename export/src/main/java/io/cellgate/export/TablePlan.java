@@ -6,6 +6,7 @@ import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.KeyPartColumns;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
@@ -80,10 +81,12 @@ record TablePlan(ExportProgram program, Map<Integer, List<KeySpan>> spansByShard
   /** Returns no names for a table without a primary key. */
   List<String> getKeyNames() {
     TableDefinition table = program.table();
-    return table.getPrimaryKey().columns().stream()
-        .filter(column -> column >= RowIdColumn.getFirstVisibleColumn(table))
-        .map(column -> table.columns().get(column).name())
-        .toList();
+    return RowIdColumn.getFirstVisibleColumn(table) > 0
+        ? List.of()
+        : table.getPrimaryKey().columns().stream()
+            .map(column -> KeyPartColumns.describePart(table.columns().get(column)).text())
+            .distinct()
+            .toList();
   }
 
   List<KeyRange> getRanges(int shard) {
@@ -96,9 +99,7 @@ record TablePlan(ExportProgram program, Map<Integer, List<KeySpan>> spansByShard
     boolean isIncremental = job.sinceCut() != null;
     List<Integer> columns =
         selection.columns().isEmpty()
-            ? IntStream.range(RowIdColumn.getFirstVisibleColumn(table), table.columns().size())
-                .boxed()
-                .toList()
+            ? RowIdColumn.getVisibleColumns(table)
             : selection.columns().stream().map(name -> getColumn(table, name)).distinct().toList();
     LocalDateTime now =
         LocalDateTime.ofInstant(Instant.parse(job.startTime()), ZoneOffset.UTC)
@@ -133,7 +134,9 @@ record TablePlan(ExportProgram program, Map<Integer, List<KeySpan>> spansByShard
       throw createIncrementalError("it was created, renamed or truncated between the cuts");
     } else if (getKeyNames().isEmpty()) {
       throw createIncrementalError("it has no primary key");
-    } else if (!program.columns().containsAll(table.getPrimaryKey().columns())) {
+    } else if (!program
+        .columns()
+        .containsAll(getKeyNames().stream().map(table::findColumn).toList())) {
       throw createIncrementalError("--columns must include its primary key " + getKeyNames());
     } else if (program.columns().contains(table.findColumn(ExportProgram.CHANGE_COLUMN.name()))) {
       throw createIncrementalError("it has a column named " + ExportProgram.CHANGE_COLUMN.name());

@@ -7,6 +7,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.primary.PrimaryTerm;
 import io.cellgate.node.read.ChangeService;
+import io.cellgate.node.read.LogPage;
 import io.cellgate.node.read.ReadService;
 import io.cellgate.node.read.SnapshotReads;
 import io.cellgate.node.service.Call;
@@ -110,6 +111,17 @@ final class RequestDispatcher {
         case ReplicaRequest.GetClock _ ->
             call.reply(
                 reads.isReadable() ? new Reply.CurrentClock() : new Reply.Unavailable(false));
+        case ReplicaRequest.ReadLog read ->
+            call.reply(
+                reads.isReadable()
+                    ? LogPage.createReply(context, read, primaryTerm.get() != null)
+                    : new Reply.Unavailable(false));
+        case ReplicaRequest.RetainLog retain ->
+            context
+                .log()
+                .getTail()
+                .retainEntries(
+                    retain.readerId(), retain.index(), retain.position(), retain.leaseNanos());
         case ReplicaRequest.AcquireJobPermit permit -> backgroundWork.grantPermit(call, permit);
         case ReplicaRequest.RetainHistory retain -> engineWriter.retainHistory(retain.snapshot());
         case ReplicaRequest.Committed committed ->

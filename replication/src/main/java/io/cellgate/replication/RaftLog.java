@@ -54,6 +54,7 @@ public final class RaftLog implements ReplicatedLog {
   private final EventLoop loop;
   private final SnapshotStore snapshots;
   private final EntryLog log;
+  private final LogTail tail;
   private final int shard;
   private final LogStore store;
   private final RollbackRecord rollbackRecord;
@@ -96,6 +97,7 @@ public final class RaftLog implements ReplicatedLog {
     this.shard = environment.spec().shard();
     store = node.log.getStore(shard);
     log = new EntryLog(store, options, stored);
+    tail = new LogTail(log, loop);
     replica =
         new LocalReplica(
             environment.spec(),
@@ -360,6 +362,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public LogTail getTail() {
+    return tail;
+  }
+
+  @Override
   public CopyService getCopyService() {
     return copies;
   }
@@ -460,7 +467,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public long getNeededIndex() {
-      return retention.getNeededIndex(shard, listMemberNodeIds());
+      return Math.min(tail.getNeededIndex(), retention.getNeededIndex(shard, listMemberNodeIds()));
     }
   }
 

@@ -120,6 +120,8 @@ public interface ReplicatedLog {
 
   CopyService getCopyService();
 
+  LogTail getTail();
+
   /** Starts a log. No listener method runs before {@link #start} returns. */
   @FunctionalInterface
   interface Factory {

@@ -33,6 +33,8 @@ public final class Demo {
   private static final int BUYER_COUNT = 10_000;
   private static final int READS_PER_SECOND_PER_CORE = 150;
   private static final int MAX_READ_RATE = 2000;
+  private static final double MAX_BASELINE_FAILURE_SHARE = 0.01;
+  private static final double MAX_BASELINE_P99_MILLIS = 1000;
   private static final Duration WARMUP = Duration.ofSeconds(8);
   private static final int CUT_OFF_SECOND = 5;
   private static final int HEAL_SECOND = 20;
@@ -80,6 +82,26 @@ public final class Demo {
     if (result.getWrongAnswerCount() > 0) {
       throw new CommandException("the demo found wrong answers");
     }
+    RequestSummary baseline =
+        result.summarizeRequests(key ->
+            key.requestClass().isRead() && key.second() >= 0 && key.second() < CUT_OFF_SECOND - 1);
+    output.print(
+        describeOverload(
+            baseline.successCount(),
+            baseline.refusedCount() + baseline.failedCount(),
+            baseline.successP99Millis()));
+    output.flush();
+  }
+
+  /** Returns a warning if reads failed or were slow before any fault, or else an empty string. */
+  static String describeOverload(long successCount, long failureCount, double p99Millis) {
+    long readCount = successCount + failureCount;
+    if (failureCount <= MAX_BASELINE_FAILURE_SHARE * readCount
+        && p99Millis <= MAX_BASELINE_P99_MILLIS) {
+      return "";
+    }
+    return "This machine is too busy for the demo, so the table does not show the effect of a site loss: before the fault, %d of %d reads failed, and the others had a p99 of %d ms. Run it again with idle cores.%n"
+        .formatted(failureCount, readCount, Math.round(p99Millis));
   }
 
   private void cutOffSite(RunControl control)

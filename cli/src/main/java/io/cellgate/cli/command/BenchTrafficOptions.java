@@ -47,7 +47,7 @@ final class BenchTrafficOptions {
       names = "--threads",
       paramLabel = "N",
       defaultValue = "0",
-      description = "Client threads per site; 0 means one per 16,000 requests/s.")
+      description = "Client threads per site; 0 means one per 16,000 to 24,000 requests/s.")
   private int threadCount;
 
   KeySkew getKeySkew() {

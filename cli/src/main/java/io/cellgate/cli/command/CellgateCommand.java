@@ -37,6 +37,8 @@ public final class CellgateCommand {
           FaultCommand.class,
           ExportCommand.class,
           CutsCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           BenchCommand.class,
           VerifyCommand.class,
           TopologyCommand.class,

@@ -22,6 +22,7 @@ import picocli.CommandLine.Command;
       RemoveCommands.RemoveRouter.class,
       MoveCommands.Moves.class,
       MoveCommands.Repair.class,
+      FinalizeUpgradeCommand.class,
       ReplaceNodeCommand.class,
       ForceRecoveryCommand.class
     })

@@ -8,6 +8,7 @@ import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DurableFiles;
+import io.cellgate.server.config.TopologyFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Runs the {@link Demo} on a temporary cluster. */
@@ -31,8 +33,20 @@ final class DemoCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "Site a's MySQL port; b and c use the next two (default: free ports).")
+  private @Nullable Integer port;
+
   @Override
   public Integer call() throws IOException {
+    LocalCluster.Options options =
+        LocalCluster.Options.DEFAULT.withShardCount(SHARD_COUNT).withFreePort();
+    if (port != null) {
+      TopologyCommand.requireRange("--port", port, TopologyFile.MAX_PORT - 2);
+      options = options.withPort(port);
+    }
     PrintWriter output = spec.commandLine().getOut();
     Path directory = Files.createTempDirectory("cellgate-demo-");
     ShutdownGuard guard = new ShutdownGuard();
@@ -43,9 +57,7 @@ final class DemoCommand implements Callable<Integer> {
               + SHARD_COUNT
               + " shards of 5 replicas in sites a, b and c, 40 ms apart, in "
               + directory);
-      ClusterConfig config =
-          LocalCluster.up(
-              directory, LocalCluster.Options.DEFAULT.withShardCount(SHARD_COUNT).withFreePort());
+      ClusterConfig config = LocalCluster.up(directory, options);
       startedCluster.set(config);
       try (ClusterAdmin admin = new ClusterAdmin(config)) {
         new Demo(config, admin, output).run();

@@ -2,6 +2,7 @@ package io.cellgate.cli.command;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.version.VersionState;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
@@ -15,8 +16,10 @@ import io.cellgate.server.config.Placement;
 import io.cellgate.server.config.PlacementMap;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -66,6 +69,7 @@ final class StatusCommand extends ClusterSubcommand {
         "%n%d of %d shards have a primary that can serve. %d of %d nodes are down.%n",
         status.countServingShards(), status.countShards(), downCount, status.nodes().size());
     printRemainingDowntimes(status, output);
+    printPendingUpgrade(status, output);
     int moveCount = status.replicas().size() - status.countShards() * Placement.REPLICA_COUNT;
     if (moveCount > 0) {
       output.println(moveCount + " replicas are moving; 'cluster moves' shows the progress.");
@@ -105,6 +109,21 @@ final class StatusCommand extends ClusterSubcommand {
             "%s can stay down for another %d h %02d min, and still catch up from the log.%n",
             node.id(), seconds / 3600, seconds / 60 % 60);
       }
+    }
+  }
+
+  private static void printPendingUpgrade(ClusterStatus status, PrintWriter output) {
+    List<VersionState> upgraded =
+        Stream.concat(
+                status.routers().stream().flatMap(router -> Stream.ofNullable(router.process())),
+                status.nodes().stream().flatMap(node -> Stream.ofNullable(node.process())))
+            .map(ProcessStatus::versions)
+            .filter(versions -> versions.newest() > Math.max(versions.oldest(), versions.active()))
+            .toList();
+    if (!upgraded.isEmpty()) {
+      output.printf(
+          "%d of %d processes run a release with %s, and wait for 'cluster finalize-upgrade'.%n",
+          upgraded.size(), status.routers().size() + status.nodes().size(), upgraded.getFirst());
     }
   }
 

@@ -142,11 +142,14 @@ public final class LocalCluster {
     int shardCount = Objects.requireNonNullElse(options.shardCount(), DEFAULT_SHARD_COUNT);
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    LocalSizing sizing =
+        LocalSizing.compute(shardCount, Runtime.getRuntime().availableProcessors());
     PlacementPlanner planner =
         new PlacementPlanner(
             HOSTS_BY_SITE,
             shardCount,
-            Objects.requireNonNullElse(options.layout(), NodeLayout.DEFAULT));
+            Objects.requireNonNullElse(
+                options.layout(), NodeLayout.createPerSite(sizing.nodesPerSite())));
     long nodeCount = planner.getNodeIds().size();
     if (nodeCount * MIN_PROCESS_BYTES > memoryBytes) {
       throw new CommandException(
@@ -169,7 +172,7 @@ public final class LocalCluster {
             Objects.requireNonNullElse(options.linkRoundTrip(), DEFAULT_LINK_ROUND_TRIP),
             Math.clamp(
                 (memoryBytes >> 20) / 8 / nodeCount, 4, placement.computeLocalCacheMebibytes()),
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4));
+            sizing.routerThreadCount());
     return new ClusterConfig(
         dataDirectory.resolve(ClusterConfig.LOCAL_FILE_NAME),
         settings.withReplaceAfter(

@@ -59,6 +59,9 @@ class DeploymentIT {
                 "-C",
                 directory.toString()))
         .requireSuccess();
+    assertThat(directory.resolve("lib")).isDirectoryNotContaining("glob:**/mysql-connector*");
+    assertThat(directory.resolve("THIRD-PARTY.txt")).content().contains("rocksdbjni");
+    assertThat(directory.resolve("systemd/cellgate-node@.service")).exists();
     topologyFile = directory.resolve("operator/topology.json");
     mysqlPort = PortAllocator.reserveBlocks().getMysqlPort(0);
     runCellgate(

@@ -23,6 +23,7 @@ final class PooledApplication implements AutoCloseable {
   private static final AtomicInteger LAST_ROW_ID = new AtomicInteger();
 
   private final HikariDataSource pool;
+  private final Duration thinkTime;
   private final ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
   private final List<String> errors = new CopyOnWriteArrayList<>();
   private final AtomicReferenceArray<String> routerByThread =
@@ -30,6 +31,11 @@ final class PooledApplication implements AutoCloseable {
   private volatile boolean isClosed;
 
   PooledApplication(Properties settings) {
+    this(settings, Duration.ofMillis(10));
+  }
+
+  PooledApplication(Properties settings, Duration thinkTime) {
+    this.thinkTime = thinkTime;
     pool = new HikariDataSource(new HikariConfig(settings));
     IntStream.range(0, THREAD_COUNT).forEach(index -> threads.execute(() -> runThread(index)));
   }
@@ -62,7 +68,7 @@ final class PooledApplication implements AutoCloseable {
         routerByThread.set(index, null);
         errors.add(e.getErrorCode() + " " + e.getMessage());
       }
-      LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+      LockSupport.parkNanos(thinkTime.toNanos());
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.router.routing.RouterStatus;
 import io.cellgate.server.admin.AdminReply;
@@ -204,7 +205,17 @@ class StatusPageIT {
               ? AdminReply.createFailure("it is not reachable")
               : new AdminReply(
                   new ProcessStatus(
-                      1, 0, 0, 0, 1, false, List.of(), GenerationState.INITIAL, counters, server),
+                      1,
+                      0,
+                      0,
+                      0,
+                      1,
+                      false,
+                      List.of(),
+                      GenerationState.INITIAL,
+                      ClusterVersion.PROCESS.getState(),
+                      counters,
+                      server),
                   ""));
     }
     return new StatusAssembler(config, replies, false).assembleStatus();

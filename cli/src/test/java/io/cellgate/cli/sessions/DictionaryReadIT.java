@@ -2,9 +2,14 @@ package io.cellgate.cli.sessions;
 
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Queries.queryRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.Queries;
+import io.cellgate.cli.harness.TestCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
@@ -47,6 +52,12 @@ class DictionaryReadIT {
       EXPLAIN SELECT 1
       """;
 
+  private static final int MAX_OBSERVATIONS = 60;
+  private static final URI METRICS_URI =
+      URI.create(
+          "http://127.0.0.1:%d/metrics"
+              .formatted(TestCluster.getShared().getStatus().routers().getFirst().httpPort()));
+
   private record Effects(
       boolean consumesAccessMode, boolean opensTransaction, boolean takesSnapshot) {}
 
@@ -63,11 +74,29 @@ class DictionaryReadIT {
     try (Connection client = server.connect(database, "");
         Connection writer = server.connect(database, "")) {
       execute(client, "CREATE TABLE t (id INT PRIMARY KEY)");
+      int rowId = 0;
       for (String statement : STATEMENTS.lines().toList()) {
-        effects.put(statement, observeEffects(statement, effects.size(), client, writer));
+        // A snapshot is fixed only if every shard answered when it was taken.
+        String incompleteRounds;
+        do {
+          assertThat(++rowId).as("observations").isLessThan(MAX_OBSERVATIONS);
+          incompleteRounds = readIncompleteRounds();
+          effects.put(statement, observeEffects(statement, rowId, client, writer));
+        } while (server == ComparedServer.CELLGATE
+            && !incompleteRounds.equals(readIncompleteRounds()));
       }
     }
     return effects;
+  }
+
+  private static String readIncompleteRounds() throws IOException {
+    try (InputStream input = METRICS_URI.toURL().openStream()) {
+      return new String(input.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("cellgate_router_snapshot_rounds_incomplete_total"))
+          .findFirst()
+          .orElseThrow();
+    }
   }
 
   private static Effects observeEffects(

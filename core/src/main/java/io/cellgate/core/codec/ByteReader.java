@@ -35,7 +35,17 @@ public final class ByteReader {
   }
 
   public <E extends Enum<E>> E readEnum(E[] values) {
-    return values[readByte()];
+    int code = readByte();
+    if (code < values.length && CodedEnum.getCodeOf(values[code]) == code) {
+      return values[code];
+    }
+    for (E value : values) {
+      if (CodedEnum.getCodeOf(value) == code) {
+        return value;
+      }
+    }
+    throw new IndexOutOfBoundsException(
+        values.getClass().getComponentType().getSimpleName() + " has no code " + code);
   }
 
   public int readInt() {

@@ -41,7 +41,7 @@ public final class ByteWriter {
   }
 
   public ByteWriter writeEnum(Enum<?> value) {
-    return writeByte(value.ordinal());
+    return writeByte(CodedEnum.getCodeOf(value));
   }
 
   public ByteWriter writeInt(int value) {

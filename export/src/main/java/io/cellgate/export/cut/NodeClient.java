@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -91,8 +92,14 @@ public final class NodeClient implements AutoCloseable {
   /** Restarts the lease of {@code snapshotId} on whichever nodes hold it now, without waiting. */
   public void renewLease(long snapshotId, Duration lease) {
     Request request = new SnapshotRequest.RenewSnapshot(snapshotId, lease.toNanos(), true);
-    loop.execute(() -> topology.getReplicas().forEach(node -> getLink(node).send(request)));
-    // So that the next renewal reaches the holders that moves have added.
+    sendToAll(_ -> request);
+  }
+
+  /** Sends each replica its request, without waiting. */
+  public void sendToAll(Function<ReplicaSpec, Request> createRequest) {
+    loop.execute(() ->
+        topology.getReplicas().forEach(node -> getLink(node).send(createRequest.apply(node))));
+    // So that the next call reaches the replicas that moves have added.
     Thread.startVirtualThread(this::refreshTopology);
   }
 

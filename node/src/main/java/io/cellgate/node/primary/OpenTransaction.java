@@ -120,9 +120,7 @@ final class OpenTransaction {
     if (next.snapshotBatch() != statement.snapshotBatch()) {
       uncertaintyLimit = appendedPosition;
     }
-    if (next.isStrongCut()) {
-      uncertaintyLimit = 0;
-    }
+    uncertaintyLimit = Math.min(uncertaintyLimit, next.uncertaintyLimit());
     if (next.isolation() == IsolationLevel.READ_COMMITTED
         && next.firstBatch() != statement.firstBatch()) {
       reads.clear();

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.node.service.NodeContext;
@@ -59,6 +60,9 @@ public final class RetainedSnapshots {
   /** Long enough for a router's first renewal and for the flush that follows it. */
   private static final long CHECKPOINT_WINDOW_NANOS = SECONDS.toNanos(10);
 
+  /** Extends that window for a checkpoint that queues behind those of other replicas. */
+  private static final long MAX_CHECKPOINT_QUEUE_NANOS = SECONDS.toNanos(20);
+
   private static final String LEASE_EXPIRED = "its lease expired";
   private static final int MAX_ENDED_CUTS = 16;
   private static final int MAX_REMEMBERED_RELEASES = 256;
@@ -85,6 +89,7 @@ public final class RetainedSnapshots {
   private final SnapshotDiskBudget diskBudget;
   private final MemoryBudget.Account overlayMemory;
   private boolean creatingCheckpoint;
+  private boolean awaitingCheckpointPermit;
 
   /** The applied epoch with which all cuts have been compared, or -1. */
   private long recoveryEpoch = -1;
@@ -471,32 +476,65 @@ public final class RetainedSnapshots {
   }
 
   private void requestCheckpoint(RetainedSnapshot cut) {
-    cut.checkpointRequested |=
-        !cut.waitingCalls.isEmpty()
-            || context.loop().nanoTime() - cut.checkpointDeadlineNanoTime < 0;
-    if (cut.checkpointRequested) {
-      createNextCheckpoint();
+    if (!cut.checkpointRequested && canCreateCheckpoint(cut)) {
+      cut.checkpointRequested = true;
+      if (cut.waitingCalls.isEmpty()) {
+        cut.checkpointDeadlineNanoTime += MAX_CHECKPOINT_QUEUE_NANOS;
+      }
+    }
+    createNextCheckpoint();
+  }
+
+  private boolean canCreateCheckpoint(RetainedSnapshot cut) {
+    return !cut.waitingCalls.isEmpty()
+        || context.loop().nanoTime() - cut.checkpointDeadlineNanoTime < 0;
+  }
+
+  /** An export fails if it misses its deadline, while a SQL snapshot only stays in memory. */
+  private @Nullable RetainedSnapshot findNextCheckpointCut() {
+    return creatingCheckpoint
+        ? null
+        : cuts.values().stream()
+            .filter(cut -> cut.checkpointRequested && cut.view instanceof SnapshotView)
+            .filter(this::canCreateCheckpoint)
+            .min(Comparator.comparing(cut -> cut.waitingCalls.isEmpty()))
+            .orElse(null);
+  }
+
+  /** A SQL snapshot asks all shards at once, so its checkpoints queue for a permit of the node. */
+  private void createNextCheckpoint() {
+    RetainedSnapshot cut = findNextCheckpointCut();
+    if (cut != null && !cut.waitingCalls.isEmpty()) {
+      startCheckpoint(Cancellable.NONE);
+    } else if (cut != null && !awaitingCheckpointPermit) {
+      awaitingCheckpointPermit = true;
+      ReplicaScope scope = context.loop();
+      scope.acquirePermit(
+          scope.getBudgets().deferredCheckpoints(),
+          permit -> {
+            awaitingCheckpointPermit = false;
+            startCheckpoint(permit);
+          });
     }
   }
 
-  private void createNextCheckpoint() {
-    List<RetainedSnapshot> candidates = new ArrayList<>(cuts.values());
-    // An export fails if it misses its deadline, while a SQL snapshot only stays in memory.
-    candidates.sort(Comparator.comparing(cut -> cut.waitingCalls.isEmpty()));
-    for (RetainedSnapshot cut : candidates) {
-      if (!creatingCheckpoint && cut.checkpointRequested && cut.view instanceof SnapshotView view) {
-        creatingCheckpoint = true;
-        context
-            .loop()
-            .executeBlocking(
-                () -> createCheckpoint(cut, view.getOverlay()),
-                checkpoint -> {
-                  creatingCheckpoint = false;
-                  acceptCheckpoint(cut, checkpoint);
-                  createNextCheckpoint();
-                });
-      }
+  private void startCheckpoint(Cancellable permit) {
+    RetainedSnapshot cut = findNextCheckpointCut();
+    if (cut == null || !(cut.view instanceof SnapshotView view)) {
+      permit.cancel();
+      return;
     }
+    creatingCheckpoint = true;
+    context
+        .loop()
+        .executeBlocking(
+            () -> createCheckpoint(cut, view.getOverlay()),
+            checkpoint -> {
+              permit.cancel();
+              creatingCheckpoint = false;
+              acceptCheckpoint(cut, checkpoint);
+              createNextCheckpoint();
+            });
   }
 
   /** The overlay turns any engine state from the retain up to the cut into the cut itself. */

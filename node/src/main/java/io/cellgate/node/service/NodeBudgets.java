@@ -28,6 +28,7 @@ import io.cellgate.replication.consensus.RateLimiter;
  * @param transactionLoads what read-write transactions miss, apart so that no read delays them
  * @param commandEncodings large commands that are being encoded, whose copies are in no budget
  * @param commandDecodings the same for those that are being decoded
+ * @param deferredCheckpoints checkpoints of retained snapshots for which no request waits
  * @param stateImports replicas that receive their shard's whole state
  * @param wideProbeSteps deadlock probes that pass from one waiter to many holders
  * @param permittedProbeSteps those of them that got a permit and have not used it
@@ -60,6 +61,7 @@ public record NodeBudgets(
     ConcurrencyLimit flushes,
     ConcurrencyLimit snapshotScans,
     ConcurrencyLimit snapshotCopies,
+    ConcurrencyLimit deferredCheckpoints,
     ConcurrencyLimit stateImports,
     ConcurrencyLimit wideProbeSteps,
     RecentKeySet permittedProbeSteps,
@@ -116,6 +118,7 @@ public record NodeBudgets(
         new ConcurrencyLimit(MAX_FLUSHES),
         new ConcurrencyLimit(MAX_SNAPSHOT_SCANS),
         new ConcurrencyLimit(MAX_SNAPSHOT_COPIES),
+        new ConcurrencyLimit(1),
         new ConcurrencyLimit(MAX_STATE_IMPORTS),
         new ConcurrencyLimit(1),
         new RecentKeySet(MAX_PERMITTED_PROBE_STEPS),

@@ -13,6 +13,7 @@ public record ClientMetrics(
     LongAdder hedges,
     LongAdder probes,
     LongAdder readsWaitingForPrimary,
+    LongAdder incompleteSnapshotRounds,
     LongAdder singleShardCommits,
     LongAdder crossShardCommits) {
   static ClientMetrics register(Counters counters) {
@@ -25,6 +26,7 @@ public record ClientMetrics(
         counters.getCounter("router_reads_hedged_total"),
         counters.getCounter("router_latency_probes_total"),
         counters.getCounter("router_reads_waited_for_primary_total"),
+        counters.getCounter("router_snapshot_rounds_incomplete_total"),
         counters.getCounter("router_commits_single_shard_total"),
         counters.getCounter("router_commits_cross_shard_total"));
   }

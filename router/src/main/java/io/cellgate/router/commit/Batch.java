@@ -163,6 +163,7 @@ final class Batch {
         .getStrongCuts()
         .startRound(strongCut -> {
           awaitsRound = false;
+          client.getMetrics().incompleteSnapshotRounds().add(strongCut.isComplete() ? 0 : 1);
           if (transaction.isRunning(this)) {
             snapshot.addStrongCut(strongCut);
             continueBatch();
@@ -224,7 +225,7 @@ final class Batch {
                     works.isEmpty() ? number + 1 : number,
                     participant.firstDiscardedBatch,
                     snapshot.getCut(),
-                    snapshot.getOptions(locksRanges),
+                    snapshot.getOptions(participant.shard, locksRanges),
                     transaction.getLockWaitTimeoutNanos(),
                     ends,
                     commitId,

@@ -3,6 +3,7 @@ package io.cellgate.router.commit;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.router.cluster.StrongCut;
 import io.cellgate.transport.protocol.StatementOptions;
+import org.jspecify.annotations.Nullable;
 
 /** The cut of a transaction's statements, and the rules by which its level takes snapshots. */
 final class SnapshotState {
@@ -13,7 +14,10 @@ final class SnapshotState {
   private boolean isStatementDeclared;
   private boolean locksRows;
   private boolean readsWithoutLocks = true;
-  private boolean isStrongCut;
+
+  /** The round that began after the snapshot was requested, or null until it has ended. */
+  private @Nullable StrongCut round;
+
   private boolean isPaged;
 
   SnapshotState(IsolationLevel isolation) {
@@ -53,7 +57,7 @@ final class SnapshotState {
         };
     if (takesSnapshot) {
       snapshotBatch = batch;
-      isStrongCut = false;
+      round = null;
     }
     if (takesSnapshot || cut == 0) {
       raiseCut(clockPosition);
@@ -87,10 +91,15 @@ final class SnapshotState {
   }
 
   void addStrongCut(StrongCut strongCut) {
-    if (strongCut.isComplete()) {
-      raiseCut(strongCut.position());
-      isStrongCut = true;
+    raiseCut(strongCut.position());
+    round = strongCut;
+  }
+
+  private long getUncertaintyLimit(int shard) {
+    if (round == null || round.getLimit(shard) == StrongCut.NO_ANSWER) {
+      return StatementOptions.UNKNOWN_LIMIT;
     }
+    return round.isComplete() ? 0 : round.getLimit(shard);
   }
 
   /** Returns whether {@code participant} must confirm that its reads and locks hold at the cut. */
@@ -113,9 +122,14 @@ final class SnapshotState {
     cut = Math.max(cut, position);
   }
 
-  StatementOptions getOptions(boolean locksRanges) {
+  StatementOptions getOptions(int shard, boolean locksRanges) {
     boolean repeatsSnapshot = !locksRows && snapshotBatch < statementBatch;
     return new StatementOptions(
-        isolation, statementBatch, snapshotBatch, isStrongCut, repeatsSnapshot, locksRanges);
+        isolation,
+        statementBatch,
+        snapshotBatch,
+        getUncertaintyLimit(shard),
+        repeatsSnapshot,
+        locksRanges);
   }
 }

@@ -62,6 +62,10 @@ final class DdlTimeZone {
     }
     alter.getClauses(DdlStatement.AddColumn.class).forEach(add -> columns.add(add.column()));
     alter.getClauses(DdlStatement.AddCheck.class).forEach(check -> expressions.add(check.text()));
+    alter.getClauses(DdlStatement.AddKey.class).stream()
+        .flatMap(add -> add.key().parts().stream())
+        .filter(DdlStatement.KeyPart::isExpression)
+        .forEach(part -> expressions.add(part.text()));
     for (DdlStatement.ColumnSpec column : columns) {
       if (isTimestamp(column)) {
         zonedNames.add(column.name());

@@ -131,7 +131,7 @@ final class WireColumns {
 
   private static int getKeyFlags(ResultColumn.Origin origin) {
     TableDefinition table = origin.table();
-    boolean isPrimaryKey = table.getPrimaryKey().columns().contains(origin.column());
+    boolean isPrimaryKey = table.getDeclaredPrimaryKey().columns().contains(origin.column());
     boolean isAutoIncrement = table.columns().get(origin.column()).autoIncrement();
     return (isPrimaryKey ? ColumnDefinition.PRIMARY_KEY_FLAG : 0)
         | (isAutoIncrement ? ColumnDefinition.AUTO_INCREMENT_FLAG : 0);

@@ -29,6 +29,7 @@ import java.util.Set;
   @JsonSubTypes.Type(AdminRequest.TransferPrimary.class),
   @JsonSubTypes.Type(AdminRequest.PrepareGeneration.class),
   @JsonSubTypes.Type(AdminRequest.ActivateGeneration.class),
+  @JsonSubTypes.Type(AdminRequest.RaiseVersions.class),
   @JsonSubTypes.Type(AdminRequest.DiscardCommitVotes.class),
   @JsonSubTypes.Type(AdminRequest.AcceptDataLoss.class)
 })
@@ -80,6 +81,12 @@ public sealed interface AdminRequest {
    * Is answered once the process has no connection to one that has not prepared {@code generation}.
    */
   record ActivateGeneration(ClusterGeneration generation) implements AdminRequest {}
+
+  /**
+   * Is answered once the process has stored both versions, and has no connection to a build that
+   * lacks {@code required}. Every process must require a version before any activates it.
+   */
+  record RaiseVersions(int required, int active) implements AdminRequest {}
 
   /** Makes a node's primaries ask again about their transactions in doubt. A router ignores it. */
   record DiscardCommitVotes() implements AdminRequest {}

@@ -1,5 +1,6 @@
 package io.cellgate.server.admin;
 
+import io.cellgate.core.version.VersionState;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.transport.netty.ClusterGeneration;
 import io.cellgate.transport.netty.GenerationState;
@@ -26,6 +27,7 @@ public record ProcessStatus(
     boolean draining,
     List<ProcessAddress> replacements,
     GenerationState generation,
+    VersionState versions,
     Map<String, Long> counters,
     ServerStatus server) {
   /** Returns the highest cluster generation of the topology file and of {@code processes}. */

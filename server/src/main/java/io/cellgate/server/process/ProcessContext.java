@@ -3,8 +3,10 @@ package io.cellgate.server.process;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.core.error.CheckedFiles;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
@@ -48,6 +50,10 @@ record ProcessContext(
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
     DataDirectory directory = new DataDirectory(config, id);
     directory.acquire();
+    VersionFile.attachVersion(
+        ClusterVersion.PROCESS,
+        directory.getPath(),
+        CheckedFiles.isPresent(directory.getCreationMarker()));
     PlacementStore placement = new PlacementStore(config, id);
     PeerRegistry addresses = new PeerRegistry(config, id);
     placement.getView().addListener(addresses::addPeers);

@@ -19,6 +19,7 @@ import io.cellgate.transport.netty.ClusterGeneration;
 import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -92,6 +93,7 @@ final class ProcessController {
         draining,
         context.addresses().getReplacements(),
         context.generations().getState(),
+        context.credentials().version().getState(),
         context.counters().getValues(),
         server.readStatus(loop));
   }
@@ -142,6 +144,7 @@ final class ProcessController {
         context.generations().activateGeneration(generation);
         closeFencedConnections();
       }
+      case AdminRequest.RaiseVersions(int required, int active) -> raiseVersions(required, active);
       case AdminRequest.DiscardCommitVotes _ -> {
         if (server instanceof NodeServer node) {
           runAndWait(loop, node.node()::discardCommitVotes);
@@ -246,6 +249,15 @@ final class ProcessController {
       throw new CommandException("a running process cannot be replaced");
     }
     context.addresses().replacePeer(address);
+  }
+
+  private void raiseVersions(int required, int active) {
+    try {
+      context.credentials().version().raiseVersions(required, active);
+    } catch (IOException | IllegalArgumentException e) {
+      throw new CommandException("cannot raise the cluster version: " + e.getMessage(), e);
+    }
+    closeFencedConnections();
   }
 
   private void closeFencedConnections() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.replication.ReplicationStatus;
 import io.cellgate.server.config.ClusterConfig;
@@ -105,7 +106,17 @@ class StatusAssemblerTest {
           id,
           new AdminReply(
               new ProcessStatus(
-                  1, 0, 0, 0, 1, false, List.of(), GenerationState.INITIAL, Map.of(), server),
+                  1,
+                  0,
+                  0,
+                  0,
+                  1,
+                  false,
+                  List.of(),
+                  GenerationState.INITIAL,
+                  ClusterVersion.PROCESS.getState(),
+                  Map.of(),
+                  server),
               ""));
     }
     return new StatusAssembler(config, replies, false).assembleStatus();

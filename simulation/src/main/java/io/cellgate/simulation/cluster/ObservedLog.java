@@ -5,6 +5,7 @@ import io.cellgate.node.state.Fragments;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.LogTail;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationStatus;
 import io.cellgate.replication.ShardConfiguration;
@@ -182,6 +183,11 @@ final class ObservedLog implements ReplicatedLog {
   @Override
   public void acceptDataLoss(EntryId newestLast, long minEpoch) {
     log.acceptDataLoss(newestLast, minEpoch);
+  }
+
+  @Override
+  public LogTail getTail() {
+    return log.getTail();
   }
 
   @Override

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Foreign keys between rows on different shards, written from several sites. */
 final class ForeignKeyScenarioTest extends Scenario {
+  private static final String SCHEMA_CHANGED = "error 1412";
   private static final int STEP_MILLIS = 10;
   private static final int STEPS_PER_FAULT = 400;
   private static final int FAULT_COUNT = Integer.getInteger("cellgate.faultCount", 8);
@@ -156,6 +157,35 @@ final class ForeignKeyScenarioTest extends Scenario {
   @ParameterizedTest
   @EnumSource
   void noCutHasAnOrphanUnderFaults(IsolationLevel level) {
+    auditUnderFaults(level, () -> {});
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noCutHasAnOrphanWhileShardKeysChange(IsolationLevel level) {
+    List<String> changes =
+        List.of(
+            "children PARTITION BY KEY (parent_id)",
+            "parents PARTITION BY KEY (code)",
+            "leaves PARTITION BY KEY (code)",
+            "parents REMOVE PARTITIONING",
+            "children REMOVE PARTITIONING",
+            "leaves PARTITION BY KEY (child_id)");
+    List<String> results = new ArrayList<>();
+    auditUnderFaults(
+        level,
+        () -> {
+          String result = first.findResult();
+          if (result != null) {
+            first.startDdl("ALTER TABLE " + changes.get(results.size() % changes.size()));
+            results.add(result);
+          }
+        });
+
+    assertThat(results).filteredOn(OK::equals).hasSizeGreaterThan(3);
+  }
+
+  private void auditUnderFaults(IsolationLevel level, Runnable onStep) {
     SplittableRandom random = new SplittableRandom(level.ordinal());
     List<Writer> writers = new ArrayList<>();
     List<Auditor> auditors = new ArrayList<>();
@@ -171,6 +201,7 @@ final class ForeignKeyScenarioTest extends Scenario {
       } else if (step % STEPS_PER_FAULT == STEPS_PER_FAULT / 2) {
         injectFault(random);
       }
+      onStep.run();
       writers.forEach(Writer::advance);
       auditors.forEach(Auditor::advance);
       runForMillis(STEP_MILLIS);
@@ -232,6 +263,10 @@ final class ForeignKeyScenarioTest extends Scenario {
         connection.closeTransaction();
         isOpen = false;
       }
+      if (result.equals(SCHEMA_CHANGED)) {
+        connection.startCatalogRefresh();
+        return;
+      }
       isCommitting = isOpen && random.nextInt(4) > 0;
       if (isCommitting) {
         connection.startCommit();
@@ -262,6 +297,11 @@ final class ForeignKeyScenarioTest extends Scenario {
     void advance() {
       String result = connection.findResult();
       if (result == null) {
+        return;
+      }
+      if (result.equals(SCHEMA_CHANGED)) {
+        hasStarted = false;
+        connection.startCatalogRefresh();
         return;
       }
       if (hasStarted && result.equals(OK)) {

@@ -245,6 +245,37 @@ final class LockingScenarioTest extends Scenario {
     assertThat(reader.await()).isEqualTo("1");
   }
 
+  @Test
+  void snapshotIgnoresALaterWriteOnAShardThatAnsweredAnIncompleteRound() {
+    ScriptedTransaction reader = beginAfterIncompleteRound();
+    increment("c", 0, 1);
+
+    assertThat(reader.run(SUM, 0, 1)).isEqualTo("0");
+  }
+
+  /** That shard cannot tell a later write from one that was acknowledged before the snapshot. */
+  @Test
+  void snapshotMovesPastAWholeWriteOnAShardThatMissedTheRound() {
+    ScriptedTransaction reader = beginAfterIncompleteRound();
+    increment("c", 0, 0, 1);
+
+    assertThat(reader.run(SUM, 0, 0)).isEqualTo("1");
+    assertThat(reader.run(SUM, 0, 1)).isEqualTo("1");
+  }
+
+  /** Returns a transaction that took its snapshot without shard 0, and has read no row. */
+  private ScriptedTransaction beginAfterIncompleteRound() {
+    Machine router = getRouter("c").getMachine();
+    Machine stalled = getNode(0, 0).getMachine();
+    Cancellable partition =
+        cluster.getNetwork().partition((from, to) -> from.equals(stalled) && to.equals(router));
+    ScriptedTransaction reader = begin("c", REPEATABLE_READ);
+    assertThat(reader.run(SUM, 0)).doesNotContain("error");
+    partition.cancel();
+    runForMillis(1500);
+    return reader;
+  }
+
   private ScriptedTransaction begin(String site, IsolationLevel level) {
     transactions.add(new ScriptedTransaction(simulation, getRouter(site).findGateway(), level));
     return transactions.getLast();

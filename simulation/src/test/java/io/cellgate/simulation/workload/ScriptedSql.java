@@ -48,7 +48,11 @@ public final class ScriptedSql implements RowSink {
   }
 
   public void refreshCatalog() {
-    this.<Long>startOperation(callback -> planner.createTable(gateway, callback)).await();
+    startCatalogRefresh().await();
+  }
+
+  public ScriptedSql startCatalogRefresh() {
+    return this.<Long>startOperation(callback -> planner.createTable(gateway, callback));
   }
 
   public ScriptedSql startDdl(String sql) {

@@ -134,15 +134,39 @@ public sealed interface DdlStatement extends Statement {
   /** {@code expressionText} is null unless {@code value} is in parentheses. */
   record ColumnDefault(Expression value, @Nullable String expressionText) {}
 
+  /**
+   * One part of a key.
+   *
+   * @param text a column name, or an expression
+   * @param prefixLength 0 unless only a prefix of the column is indexed
+   */
+  record KeyPart(String text, int prefixLength, boolean isExpression) {
+    public static KeyPart ofColumn(String name) {
+      return new KeyPart(name, 0, false);
+    }
+
+    public boolean namesColumn(String name) {
+      return !isExpression && text.equalsIgnoreCase(name);
+    }
+  }
+
   /** {@code requestsHash} is for USING HASH, which InnoDB answers with a note. */
   record KeySpec(
       KeyKind kind,
       @Nullable String name,
-      List<String> columns,
+      List<KeyPart> parts,
       IndexOptions options,
       boolean requestsHash) {
     public static KeySpec ofColumn(KeyKind kind, String column) {
-      return new KeySpec(kind, null, List.of(column), IndexOptions.NONE, false);
+      return new KeySpec(kind, null, List.of(KeyPart.ofColumn(column)), IndexOptions.NONE, false);
+    }
+
+    /** Returns the columns before the first prefix or expression. */
+    public List<String> getLeadingColumns() {
+      return parts.stream()
+          .takeWhile(part -> part.prefixLength == 0 && !part.isExpression)
+          .map(KeyPart::text)
+          .toList();
     }
   }
 
@@ -216,6 +240,9 @@ public sealed interface DdlStatement extends Statement {
 
   /** FORCE, which writes every row in the table's present format. */
   record RewriteRows() implements Alteration {}
+
+  /** PARTITION BY, or REMOVE PARTITIONING. {@code column} is null for the default shard key. */
+  record SetShardKey(@Nullable String column) implements Alteration {}
 
   record RenameTo(TableName target) implements Alteration {}
 

@@ -1,5 +1,7 @@
 package io.cellgate.sql.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Cursor;
@@ -13,6 +15,7 @@ import io.cellgate.sql.schema.GlobalEntry;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.PendingDefinition;
+import io.cellgate.sql.schema.RowCopy;
 import io.cellgate.sql.schema.RowFormat;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.schema.StoredRow;
@@ -39,6 +42,7 @@ final class BackfillPrograms {
   static List<ShardRequest> createGlobalRequests(byte[] output, int shardCount) {
     ByteReader reader = new ByteReader(output);
     TableGuard guard = TableGuard.readFrom(reader);
+    boolean isCopy = reader.readBoolean();
     Map<Integer, ByteWriter> argumentsByShard = new TreeMap<>();
     while (reader.getRemaining() > 0) {
       ByteWriter arguments =
@@ -46,6 +50,7 @@ final class BackfillPrograms {
               ShardHash.getShard(reader.readLong(), shardCount), _ -> new ByteWriter());
       if (arguments.getSize() == 0) {
         guard.writeTo(arguments);
+        arguments.writeBoolean(isCopy);
       }
       arguments
           .writeBytes(reader.readBytes())
@@ -112,6 +117,7 @@ final class BackfillPrograms {
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     ByteReader reader = new ByteReader(arguments);
     TableGuard.readFrom(reader).require(view);
+    boolean isCopy = reader.readBoolean();
     while (reader.getRemaining() > 0) {
       byte[] key = reader.readBytes();
       byte[] value = reader.readNullableBytes();
@@ -119,7 +125,9 @@ final class BackfillPrograms {
       if (value == null && !ForeignKeyLink.lockParentEntry(view, key)) {
         throw SqlError.NO_REFERENCED_ROW.toException(message);
       }
-      if (value != null && !putUnlessOccupied(view, key, value)) {
+      // A row is copied only once, so even an equal entry is that of another row.
+      if (value != null
+          && ((isCopy && view.getForUpdate(key) != null) || !putUnlessOccupied(view, key, value))) {
         throw SqlError.DUPLICATE_KEY.toException(message);
       }
     }
@@ -137,12 +145,15 @@ final class BackfillPrograms {
     SchemaJob job = SchemaJob.readFrom(reader);
     CatalogTable guarded = readGuardedTable(view, job);
     guarded.getGuard().writeTo(output);
+    output.writeBoolean(job.copiesRows());
     TableDefinition table = guarded.definition();
     StoredRow row = new StoredRow(table);
     List<IndexDefinition> indexes = table.indexes().stream().filter(job::includes).toList();
     for (byte[] primaryKey : reader.readList(ByteReader::readBytes)) {
       byte[] rowBytes = view.getForUpdate(primaryKey);
-      if (rowBytes != null) {
+      if (rowBytes != null && job.copiesRows()) {
+        copyRow(view, table, row.reset(rowBytes), output);
+      } else if (rowBytes != null) {
         row.reset(rowBytes);
         byte[] rewritten = job.rewritesRows() ? RowFormat.encode(table, row.getValues()) : rowBytes;
         if (!Arrays.equals(rewritten, rowBytes)) {
@@ -158,6 +169,24 @@ final class BackfillPrograms {
       }
     }
     return null;
+  }
+
+  private static void copyRow(ShardView view, TableDefinition table, Row row, ByteWriter output) {
+    requireNonNull(table.pending()).checkRow(table, row);
+    RowCopy copy = RowCopy.create(table, row);
+    if (view.getForUpdate(copy.markerKey()) == null) {
+      view.put(copy.markerKey(), copy.sourceKey());
+      for (RowCopy.Entry entry : copy.entries()) {
+        output
+            .writeLong(entry.shardHash())
+            .writeBytes(entry.key())
+            .writeNullableBytes(entry.value());
+        output.writeString(
+            entry.duplicateError() == null
+                ? ""
+                : requireNonNull(entry.duplicateError().get().getMessage()));
+      }
+    }
   }
 
   private static void writeEntry(

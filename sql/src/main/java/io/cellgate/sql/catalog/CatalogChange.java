@@ -53,7 +53,7 @@ final class CatalogChange {
       writes.putAll(newEntries);
     }
     writes.put(CatalogKeys.GENERATION_KEY, CatalogKeys.encodeNumber(editor.getGeneration()));
-    previous.tables.forEach((id, table) -> compareTable(table.definition(), after.tables.get(id)));
+    previous.tables.forEach((id, table) -> compareTable(table.definition(), after));
   }
 
   boolean isEmpty() {
@@ -65,12 +65,12 @@ final class CatalogChange {
         new ByteWriter()
             .writeVarLong(expectedGeneration)
             .writeList(violationKeys, (key, writer) -> writer.writeBytes(key))
+            .writeList(counterResets, (reset, writer) -> writer.writeBytes(reset))
             .writeList(
                 writes.entrySet(),
                 (write, writer) ->
                     writer.writeBytes(write.getKey()).writeNullableBytes(write.getValue()))
             .writeList(discardedRanges, KeyRange::writeTo)
-            .writeList(counterResets, (reset, writer) -> writer.writeBytes(reset))
             .toByteArray();
     return shards
         .mapToObj(shard -> CatalogPrograms.Kind.WRITE.createRequest(shard, arguments))
@@ -86,6 +86,7 @@ final class CatalogChange {
       throw CatalogRepair.createMismatchError();
     }
     reader.readList(ByteReader::readBytes).forEach(key -> JobViolations.requireNone(view, key));
+    reader.readList(ByteReader::readBytes).forEach(reset -> IdCounter.reset(view, reset));
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       byte[] key = reader.readBytes();
       byte[] value = reader.readNullableBytes();
@@ -96,17 +97,26 @@ final class CatalogChange {
       }
     }
     reader.readList(KeyRange::readFrom).forEach(view::discardRange);
-    reader.readList(ByteReader::readBytes).forEach(reset -> IdCounter.reset(view, reset));
+
     return null;
   }
 
-  private void compareTable(TableDefinition table, @Nullable CatalogTable successor) {
+  private void compareTable(TableDefinition table, CatalogObjects after) {
+    CatalogTable successor = after.tables.get(table.id());
     PendingDefinition pending = table.pending();
+    CatalogTable copy =
+        pending == null || table.findCopy() == null
+            ? null
+            : after.tables.get(pending.target().id());
+    CatalogTable jobTable = copy == null ? successor : copy;
     StatementJob job =
-        pending == null || successor == null ? null : successor.findJob(pending.jobId());
+        pending == null || jobTable == null ? null : jobTable.findJob(pending.jobId());
     if (pending != null && (job == null || !job.isRunning())) {
       writes.put(CatalogKeys.getCheckpointKey(table.id(), pending.jobId()), null);
       discardedRanges.add(KeyRange.ofPrefix(Keys.getIndexPrefix(table.id(), pending.jobId())));
+      if (copy == null && table.findCopy() != null) {
+        discardedRanges.add(KeyRange.ofPrefix(Keys.getTablePrefix(pending.target().id())));
+      }
       if (job != null && job.state() == StatementJob.State.COMPLETED) {
         violationKeys.add(JobViolations.getKey(table.id(), pending.jobId()));
       }

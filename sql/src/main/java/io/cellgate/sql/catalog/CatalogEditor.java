@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +20,17 @@ final class CatalogEditor {
   private final Catalog original;
   private final CatalogObjects objects;
   private final long generation;
+  private final int shardCount;
+  private final Set<Long> copyIds = new HashSet<>();
+  private final Map<Long, Long> counterSourceIds = new HashMap<>();
   private final Set<Long> resetCounterIds = new HashSet<>();
 
   /**
    * The new generation is at least {@code minGeneration}, which is a recent position. So it differs
    * from one that a forced recovery lost, but that a router still has in its cache.
    */
-  CatalogEditor(Catalog original, long minGeneration) {
+  CatalogEditor(Catalog original, long minGeneration, int shardCount) {
+    this.shardCount = shardCount;
     this.generation = Math.max(original.getGeneration() + 1, minGeneration);
     this.original = original;
     this.objects = original.copyObjects();
@@ -46,6 +51,39 @@ final class CatalogEditor {
 
   long allocateTableId() {
     return objects.nextTableId++;
+  }
+
+  /** Returns an id whose AUTO_INCREMENT counter is on the same shard as that of {@code tableId}. */
+  long allocateCopyId(long tableId) {
+    objects.nextTableId += Math.floorMod(tableId - objects.nextTableId, shardCount);
+    return allocateTableId();
+  }
+
+  /** Gives a table the id of its finished copy. Its former keys are discarded. */
+  void replaceByCopy(long tableId, long copyId) {
+    CatalogTable table = requireNonNull(objects.tables.remove(tableId));
+    objects.putTable(
+        table.withDefinition(
+            table.definition().withIdentity(copyId, table.definition().database())));
+    TableStatistics statistics = objects.statistics.remove(tableId);
+    if (statistics != null) {
+      objects.putStatistics(
+          new TableStatistics(copyId, statistics.rowCount(), statistics.distinctCounts()));
+    }
+    if (!resetCounterIds.contains(tableId)) {
+      counterSourceIds.put(copyId, tableId);
+    }
+    copyIds.add(copyId);
+  }
+
+  /** Returns the table of {@code job}, which has another id once the job has copied it. */
+  @Nullable CatalogTable findJobTable(SchemaJob job) {
+    return objects.tables.values().stream()
+        .filter(table ->
+            table.definition().id() == job.tableId()
+                || table.jobs().stream().anyMatch(recorded -> recorded.job().equals(job)))
+        .findFirst()
+        .orElse(null);
   }
 
   @Nullable CatalogTable findTable(String database, String name) {
@@ -85,7 +123,9 @@ final class CatalogEditor {
       boolean isNew = original.findTableById(id) == null;
       if ((isNew || resetCounterIds.contains(id))
           && table.definition().findAutoIncrementColumn() >= 0) {
-        resets.add(IdCounter.encodeResetArguments(table, isNew));
+        resets.add(
+            IdCounter.encodeResetArguments(
+                table, isNew && !copyIds.contains(id), counterSourceIds.getOrDefault(id, id)));
       }
     });
     return resets;
@@ -102,7 +142,7 @@ final class CatalogEditor {
 
   /** Undoes {@code job}, or returns false if it has completed. */
   boolean failJob(SchemaJob job, DatabaseException cause) {
-    CatalogTable table = objects.tables.get(job.tableId());
+    CatalogTable table = findJobTable(job);
     if (table == null) {
       return true;
     }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * 00 'b' table id, job id     this shard's {@link JobCheckpoint}
  * 00 'e'                      the last recovery epoch of this shard that {@link CatalogRepair} handled
  * 00 'l' name                 the holder of a lock of GET_LOCK, on one shard
+ * 00 'x', 00 'y'              the marker and progress of a running restore; see {@link RestorePrograms}
  * </pre>
  *
  * Every value starts with a format version byte.
@@ -43,6 +44,7 @@ final class CatalogKeys {
 
   static final byte[] GENERATION_KEY = startKey('g').toByteArray();
   static final byte[] REPAIRED_EPOCH_KEY = startKey('e').toByteArray();
+  static final byte[] RESTORE_KEY = startKey('x').toByteArray();
   static final KeyRange OBJECT_RANGE = KeyRange.ofPrefix(startKey(OBJECT).toByteArray());
 
   private CatalogKeys() {}

@@ -9,9 +9,11 @@ public final class CatalogPrograms {
   /** Ordinals are sent to nodes, so new constants go last. */
   enum Kind {
     READ(CatalogReader::readEntries),
-    WRITE(CatalogChange::applyChange),
+    WRITE(RestorePrograms.refuseDuringRestore(CatalogChange::applyChange)),
     RESERVE_IDS(IdCounter::reserveRange),
-    SCAN_KEYS((BackgroundProgram) BackfillPrograms::scanKeys),
+    SCAN_KEYS(
+        (BackgroundProgram)
+            RestorePrograms.refuseDuringRestore(BackfillPrograms::scanKeys)::execute),
     WRITE_INDEX_ENTRIES((BackgroundProgram) BackfillPrograms::writeEntries),
     RAISE_ID_FENCE(IdCounter::raiseFence),
     READ_ID_COUNTER(IdCounter::readCounter),
@@ -23,7 +25,12 @@ public final class CatalogPrograms {
     ACKNOWLEDGE_DATA_LOSS(CatalogRepair::acknowledgeDataLoss),
     READ_NAMED_LOCK(NamedLockStore::readLock),
     WRITE_NAMED_LOCK(NamedLockStore::writeLock),
-    SCAN_STATISTICS(StatisticsScan::scanPage);
+    SCAN_STATISTICS(StatisticsScan::scanPage),
+    SCAN_ENTRIES(RestorePrograms::scanEntries),
+    BEGIN_RESTORE(RestorePrograms::beginRestore),
+    CLEAR_ENTRIES(RestorePrograms::clearEntries),
+    RESTORE_ENTRIES(RestorePrograms::writeEntries),
+    END_RESTORE_STEP(RestorePrograms::endStep);
 
     @SuppressWarnings("ImmutableEnumChecker") // A ShardProgram is immutable by contract.
     private final ShardProgram program;

@@ -138,7 +138,8 @@ final class CatalogRepair {
   private void commitNewestCatalog(List<Long> generations) {
     Catalog newest = catalogsByGeneration.lastEntry().getValue();
     CatalogEditor editor =
-        new CatalogEditor(newest, Math.max(cached.getGeneration() + 1, transaction.getPosition()));
+        new CatalogEditor(
+            newest, Math.max(cached.getGeneration() + 1, transaction.getPosition()), shardCount);
     List<SchemaJob> jobs = new ArrayList<>();
     for (CatalogTable table : List.copyOf(editor.getObjects().tables.values())) {
       TableBuilder builder = new TableBuilder(table);

@@ -30,6 +30,10 @@ record CatalogTable(
     return new CatalogTable(definition, newVersion, nextIndexId, autoIncrementStart, jobs);
   }
 
+  CatalogTable withDefinition(TableDefinition newDefinition) {
+    return new CatalogTable(newDefinition, version, nextIndexId, autoIncrementStart, jobs);
+  }
+
   @Nullable IndexDefinition findIndex(int indexId) {
     return definition.indexes().stream()
         .filter(index -> index.id() == indexId)

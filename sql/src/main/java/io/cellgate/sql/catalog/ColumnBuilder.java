@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class ColumnBuilder {
   private static final int NANOSECOND_DIGITS = 9;
   private SqlType type;
-  private final boolean nullable;
+  private boolean nullable;
   private final boolean autoIncrement;
   private final boolean onUpdateCurrentTimestamp;
   private final String comment;
@@ -154,6 +154,16 @@ final class ColumnBuilder {
     defaultKind = DefaultKind.VALUE;
   }
 
+  /** Applies the implicit NOT NULL of a new primary key. */
+  ColumnBuilder setNotNull() {
+    nullable = false;
+    if (defaultKind == DefaultKind.DROPPED
+        || (defaultKind == DefaultKind.VALUE && defaultValue == null)) {
+      defaultKind = DefaultKind.NONE;
+    }
+    return this;
+  }
+
   ColumnBuilder dropDefault() {
     requireNotGenerated();
     defaultValue = null;
@@ -164,9 +174,7 @@ final class ColumnBuilder {
 
   /** Fixes the value that existing rows read for this new column, as MySQL would fill them. */
   ColumnBuilder fillExistingRows(LocalDateTime statementTime) {
-    if (autoIncrement) {
-      throw SqlError.unsupported("adding an AUTO_INCREMENT column to a table");
-    }
+
     if (PendingDefinition.lacksInitialValue(build())) {
       return this;
     }
@@ -234,7 +242,8 @@ final class ColumnBuilder {
   }
 
   ColumnDefinition build() {
-    if (name.equalsIgnoreCase(RowIdColumn.DEFINITION.name())) {
+    if (name.equalsIgnoreCase(RowIdColumn.DEFINITION.name())
+        || name.startsWith(ColumnDefinition.HIDDEN_PREFIX)) {
       throw SqlError.INVALID_COLUMN_NAME.toException("The column name '" + name + "' is reserved");
     }
     return new ColumnDefinition(

@@ -6,6 +6,7 @@ import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.DdlStatement.Alteration;
 import io.cellgate.sql.ast.DdlStatement.ColumnPosition;
 import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import java.time.LocalDateTime;
@@ -30,6 +31,9 @@ final class ColumnEditor {
   private final boolean convertsColumns;
   private final int firstVisibleColumn;
 
+  /** The parts of the primary key that the statement adds, if any. */
+  private final List<DdlStatement.KeyPart> addedKeyParts = new ArrayList<>();
+
   /** The clause that names each column of {@code original}, if any. */
   private final Map<Integer, Alteration> clausesByColumn = new HashMap<>();
 
@@ -47,12 +51,18 @@ final class ColumnEditor {
     this.allocateStorageIndex = allocateStorageIndex;
     convertsColumns = clauses.contains(new DdlStatement.ConvertColumns());
     firstVisibleColumn = RowIdColumn.getFirstVisibleColumn(original);
+    for (Alteration clause : clauses) {
+      if (clause instanceof DdlStatement.AddKey add
+          && add.key().kind() == DdlStatement.KeyKind.PRIMARY) {
+        addedKeyParts.addAll(add.key().parts());
+      }
+    }
   }
 
   List<ColumnDefinition> computeColumns(LocalDateTime statementTime) {
     assignClauses();
     columns.addAll(original.columns().subList(0, firstVisibleColumn));
-    for (int column = firstVisibleColumn; column < original.columns().size(); column++) {
+    for (int column : RowIdColumn.getVisibleColumns(original)) {
       if (!(clausesByColumn.get(column) instanceof DdlStatement.DropColumn)) {
         columns.add(changeColumn(column));
       }
@@ -61,7 +71,12 @@ final class ColumnEditor {
       if (clause instanceof DdlStatement.AddColumn add
           && !(add.ifNotExists() && findColumn(add.column().name()) >= 0)) {
         ColumnBuilder builder =
-            convertColumn(new ColumnBuilder(add.column(), collation, false), false);
+            convertColumn(
+                new ColumnBuilder(
+                    add.column(),
+                    collation,
+                    isInAddedKey(add.column().name()) || inheritsPrimaryKey(add.column().name())),
+                false);
         insertColumn(
             builder
                 .fillExistingRows(statementTime)
@@ -77,7 +92,45 @@ final class ColumnEditor {
           "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
     }
     new GeneratedColumnEditor(original, columns).discardStaleValues(allocateStorageIndex);
+    boolean hasPrimaryKey =
+        !addedKeyParts.isEmpty()
+            || RowIdColumn.getVisibleColumns(original).stream()
+                .anyMatch(column -> isInRetainedKey(column) && hasSuccessor(column));
+    if (hasPrimaryKey) {
+      columns.removeIf(ColumnDefinition::isRowId);
+    } else if (firstVisibleColumn == 0) {
+      columns.addFirst(
+          RowIdColumn.DEFINITION.withStorage(allocateStorageIndex.getAsInt(), List.of()));
+    }
     return columns;
+  }
+
+  private boolean isInAddedKey(String columnName) {
+    return addedKeyParts.stream().anyMatch(part -> part.namesColumn(columnName));
+  }
+
+  private boolean isInRetainedKey(int column) {
+    return clauses.stream()
+            .noneMatch(clause ->
+                clause instanceof DdlStatement.DropKey drop
+                    && drop.name().equalsIgnoreCase(IndexDefinition.PRIMARY_NAME))
+        && original.getDeclaredPrimaryKey().columns().stream()
+            .anyMatch(part -> KeyPartColumns.getDeclaredColumn(original, part) == column);
+  }
+
+  /** A new column inherits the indexes of a dropped one of its name. */
+  private boolean hasSuccessor(int column) {
+    return !(clausesByColumn.get(column) instanceof DdlStatement.DropColumn(String name))
+        || clauses.stream()
+            .anyMatch(clause ->
+                clause instanceof DdlStatement.AddColumn add
+                    && add.column().name().equalsIgnoreCase(name));
+  }
+
+  private boolean inheritsPrimaryKey(String columnName) {
+    int namesake = original.findColumn(columnName);
+    return clausesByColumn.get(namesake) instanceof DdlStatement.DropColumn
+        && isInRetainedKey(namesake);
   }
 
   private void assignClauses() {
@@ -108,20 +161,24 @@ final class ColumnEditor {
   /** Returns false if the table has no such column, or another clause names it. */
   private boolean assignClause(String columnName, Alteration clause) {
     int column = original.findColumn(columnName);
-    return column >= firstVisibleColumn && clausesByColumn.putIfAbsent(column, clause) == null;
+    return column >= firstVisibleColumn
+        && !original.columns().get(column).isHidden()
+        && clausesByColumn.putIfAbsent(column, clause) == null;
   }
 
   private ColumnDefinition changeColumn(int column) {
     ColumnDefinition previous = original.columns().get(column);
     Alteration clause = clausesByColumn.get(column);
-    if (clause == null && !convertsColumns) {
+    if (clause == null && !convertsColumns && !isInAddedKey(previous.name())) {
       return previous;
     }
     ColumnBuilder builder =
         switch (clause) {
           case DdlStatement.ChangeColumn change ->
               new ColumnBuilder(
-                  change.column(), collation, original.getPrimaryKey().columns().contains(column));
+                  change.column(),
+                  collation,
+                  isInRetainedKey(column) || isInAddedKey(change.column().name()));
           case DdlStatement.RenameColumn rename ->
               new ColumnBuilder(previous).setName(rename.newName());
           case DdlStatement.SetColumnDefault set when set.defaultValue() == null ->
@@ -130,6 +187,9 @@ final class ColumnEditor {
               new ColumnBuilder(previous).setDefault(set.defaultValue());
           case null, default -> new ColumnBuilder(previous);
         };
+    if (isInAddedKey(builder.build().name())) {
+      builder.setNotNull();
+    }
     return convertColumn(builder, !(clause instanceof DdlStatement.ChangeColumn))
         .replaceColumn(previous, allocateStorageIndex)
         .build();

@@ -203,6 +203,7 @@ public final class DdlExecutor {
     CatalogTable table = cache.getCatalog().findTableById(job.tableId());
     boolean writesGlobalEntries =
         job.checksParents()
+            || job.copiesRows()
             || (table != null
                 && table.definition().getGlobalIndexes().stream().anyMatch(job::includes));
     new IndexBackfill(
@@ -299,7 +300,8 @@ public final class DdlExecutor {
     }
     Catalog locked = stored.newest();
     cache.publishCatalog(locked);
-    CatalogEditor editor = new CatalogEditor(locked, transaction.getPosition());
+    CatalogEditor editor =
+        new CatalogEditor(locked, transaction.getPosition(), cluster.getShardCount());
     T result;
     try {
       result = edit.apply(editor);

@@ -84,6 +84,7 @@ final class DdlWarnings {
     Set<List<Object>> seen = new HashSet<>();
     for (IndexDefinition index : table.indexes()) {
       if (!index.isPrimary()
+          && !index.isDeclaredPrimary()
           && (index.readable() || index.id() >= firstNewId)
           && !seen.add(List.of(index.columns(), index.unique(), index.options().descendingMask()))
           && index.id() >= firstNewId) {

@@ -14,9 +14,11 @@ import java.util.stream.Collectors;
 public final class DuplicateKeyError {
   private DuplicateKeyError() {}
 
-  public static DatabaseException create(TableDefinition table, IndexDefinition index, Row row) {
+  public static DatabaseException create(TableDefinition table, IndexDefinition violated, Row row) {
+    IndexDefinition index = violated.isHidden() ? table.getDeclaredPrimaryKey() : violated;
     String entry =
         index.columns().stream()
+            .filter(column -> index.readValue(table, row, column) != null)
             .map(column ->
                 TextFormat.formatString(
                     index.getColumn(table, column).type(),

@@ -4,12 +4,16 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
+import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.schema.CheckConstraint;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.sql.schema.ForeignKey;
+import io.cellgate.sql.schema.RowExpression;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.TypeKind;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +86,44 @@ final class ExpressionRules {
     }
   }
 
+  /** Checks and binds the expression of a key part. */
+  static BoundExpression bindKeyExpression(
+      RowExpression expression, List<ColumnDefinition> columns) {
+    BoundExpression value =
+        expression.bindValue(
+            columns,
+            node -> {
+              if (node instanceof Expression.Column source) {
+                requireUnqualified(source);
+              } else if ((node instanceof Expression.Call call && isNondeterministic(call))
+                  || isVariable(node)
+                  || isSubquery(node)) {
+                throw SqlError.KEY_EXPRESSION_CALLS_FUNCTION.toException(
+                    "Expression %s of a functional index contains a disallowed function."
+                        .formatted(expression.getText()));
+              }
+            });
+    if (Parser.parseExpression(expression.getText()) instanceof Expression.Column) {
+      throw SqlError.KEY_EXPRESSION_IS_COLUMN.toException(
+          "Functional index on a column is not allowed. Consider using a regular index instead.");
+    }
+    if (value.type().kind() == TypeKind.JSON) {
+      throw SqlError.KEY_EXPRESSION_IS_JSON.toException(
+          "Cannot create a functional index on a function that returns a JSON or GEOMETRY value.");
+    }
+    if (TableSizeLimits.isLargeObject(value.type())) {
+      throw SqlError.KEY_EXPRESSION_IS_LARGE_OBJECT.toException(
+          "Cannot create a functional index on an expression that returns a BLOB or TEXT. Please consider using CAST.");
+    }
+    if (expression.findSourceColumns(columns).stream()
+        .anyMatch(source -> columns.get(source).autoIncrement())) {
+      throw SqlError.KEY_EXPRESSION_READS_AUTO_INCREMENT.toException(
+          "Expression %s of a functional index cannot refer to an auto-increment column."
+              .formatted(expression.getText()));
+    }
+    return value;
+  }
+
   /** Checks what any alteration of {@code table} can invalidate. */
   static void checkTable(TableDefinition table) {
     for (CheckConstraint check : table.constraints().checks()) {
@@ -132,7 +174,7 @@ final class ExpressionRules {
               }
             });
     boolean isStored = column.defaultKind() == DefaultKind.STORED;
-    if (!isStored && table.getPrimaryKey().columns().contains(index)) {
+    if (!isStored && !column.isHidden() && table.getPrimaryKey().columns().contains(index)) {
       throw createUnsupportedActionError("Defining a virtual generated column as primary key");
     }
     for (int sourceIndex : column.getGeneration().findSourceColumns(table.columns())) {

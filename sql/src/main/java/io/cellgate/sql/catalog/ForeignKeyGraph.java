@@ -119,7 +119,18 @@ public final class ForeignKeyGraph {
     private final Set<Long> deletedTableIds = new HashSet<>();
     private final Map<Long, Set<Integer>> assignedColumnsByTableId = new HashMap<>();
 
+    private final Set<ForeignKeyLink> followedLinks = new HashSet<>();
+
     private DeleteEffects() {}
+
+    /** Returns whether the action of {@code edge} can run. */
+    public boolean follows(Edge edge) {
+      return followedLinks.contains(edge.link);
+    }
+
+    public boolean canDelete(long tableId) {
+      return deletedTableIds.contains(tableId);
+    }
 
     public boolean canChange(long tableId) {
       return deletedTableIds.contains(tableId) || assignedColumnsByTableId.containsKey(tableId);
@@ -132,6 +143,9 @@ public final class ForeignKeyGraph {
     private void addDeletion(TableDefinition parent) {
       for (Edge edge : getEdgesToChildren(parent)) {
         ForeignKey.Action action = edge.link.key().onDelete();
+        if (action.changesChildren()) {
+          followedLinks.add(edge.link);
+        }
         if (action == ForeignKey.Action.SET_NULL) {
           addAssignment(edge);
         } else if (action == ForeignKey.Action.CASCADE
@@ -142,6 +156,7 @@ public final class ForeignKeyGraph {
     }
 
     private void addAssignment(Edge edge) {
+      followedLinks.add(edge.link);
       TableDefinition child = edge.child.definition();
       List<Integer> columns = edge.link.key().columns().stream().map(child::findColumn).toList();
       if (assignedColumnsByTableId

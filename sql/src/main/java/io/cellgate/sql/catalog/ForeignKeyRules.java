@@ -36,6 +36,14 @@ final class ForeignKeyRules {
                         ? "ON UPDATE " + key.onUpdate().toSql()
                         : "ON DELETE SET NULL"));
       }
+      // No index would find such a row again for the DELETE whose action has moved it.
+      if (key.assignsColumns()
+          && child.getDeclaredPrimaryKey().isHidden()
+          && child.findColumn(name) == child.shardKeyColumn()) {
+        throw SqlError.unsupported(
+            "a referential action that assigns the shard key '%s' of a table without a primary key; add a primary key"
+                .formatted(name));
+      }
       if (column.autoIncrement() && key.assignsColumns()) {
         throw SqlError.unsupported(
             "ON UPDATE CASCADE for the AUTO_INCREMENT column '" + name + "'");

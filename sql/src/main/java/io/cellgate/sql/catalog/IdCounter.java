@@ -2,6 +2,7 @@ package io.cellgate.sql.catalog;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.codec.CodedEnum;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
@@ -29,12 +30,23 @@ public record IdCounter(
     long readPosition,
     long processStartPosition) {
   /** Whether the counter is above the values of all rows. */
-  enum Status {
-    VALID,
+  enum Status implements CodedEnum {
+    VALID(0),
     /** A reset has lowered it, and it must be raised to the highest value that a row has. */
-    NEEDS_SCAN,
+    NEEDS_SCAN(1),
     /** A forced recovery may have lost reservations that routers still use. */
-    NEEDS_RESET
+    NEEDS_RESET(2);
+
+    private final int code;
+
+    Status(int code) {
+      this.code = code;
+    }
+
+    @Override
+    public int getCode() {
+      return code;
+    }
   }
 
   /** The value of {@link #createReserveRequest}'s {@code scannedMaximum} before a scan. */
@@ -108,12 +120,12 @@ public record IdCounter(
 
   /**
    * Returns the arguments of {@link #reset} for a table that is new, or has a new AUTO_INCREMENT
-   * option.
+   * option. If {@code sourceTableId} is another table, the counter continues from that one's.
    */
-  static byte[] encodeResetArguments(CatalogTable table, boolean isNewTable) {
+  static byte[] encodeResetArguments(CatalogTable table, boolean isNewTable, long sourceTableId) {
     ByteWriter writer =
         new ByteWriter().writeLong(table.definition().id()).writeLong(table.version());
-    return writer.writeBoolean(isNewTable).toByteArray();
+    return writer.writeBoolean(isNewTable).writeLong(sourceTableId).toByteArray();
   }
 
   /**
@@ -128,8 +140,22 @@ public record IdCounter(
     view.put(
         CatalogKeys.getCounterResetKey(tableId),
         new Reset(view.getRecoveryEpoch(), version, !isNewTable).encode());
-    view.delete(CatalogKeys.getCounterKey(tableId));
+    long sourceTableId = reader.readLong();
+    byte[] counter =
+        sourceTableId == tableId
+            ? null
+            : view.getForUpdate(CatalogKeys.getCounterKey(sourceTableId));
+    if (counter == null) {
+      view.delete(CatalogKeys.getCounterKey(tableId));
+    } else {
+      view.put(CatalogKeys.getCounterKey(tableId), counter);
+    }
     view.delete(CatalogKeys.getFenceKey(tableId));
+  }
+
+  /** Converts the stored reset of another cluster, whose recovery epochs mean nothing here. */
+  static byte[] adoptReset(ShardView view, byte[] value) {
+    return new Reset(view.getRecoveryEpoch(), Reset.decode(value).tableVersion, true).encode();
   }
 
   /** Returns a request to reserve {@code size} values above the counter and {@code floor}. */

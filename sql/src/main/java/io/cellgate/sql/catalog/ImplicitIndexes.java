@@ -17,16 +17,18 @@ final class ImplicitIndexes {
    * key} needless.
    */
   static boolean isRedundant(KeySpec key, TableDefinition table, List<KeySpec> laterKeys) {
-    return laterKeys.stream().anyMatch(later -> startsWith(later.columns(), key.columns()))
+    return laterKeys.stream()
+            .anyMatch(later -> startsWith(later.getLeadingColumns(), key.getLeadingColumns()))
         || table.indexes().stream()
             .anyMatch(index ->
-                startsWith(getColumnNames(table, index), key.columns())
+                !index.isHidden()
+                    && startsWith(getColumnNames(table, index), key.getLeadingColumns())
                     && !isReplacedBy(key, table, index));
   }
 
   static boolean isReplacedBy(KeySpec key, TableDefinition table, IndexDefinition index) {
     return table.constraints().implicitIndexes().contains(index.name())
-        && startsWith(key.columns(), getColumnNames(table, index));
+        && startsWith(key.getLeadingColumns(), getColumnNames(table, index));
   }
 
   private static List<String> getColumnNames(TableDefinition table, IndexDefinition index) {

@@ -1,6 +1,5 @@
 package io.cellgate.sql.catalog;
 
-import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.ColumnConversion;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.IndexDefinition;
@@ -35,9 +34,7 @@ final class IndexMapping {
         columns.add(column);
         continue;
       }
-      if (index.isPrimary()) {
-        requireSameKeys(column, "primary key");
-      }
+
       keepsEntries &= keepsKeys(column);
       int successor = findSuccessor(column);
       if (successor < 0) {
@@ -55,8 +52,8 @@ final class IndexMapping {
         : Optional.of(mapped.withState(allocateIndexId.getAsInt(), false, false));
   }
 
+  /** Returns -1 if the column is dropped. */
   int mapShardKey() {
-    requireSameKeys(original.shardKeyColumn(), "shard key");
     return findSuccessor(original.shardKeyColumn());
   }
 
@@ -68,6 +65,10 @@ final class IndexMapping {
       return successor;
     }
     int namesake = altered.findColumn(definition.name());
+    if (namesake < 0 && KeyPartColumns.isPrefix(definition)) {
+      // As in MySQL, the whole column replaces a prefix that no longer applies to it.
+      return findSuccessor(KeyPartColumns.getDeclaredColumn(original, column));
+    }
     return namesake >= 0 && original.findColumnById(altered.columns().get(namesake).getId()) < 0
         ? namesake
         : -1;
@@ -78,13 +79,5 @@ final class IndexMapping {
     return successor >= 0
         && ColumnConversion.keepsKeys(
             original.getColumnType(column), altered.getColumnType(successor));
-  }
-
-  private void requireSameKeys(int column, String keyKind) {
-    if (!keepsKeys(column)) {
-      throw SqlError.unsupported(
-          "dropping column '%s' of the %s, or changing its order or stored form; copy the rows to a new table"
-              .formatted(original.columns().get(column).name(), keyKind));
-    }
   }
 }

@@ -10,6 +10,7 @@ import io.cellgate.sql.schema.ForeignKeyLink;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.PendingDefinition;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.SqlType;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +23,7 @@ final class JobPlanner {
   private final CatalogTable altered;
   private final List<IndexDefinition> newIndexes;
   private final boolean rewritesRows;
+  private final boolean copiesRows;
   private final List<ForeignKeyLink> links;
 
   /**
@@ -32,12 +34,14 @@ final class JobPlanner {
       DdlStatement.AlterTable statement,
       CatalogTable table,
       CatalogTable altered,
+      boolean copiesRows,
       List<ForeignKeyLink> links) {
+    this.copiesRows = copiesRows;
     this.links = links;
     this.statement = statement;
     this.table = table;
     this.altered = altered;
-    newIndexes = altered.findIndexesAddedTo(table);
+    newIndexes = copiesRows ? List.of() : altered.findIndexesAddedTo(table);
     rewritesRows = statement.alterations().contains(new DdlStatement.RewriteRows());
   }
 
@@ -72,6 +76,8 @@ final class JobPlanner {
     boolean conflicts =
         isLocked
             ? needsJob()
+                || (table.definition().findCopy() != null
+                    && !altered.definition().indexes().equals(table.definition().indexes()))
                 || !altered.definition().columns().equals(table.definition().columns())
                 || !altered.definition().constraints().equals(table.definition().constraints())
             : !otherJobs.isEmpty() && needsPendingDefinition();
@@ -85,11 +91,13 @@ final class JobPlanner {
 
   /**
    * Throws error 1317 if other DDL has changed the table so that the statement now needs checks
-   * that its job did not make. While the job had a pending definition, {@code checked}, no DDL
-   * could.
+   * that its job did not make. {@code checked} is the pending definition of the job.
    */
   void requireSameChecks(@Nullable PendingDefinition checked) {
-    if (checked == null && needsPendingDefinition()) {
+    // A new default collation can have changed the columns that the statement defines.
+    if (checked == null
+        ? needsPendingDefinition()
+        : !listTypes(checked.target()).equals(listTypes(altered.definition()))) {
       throw StagedIndexes.createChangedError(table);
     }
   }
@@ -98,16 +106,28 @@ final class JobPlanner {
   SchemaJob startJob(
       CatalogEditor editor, @Nullable String currentDatabase, LocalDateTime statementTime) {
     refuseInstant();
+    if (copiesRows && !links.isEmpty()) {
+      throw SqlError.unsupported(
+          "adding a foreign key while changing the primary key or shard key; use two statements");
+    }
+    TableDefinition target =
+        copiesRows
+            ? altered
+                .definition()
+                .withIdentity(
+                    editor.allocateCopyId(table.definition().id()), altered.definition().database())
+            : altered.definition();
     long tableId = table.definition().id();
     List<Integer> indexIds = newIndexes.stream().map(IndexDefinition::id).toList();
     PendingDefinition pending =
         needsPendingDefinition()
-            ? new PendingDefinition(altered.nextIndexId(), indexIds, altered.definition(), links)
+            ? new PendingDefinition(altered.nextIndexId(), indexIds, target, links)
             : null;
     SchemaJob job =
         pending == null
             ? SchemaJob.ofIndexes(tableId, newIndexes)
-            : new SchemaJob(tableId, pending.jobId(), indexIds, rewritesRows, !links.isEmpty());
+            : new SchemaJob(
+                tableId, pending.jobId(), indexIds, rewritesRows, !links.isEmpty(), copiesRows);
     List<String> droppedKeys =
         statement.getClauses(DdlStatement.DropKey.class).stream()
             .map(DdlStatement.DropKey::name)
@@ -126,9 +146,14 @@ final class JobPlanner {
     return job;
   }
 
+  private static List<SqlType> listTypes(TableDefinition table) {
+    return table.columns().stream().map(ColumnDefinition::type).toList();
+  }
+
   private boolean needsPendingDefinition() {
     TableDefinition target = altered.definition();
     return rewritesRows
+        || copiesRows
         || !links.isEmpty()
         || needsExpressionCheck()
         || needsRowCheck()

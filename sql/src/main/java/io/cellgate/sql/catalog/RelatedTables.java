@@ -190,7 +190,10 @@ final class RelatedTables {
     if (index == null || (!index.isEstablished() && index.id() < previous.nextIndexId())) {
       String name =
           previous.definition().indexes().stream()
-              .filter(old -> table.indexes().stream().noneMatch(kept -> kept.id() == old.id()))
+              .filter(old ->
+                  table.indexes().stream()
+                      .noneMatch(kept ->
+                          kept.id() == old.id() && kept.columns().size() == old.columns().size()))
               .map(IndexDefinition::name)
               .collect(Collectors.joining("', '"));
       throw SqlError.INDEX_NEEDED_BY_FOREIGN_KEY.toException(

@@ -16,14 +16,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id that of its pending definition, or else of its first index
  * @param checksParents whether it validates new foreign keys
+ * @param copiesRows whether it makes a {@link io.cellgate.sql.schema.RowCopy} of each row
  */
 record SchemaJob(
-    long tableId, int id, List<Integer> indexIds, boolean rewritesRows, boolean checksParents) {
+    long tableId,
+    int id,
+    List<Integer> indexIds,
+    boolean rewritesRows,
+    boolean checksParents,
+    boolean copiesRows) {
   static SchemaJob ofIndexes(long tableId, List<IndexDefinition> indexes) {
     return new SchemaJob(
         tableId,
         indexes.getFirst().id(),
         indexes.stream().map(IndexDefinition::id).toList(),
+        false,
         false,
         false);
   }
@@ -34,7 +41,7 @@ record SchemaJob(
 
   /** Returns false for a job that only checks rows. */
   boolean locksRows() {
-    return rewritesRows || checksParents || !indexIds.isEmpty();
+    return rewritesRows || copiesRows || checksParents || !indexIds.isEmpty();
   }
 
   @Nullable PendingDefinition findPendingDefinition(TableDefinition table) {
@@ -77,7 +84,8 @@ record SchemaJob(
     writer
         .writeList(indexIds, (indexId, output) -> output.writeVarInt(indexId))
         .writeBoolean(rewritesRows)
-        .writeBoolean(checksParents);
+        .writeBoolean(checksParents)
+        .writeBoolean(copiesRows);
   }
 
   static SchemaJob readFrom(ByteReader reader) {
@@ -85,6 +93,7 @@ record SchemaJob(
         reader.readVarLong(),
         reader.readVarInt(),
         reader.readList(ByteReader::readVarInt),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean());
   }

@@ -1,5 +1,7 @@
 package io.cellgate.sql.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
@@ -250,6 +252,7 @@ final class StatementEditor {
             alter,
             table,
             altered,
+            builder.copiesRows(),
             relatedTables.resolveLinks(altered.definition(), builder.getAddedForeignKeys()));
     planner.requireNoConflict();
     if (planner.needsJob()) {
@@ -261,12 +264,14 @@ final class StatementEditor {
 
   /** Applies {@code alter} now that its {@code job} has read all rows, and returns the job. */
   SchemaJob completeStatement(DdlStatement.AlterTable alter, SchemaJob job) {
-    CatalogTable staged = job.requireUnfailed(objects.tables.get(job.tableId()));
+    CatalogTable staged = job.requireUnfailed(editor.findJobTable(job));
     if (job.isComplete(staged)) {
       return job; // An earlier attempt or another router has committed.
     }
     // A new index can replace an implicit one.
-    if (!hasOtherClauses(alter) && staged.definition().constraints().implicitIndexes().isEmpty()) {
+    if (!hasOtherClauses(alter)
+        && job.findPendingDefinition(staged.definition()) == null
+        && staged.definition().constraints().implicitIndexes().isEmpty()) {
       return editor.completeIndexes(job);
     }
     if (!staged.equals(findTable(alter.table()))) {
@@ -277,10 +282,15 @@ final class StatementEditor {
     CatalogTable table = unstaged.build(staged.version());
     TableBuilder builder = applyClauses(alter, table);
     builder.requireNewVersion();
-    new JobPlanner(alter, table, builder.build(table.version()), List.of())
+    new JobPlanner(alter, table, builder.build(table.version()), builder.copiesRows(), List.of())
         .requireSameChecks(job.findPendingDefinition(staged.definition()));
-    StagedIndexes.adoptIndexes(
-        builder, table, staged.definition().indexes().stream().filter(job::includes).toList());
+    TableDefinition copy = job.copiesRows() ? requireNonNull(staged.definition().findCopy()) : null;
+    if (copy == null) {
+      StagedIndexes.adoptIndexes(
+          builder, table, staged.definition().indexes().stream().filter(job::includes).toList());
+    } else {
+      builder.adoptCopy(copy);
+    }
     CatalogTable altered = builder.build(editor.getGeneration());
     views.checkAlteration(table, altered);
     // The checks that depend on foreign_key_checks ran when the job started.
@@ -293,6 +303,9 @@ final class StatementEditor {
       throw StagedIndexes.createChangedError(staged);
     }
     editor.putTable(builder);
+    if (copy != null) {
+      editor.replaceByCopy(job.tableId(), copy.id());
+    }
     return job;
   }
 
@@ -359,6 +372,7 @@ final class StatementEditor {
     builder.addKeys(
         addedKeys.stream().map(DdlStatement.AddKey::key).toList(),
         addedKeys.stream().anyMatch(DdlStatement.AddKey::ifNotExists));
+    builder.alterRowKeys(alter.getClauses(DdlStatement.SetShardKey.class));
     builder.addConstraints(alter.alterations());
     alter
         .getClauses(DdlStatement.SetCheckEnforced.class)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.codec.CodedEnum;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.parser.Parser;
@@ -27,11 +28,22 @@ record StatementJob(
   /** Every shard stores each job, and only a running one needs its whole statement. */
   private static final int MAX_ENDED_TEXT_LENGTH = 200;
 
-  /** Ordinals are stored in the catalog. */
-  enum State {
-    RUNNING,
-    COMPLETED,
-    FAILED
+  /** */
+  enum State implements CodedEnum {
+    RUNNING(0),
+    COMPLETED(1),
+    FAILED(2);
+
+    private final int code;
+
+    State(int code) {
+      this.code = code;
+    }
+
+    @Override
+    public int getCode() {
+      return code;
+    }
   }
 
   boolean isRunning() {

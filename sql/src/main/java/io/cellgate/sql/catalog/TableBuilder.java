@@ -42,6 +42,7 @@ final class TableBuilder {
   private final List<StatementJob> jobs = new ArrayList<>();
 
   private final ConstraintEditor constraints;
+  private final KeyPartColumns keyParts = new KeyPartColumns(columns, this::allocateStorageIndex);
   private final Set<String> implicitIndexes = new HashSet<>();
 
   private List<ForeignKey> addedForeignKeys = List.of();
@@ -56,6 +57,7 @@ final class TableBuilder {
   private long autoIncrementStart = 1;
   private boolean resetsAutoIncrement;
   private boolean needsNewVersion;
+  private boolean copiesRows;
   private boolean checksAutoIncrementKey;
   private boolean checksSizes = true;
 
@@ -120,7 +122,7 @@ final class TableBuilder {
             .orElseGet(() -> builder.addRowId(create));
     for (ColumnSpec column : create.columns()) {
       boolean inPrimaryKey =
-          primaryKey.columns().stream().anyMatch(column.name()::equalsIgnoreCase);
+          primaryKey.parts().stream().anyMatch(part -> part.namesColumn(column.name()));
       builder.appendColumn(new ColumnBuilder(column, builder.collation, inPrimaryKey));
     }
     builder.indexes.add(builder.createIndex(IndexDefinition.PRIMARY_ID, "PRIMARY", primaryKey));
@@ -128,16 +130,8 @@ final class TableBuilder {
     secondaryKeys.remove(primaryKey);
     builder.addKeys(secondaryKeys, false);
     builder.addConstraints(create.constraints());
-    builder.markReadable(_ -> true);
-    builder.sortIndexes();
     TableRules.checkAutoIncrement(builder.createDefinition());
-    String shardColumn =
-        Objects.requireNonNullElse(create.shardColumn(), primaryKey.columns().getFirst());
-    builder.shardKeyColumn = builder.findColumn(shardColumn);
-    if (builder.shardKeyColumn < 0) {
-      throw SqlError.UNKNOWN_SHARD_COLUMN.toException(
-          "Unknown column '" + shardColumn + "' in PARTITION BY");
-    }
+    builder.arrangeRows(builder.findShardColumn(create.shardColumn()));
     builder.checkDuplicateIndexes();
     return builder;
   }
@@ -170,6 +164,14 @@ final class TableBuilder {
     columns.addAll(
         new ColumnEditor(template, collation, clauses, this::allocateStorageIndex)
             .computeColumns(statementTime));
+    indexes.stream()
+        .flatMap(index -> index.columns().stream())
+        .filter(column -> column >= 0)
+        .distinct()
+        .sorted()
+        .map(template.columns()::get)
+        .filter(ColumnDefinition::isHidden)
+        .forEach(hidden -> keyParts.retainColumn(template, hidden));
     TableDefinition altered = createDefinition();
     constraints.followColumns(altered);
     IndexMapping mapping = new IndexMapping(template, altered);
@@ -187,6 +189,55 @@ final class TableBuilder {
       resetsAutoIncrement = true;
       checksAutoIncrementKey = true;
     }
+  }
+
+  /**
+   * Follows all clauses on columns and keys, and decides whether the rows need other keys or
+   * shards.
+   */
+  void alterRowKeys(List<DdlStatement.SetShardKey> clauses) {
+    boolean hadDefault = template.shardKeyColumn() == template.getPrimaryKey().columns().getFirst();
+    int shardColumn =
+        clauses.isEmpty()
+            ? (hadDefault ? -1 : shardKeyColumn)
+            : findShardColumn(clauses.getFirst().column());
+    copiesRows = !RowKeys.keepsRowKeys(template, createDefinition(), shardColumn);
+    if (copiesRows) {
+      arrangeRows(shardColumn);
+      checksAutoIncrementKey = true;
+    }
+  }
+
+  /** Returns whether the alteration needs a copy of the table under a new id. */
+  boolean copiesRows() {
+    return copiesRows;
+  }
+
+  /** Takes the indexes, with their ids, of the finished {@code copy}. */
+  void adoptCopy(TableDefinition copy) {
+    indexes.clear();
+    indexes.addAll(copy.indexes());
+  }
+
+  /**
+   * Completes the indexes of a table that has no rows yet. {@code shardColumn} is -1 for the
+   * default.
+   */
+  private void arrangeRows(int shardColumn) {
+    IndexDefinition declared = RowKeys.findDeclaredKey(indexes);
+    shardKeyColumn = shardColumn < 0 ? declared.columns().getFirst() : shardColumn;
+    indexes.removeIf(RowKeys::isRowKey);
+    indexes.addAll(0, RowKeys.createIndexes(createDefinition(), declared, () -> nextIndexId++));
+    markReadable(_ -> true);
+    sortIndexes();
+  }
+
+  private int findShardColumn(@Nullable String columnName) {
+    if (columnName != null && findColumn(columnName) < 0) {
+      throw SqlError.UNKNOWN_SHARD_COLUMN.toException(
+          "Unknown column '" + columnName + "' in PARTITION BY");
+    }
+    return columnName == null ? -1 : findColumn(columnName);
   }
 
   ConstraintEditor getConstraints() {
@@ -207,7 +258,7 @@ final class TableBuilder {
     Map<Integer, String> namesById = new HashMap<>();
     for (DdlStatement.RenameKey rename : renames) {
       for (String indexName : List.of(rename.name(), rename.newName())) {
-        if (indexName.equalsIgnoreCase("PRIMARY")) {
+        if (RowKeys.isReservedName(indexName)) {
           throw SqlError.INVALID_INDEX_NAME.toException("Incorrect index name '" + indexName + "'");
         }
       }
@@ -289,18 +340,24 @@ final class TableBuilder {
    */
   private void addKey(KeySpec key, boolean ifNotExists) {
     if (key.kind() == KeyKind.PRIMARY) {
-      throw RowIdColumn.getFirstVisibleColumn(createDefinition()) > 0
-          ? SqlError.unsupported("adding a primary key to a table")
-          : SqlError.MULTIPLE_PRIMARY_KEYS.toException("Multiple primary key defined");
+      if (findIndex(IndexDefinition.PRIMARY_NAME) != null) {
+        throw SqlError.MULTIPLE_PRIMARY_KEYS.toException("Multiple primary key defined");
+      }
+      indexes.addFirst(createIndex(nextIndexId++, IndexDefinition.PRIMARY_NAME, key));
+      return;
     }
-    List<Integer> keyColumns = resolveKeyColumns(key);
+    IndexDefinition namesake = key.name() == null ? null : findIndex(key.name());
+    if (ifNotExists && namesake != null && namesake.readable() && !namesake.isDeclaredPrimary()) {
+      return; // Resolving the key could add hidden columns.
+    }
+    List<Integer> keyColumns = keyParts.resolveKey(key, createDefinition());
     boolean isUnique = key.kind() == KeyKind.UNIQUE;
     String indexName = key.name() == null ? generateIndexName(keyColumns, isUnique) : key.name();
     IndexDefinition existing = findIndex(indexName);
     boolean isRebuild = existing != null && isDamagedEquivalent(existing, keyColumns, isUnique);
     if (existing != null && (isRebuild || isUnfinished(existing))) {
       indexes.remove(existing);
-    } else if (existing != null && existing.isPrimary()) {
+    } else if (RowKeys.isReservedName(indexName)) {
       throw SqlError.INVALID_INDEX_NAME.toException("Incorrect index name '" + indexName + "'");
     } else if (existing != null) {
       if (ifNotExists) {
@@ -324,10 +381,9 @@ final class TableBuilder {
         && constraints.dropConstraint(drop.name(), index != null && index.unique())) {
       return;
     }
-    if (index != null && index.isPrimary()) {
-      throw SqlError.unsupported("dropping the primary key");
-    }
-    if (index != null && (index.unique() || !drop.isConstraint())) {
+    boolean isRowIdKey =
+        index != null && index.isPrimary() && RowIdColumn.getFirstVisibleColumn(template) > 0;
+    if (index != null && !isRowIdKey && (index.unique() || !drop.isConstraint())) {
       indexes.remove(index);
       checksAutoIncrementKey |= index.isEstablished();
     } else if (!drop.ifExists()) {
@@ -403,10 +459,9 @@ final class TableBuilder {
 
   /** Rows are then spread by the row id, which takes the table's AUTO_INCREMENT counter. */
   private KeySpec addRowId(DdlStatement.CreateTable create) {
-    if (create.shardColumn() != null
-        || create.columns().stream().anyMatch(ColumnSpec::autoIncrement)) {
+    if (create.columns().stream().anyMatch(ColumnSpec::autoIncrement)) {
       throw SqlError.PRIMARY_KEY_REQUIRED.toException(
-          "Table '" + name + "' needs a PRIMARY KEY, because it has a shard key or AUTO_INCREMENT");
+          "Table '" + name + "' needs a PRIMARY KEY, because it has AUTO_INCREMENT");
     }
     columns.add(RowIdColumn.DEFINITION.withStorage(allocateStorageIndex(), List.of()));
     return KeySpec.ofColumn(KeyKind.PRIMARY, RowIdColumn.DEFINITION.name());
@@ -454,7 +509,7 @@ final class TableBuilder {
     return new IndexDefinition(
         indexId,
         Names.checkName(indexName, SqlError.INVALID_INDEX_NAME, "index"),
-        resolveKeyColumns(key),
+        keyParts.resolveKey(key, createDefinition()),
         key.kind() == KeyKind.PRIMARY || key.kind() == KeyKind.UNIQUE,
         false,
         false,
@@ -478,7 +533,10 @@ final class TableBuilder {
   }
 
   private String generateIndexName(List<Integer> keyColumns, boolean isUnique) {
-    String baseName = columns.get(keyColumns.getFirst()).name();
+    String baseName =
+        keyColumns.stream().map(columns::get).anyMatch(KeyPartColumns::isExpression)
+            ? "functional_index"
+            : KeyPartColumns.describePart(columns.get(keyColumns.getFirst())).text();
     for (int suffix = 1; ; suffix++) {
       String candidate = suffix == 1 ? baseName : baseName + "_" + suffix;
       IndexDefinition existing = findIndex(candidate);
@@ -491,28 +549,9 @@ final class TableBuilder {
     }
   }
 
-  private List<Integer> resolveKeyColumns(KeySpec key) {
-    List<Integer> keyColumns = new ArrayList<>();
-    for (String columnName : key.columns()) {
-      int column = findColumn(columnName);
-      if (column
-          < (key.kind() == KeyKind.PRIMARY
-              ? 0
-              : RowIdColumn.getFirstVisibleColumn(createDefinition()))) {
-        throw SqlError.UNKNOWN_KEY_COLUMN.toException(
-            "Key column '" + columnName + "' doesn't exist in table");
-      }
-      if (keyColumns.contains(column)) {
-        throw TableRules.createDuplicateColumnError(columnName);
-      }
-      keyColumns.add(column);
-    }
-    return keyColumns;
-  }
-
   private @Nullable IndexDefinition findIndex(String indexName) {
     return indexes.stream()
-        .filter(index -> index.name().equalsIgnoreCase(indexName))
+        .filter(index -> !index.isHidden() && index.name().equalsIgnoreCase(indexName))
         .findFirst()
         .orElse(null);
   }

@@ -97,12 +97,7 @@ final class TableRules {
           "Key '%s' is too long; the maximum is %d bytes"
               .formatted(index.name(), MAX_KEY_STRING_BYTES));
     }
-    if (index.isPrimary() && !index.columns().contains(table.shardKeyColumn())) {
-      throw SqlError.UNIQUE_KEY_WITHOUT_SHARD_COLUMN.toException(
-          "The PRIMARY KEY must include the shard key '%s'"
-              .formatted(table.columns().get(table.shardKeyColumn()).name()));
-    }
-    if (index.isPrimary() && index.options().global()) {
+    if (index.isDeclaredPrimary() && index.options().global()) {
       throw SqlError.unsupported("a GLOBAL primary key");
     }
   }
@@ -124,7 +119,8 @@ final class TableRules {
 
   private static int getKeyStringBytes(ColumnDefinition column) {
     return switch (column.type().kind()) {
-      case CHAR, VARCHAR, BINARY, VARBINARY -> TableSizeLimits.countBytes(column.type());
+      case CHAR, VARCHAR, BINARY, VARBINARY ->
+          KeyPartColumns.isExpression(column) ? 0 : TableSizeLimits.countBytes(column.type());
       default -> 0;
     };
   }

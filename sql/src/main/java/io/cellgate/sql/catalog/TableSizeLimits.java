@@ -1,7 +1,6 @@
 package io.cellgate.sql.catalog;
 
 import io.cellgate.sql.SqlError;
-import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.SqlType;
@@ -11,7 +10,7 @@ import java.util.List;
 /** MySQL's limits on the sizes of rows and keys. A dump of a larger table would not load there. */
 final class TableSizeLimits {
   private static final int MAX_ROW_BYTES = 65_535;
-  private static final int MAX_KEY_BYTES = 3072;
+  static final int MAX_KEY_BYTES = 3072;
 
   private static final int MAX_ONE_BYTE_LENGTH = 255;
   private static final int DIGITS_PER_WORD = 9;
@@ -62,7 +61,9 @@ final class TableSizeLimits {
 
   private static int countKeyBytes(TableDefinition table, IndexDefinition index) {
     return index.columns().stream()
-        .mapToInt(column -> countBytes(index.getColumn(table, column).type()))
+        .map(column -> index.getColumn(table, column))
+        .filter(column -> !KeyPartColumns.isExpression(column))
+        .mapToInt(column -> countBytes(column.type()))
         .sum();
   }
 
@@ -81,14 +82,12 @@ final class TableSizeLimits {
   }
 
   private static List<SqlType> getVisibleTypes(TableDefinition table) {
-    return table.columns().stream()
-        .skip(RowIdColumn.getFirstVisibleColumn(table))
-        .map(ColumnDefinition::type)
-        .toList();
+    return RowIdColumn.getVisibleColumns(table).stream().map(table::getColumnType).toList();
   }
 
   private static int countNullableColumns(TableDefinition table) {
-    return (int) table.columns().stream().filter(ColumnDefinition::nullable).count();
+    return (int)
+        table.columns().stream().filter(column -> column.nullable() && !column.isHidden()).count();
   }
 
   static boolean isLargeObject(SqlType type) {

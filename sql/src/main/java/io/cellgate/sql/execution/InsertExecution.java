@@ -53,7 +53,7 @@ final class InsertExecution extends WriteExecution {
     this.insert = insert;
     program = insert.program();
     routerTarget =
-        context.environment().checksForeignKeys() || !table.getGlobalIndexes().isEmpty()
+        context.environment().checksForeignKeys() || table.hasRemoteEntries()
             ? insert.routerTarget()
             : null;
     outcome = new InsertOutcome(0, null);

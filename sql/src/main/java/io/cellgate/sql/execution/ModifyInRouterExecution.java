@@ -57,7 +57,7 @@ final class ModifyInRouterExecution extends WriteExecution {
             Arrays.copyOfRange(sourceRow, target.firstValue(), target.getEndValue() + otherCount);
         System.arraycopy(sourceRow, firstOtherValue, values, columnCount, otherCount);
       }
-      if (values[definition.shardKeyColumn()] != null
+      if (values[definition.getPrimaryKey().columns().getFirst()] != null
           && primaryKeys.add(
               new ByteKey(
                   Keys.encodeKey(definition, definition.getPrimaryKey(), Row.of(values))))) {

@@ -4,6 +4,7 @@ import static io.cellgate.sql.metadata.SchemaTables.CATALOG_NAME;
 
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.schema.CheckConstraint;
+import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.ForeignKey;
 import io.cellgate.sql.schema.ForeignKeyLink;
 import io.cellgate.sql.schema.IndexDefinition;
@@ -21,7 +22,11 @@ final class ConstraintTables {
     for (TableDefinition table : tables) {
       for (IndexDefinition index : SchemaTables.getUniqueKeys(table)) {
         addConstraint(
-            result, table, index.name(), index.isPrimary() ? "PRIMARY KEY" : "UNIQUE", true);
+            result,
+            table,
+            index.name(),
+            index.isDeclaredPrimary() ? "PRIMARY KEY" : "UNIQUE",
+            true);
       }
       for (ForeignKey key : table.constraints().foreignKeys()) {
         addConstraint(result, table, key.name(), "FOREIGN KEY", true);
@@ -43,7 +48,12 @@ final class ConstraintTables {
             """);
     for (TableDefinition table : tables) {
       for (IndexDefinition index : SchemaTables.getUniqueKeys(table)) {
-        for (int part = 0; part < index.columns().size(); part++) {
+        List<Integer> columns = SchemaTables.getDeclaredColumns(table, index);
+        for (int part = 0; part < columns.size(); part++) {
+          ColumnDefinition column = table.columns().get(columns.get(part));
+          if (column.isHidden()) {
+            continue;
+          }
           result.addRow(
               CATALOG_NAME,
               table.database(),
@@ -51,7 +61,7 @@ final class ConstraintTables {
               CATALOG_NAME,
               table.database(),
               table.name(),
-              table.columns().get(index.columns().get(part)).name(),
+              column.name(),
               part + 1,
               null,
               null,

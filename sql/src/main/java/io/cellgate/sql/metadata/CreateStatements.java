@@ -1,8 +1,10 @@
 package io.cellgate.sql.metadata;
 
+import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.catalog.Database;
+import io.cellgate.sql.catalog.KeyPartColumns;
 import io.cellgate.sql.catalog.Names;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.expression.SessionTimeZone;
@@ -29,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Prints the statements that recreate a database or table, here or in MySQL. */
 final class CreateStatements {
-  /** cellgate runs this comment, and MySQL skips it, so a dump loads into both. */
-  private static final String GLOBAL_COMMENT = "/*!" + Keywords.EXTENSION_VERSION + " GLOBAL */";
 
   private CreateStatements() {}
 
@@ -47,8 +47,8 @@ final class CreateStatements {
       TableDefinition table, long autoIncrementStart, SessionTimeZone timeZone) {
     String elements =
         Stream.of(
-                table.columns().stream()
-                    .skip(RowIdColumn.getFirstVisibleColumn(table))
+                RowIdColumn.getVisibleColumns(table).stream()
+                    .map(table.columns()::get)
                     .map(column -> formatColumn(column, table.collation(), timeZone)),
                 RowIdColumn.getVisibleIndexes(table).stream()
                     .filter(IndexDefinition::isEstablished)
@@ -73,9 +73,9 @@ final class CreateStatements {
       text.append(" COMMENT=").append(quoteString(table.comment()));
     }
     if (table.shardKeyColumn() != table.getPrimaryKey().columns().getFirst()) {
-      text.append("\nPARTITION BY KEY (")
-          .append(quoteColumn(table, table.shardKeyColumn()))
-          .append(')');
+      String clause = "PARTITION BY KEY (" + quoteColumn(table, table.shardKeyColumn()) + ")";
+      // MySQL refuses a partitioning column that is not in the primary key.
+      text.append('\n').append(table.getPrimaryKey().isHidden() ? formatExtension(clause) : clause);
     }
     return text.toString();
   }
@@ -113,7 +113,15 @@ final class CreateStatements {
   }
 
   static String quoteColumn(TableDefinition table, int column) {
-    return quoteIdentifier(table.columns().get(column).name());
+    return formatKeyPart(table.columns().get(column));
+  }
+
+  private static String formatKeyPart(ColumnDefinition column) {
+    DdlStatement.KeyPart part = KeyPartColumns.describePart(column);
+    return part.isExpression()
+        ? "(" + formatExpression(column.getGeneration()) + ")"
+        : quoteIdentifier(part.text())
+            + (part.prefixLength() == 0 ? "" : "(" + part.prefixLength() + ")");
   }
 
   static String quoteIdentifier(String name) {
@@ -184,6 +192,11 @@ final class CreateStatements {
         : "(" + expression.getText() + ")";
   }
 
+  /** cellgate runs this comment, and MySQL skips it, so a dump loads into both. */
+  private static String formatExtension(String clause) {
+    return "/*!" + Keywords.EXTENSION_VERSION + " " + clause + " */";
+  }
+
   private static String formatCheck(CheckConstraint check) {
     return "CONSTRAINT %s CHECK (%s)%s"
         .formatted(
@@ -194,18 +207,18 @@ final class CreateStatements {
 
   private static String formatIndex(TableDefinition table, IndexDefinition index) {
     String prefix =
-        index.isPrimary()
+        index.isDeclaredPrimary()
             ? "PRIMARY KEY"
             : (index.unique() ? "UNIQUE KEY " : "KEY ") + quoteIdentifier(index.name());
     IndexOptions options = index.options();
     return IntStream.range(0, index.columns().size())
             .mapToObj(part ->
-                quoteColumn(table, index.columns().get(part))
+                formatKeyPart(table.columns().get(index.columns().get(part)))
                     + (options.isDescending(part) ? " DESC" : ""))
             .collect(Collectors.joining(",", prefix + " (", ")"))
         + (options.namesAlgorithm() ? " USING BTREE" : "")
         + (options.comment().isEmpty() ? "" : " COMMENT " + quoteString(options.comment()))
-        + (options.global() ? " " + GLOBAL_COMMENT : "");
+        + (options.global() ? " " + formatExtension("GLOBAL") : "");
   }
 
   private static String quoteString(String text) {

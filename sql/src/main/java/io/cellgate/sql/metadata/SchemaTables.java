@@ -1,6 +1,8 @@
 package io.cellgate.sql.metadata;
 
+import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.KeyPartColumns;
 import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.schema.ColumnDefinition;
@@ -74,7 +76,7 @@ final class SchemaTables {
             """);
     for (TableDefinition table : tables) {
       int firstColumn = RowIdColumn.getFirstVisibleColumn(table);
-      for (int ordinal = firstColumn; ordinal < table.columns().size(); ordinal++) {
+      for (int ordinal : RowIdColumn.getVisibleColumns(table)) {
         ColumnDefinition column = table.columns().get(ordinal);
         SqlType type = column.type();
         boolean hasLength = type.getFamily().isStringOrBytes() && type.kind() != TypeKind.JSON;
@@ -126,6 +128,7 @@ final class SchemaTables {
       for (IndexDefinition index : RowIdColumn.getVisibleIndexes(table)) {
         for (int part = 0; part < index.columns().size(); part++) {
           ColumnDefinition column = index.getColumn(table, index.columns().get(part));
+          DdlStatement.KeyPart declared = KeyPartColumns.describePart(column);
           result.addRow(
               CATALOG_NAME,
               table.database(),
@@ -134,17 +137,19 @@ final class SchemaTables {
               table.database(),
               index.name(),
               part + 1,
-              column.name(),
+              declared.isExpression() ? null : declared.text(),
               index.options().isDescending(part) ? "D" : "A",
               0,
-              null,
+              declared.prefixLength() == 0 ? null : declared.prefixLength(),
               null,
               column.nullable() ? "YES" : "",
               "BTREE",
               index.readable() ? (index.isGlobal(table) ? "global" : "") : "unfinished",
               index.options().comment(),
               index.readable() ? "YES" : "NO",
-              null);
+              declared.isExpression()
+                  ? CreateStatements.formatExpression(column.getGeneration())
+                  : null);
         }
       }
     }
@@ -196,17 +201,29 @@ final class SchemaTables {
   private static String getColumnKey(TableDefinition table, int column) {
     // Without a primary key, MySQL shows the first unique key that has no nullable column as one.
     if (getUniqueKeys(table).stream()
+        .filter(index ->
+            index.isDeclaredPrimary() || index.columns().equals(getDeclaredColumns(table, index)))
         .limit(1)
-        .anyMatch(index -> index.getRank(table) == 0 && index.columns().contains(column))) {
+        .anyMatch(index ->
+            index.getRank(table) == 0 && getDeclaredColumns(table, index).contains(column))) {
       return "PRI";
     }
-    if (getUniqueKeys(table).stream().anyMatch(index -> index.columns().equals(List.of(column)))) {
+    if (getUniqueKeys(table).stream()
+        .anyMatch(index -> getDeclaredColumns(table, index).equals(List.of(column)))) {
       return "UNI";
     }
     return table.indexes().stream()
-            .anyMatch(index -> index.isEstablished() && index.columns().getFirst() == column)
+            .anyMatch(index ->
+                index.isEstablished() && getDeclaredColumns(table, index).getFirst() == column)
         ? "MUL"
         : "";
+  }
+
+  /** Returns the columns of an established {@code index}, with the whole column for each prefix. */
+  static List<Integer> getDeclaredColumns(TableDefinition table, IndexDefinition index) {
+    return index.columns().stream()
+        .map(column -> KeyPartColumns.getDeclaredColumn(table, column))
+        .toList();
   }
 
   private static String getExtra(ColumnDefinition column) {

@@ -49,7 +49,7 @@ final class ConstraintParser {
             new DdlStatement.KeySpec(
                 DdlStatement.KeyKind.IMPLICIT,
                 name == null ? indexName : name,
-                columns,
+                columns.stream().map(DdlStatement.KeyPart::ofColumn).toList(),
                 IndexOptions.NONE,
                 false),
             false));
@@ -88,7 +88,7 @@ final class ConstraintParser {
   }
 
   /** Omits all enclosing parentheses, so that a dump and restore adds none. */
-  private String parseExpressionText() {
+  String parseExpressionText() {
     int depth = Math.max(1, countEnclosingParentheses());
     for (int level = 0; level < depth; level++) {
       tokens.expect("(");

@@ -7,6 +7,7 @@ import io.cellgate.sql.ast.DdlStatement.ColumnSpec;
 import io.cellgate.sql.ast.DdlStatement.KeyKind;
 import io.cellgate.sql.ast.DdlStatement.KeySpec;
 import io.cellgate.sql.ast.TableName;
+import io.cellgate.sql.schema.IndexDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -63,7 +64,7 @@ final class DdlParser {
     }
     boolean ifNotExists = acceptIfNotExists();
     String name = tokens.readIdentifier();
-    KeyParser keyParser = new KeyParser(tokens);
+    KeyParser keyParser = elements.createKeyParser();
     keyParser.parseOptions();
     tokens.expect("ON");
     TableName table = tokens.readTableName();
@@ -172,9 +173,16 @@ final class DdlParser {
       return new DdlStatement.CancelJob(table, (int) tokens.readInteger(Integer.MAX_VALUE));
     }
     List<Alteration> alterations = new ArrayList<>();
-    do {
-      parseAlteration(alterations);
-    } while (tokens.accept(","));
+    if (!tokens.isAt("PARTITION", "BY") && !tokens.isAt("REMOVE", "PARTITIONING")) {
+      do {
+        parseAlteration(alterations);
+      } while (tokens.accept(","));
+    }
+    if (tokens.accept("PARTITION", "BY")) {
+      alterations.add(new DdlStatement.SetShardKey(parseShardColumn()));
+    } else if (tokens.accept("REMOVE", "PARTITIONING")) {
+      alterations.add(new DdlStatement.SetShardKey(null));
+    }
     return createAlterTable(table, ifExists, List.copyOf(alterations));
   }
 
@@ -257,7 +265,9 @@ final class DdlParser {
     if (tokens.accept("CHECK")) {
       return new DdlStatement.DropCheck(tokens.readIdentifier());
     }
-    tokens.refuse("PRIMARY", "dropping the primary key");
+    if (tokens.accept("PRIMARY", "KEY")) {
+      return new DdlStatement.DropKey(IndexDefinition.PRIMARY_NAME, false, false);
+    }
     tokens.refuse("PARTITION", "DROP PARTITION");
     boolean isConstraint = tokens.accept("CONSTRAINT");
     if (isConstraint || tokens.acceptAny("INDEX", "KEY")) {

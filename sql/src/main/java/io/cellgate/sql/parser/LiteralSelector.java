@@ -24,6 +24,7 @@ final class LiteralSelector {
     "ROUND",
     "TRUNCATE",
     "SHA2",
+    "JSON_EXTRACT",
     "JSON_TABLE",
     "STR_TO_DATE",
     "UNIX_TIMESTAMP",
@@ -48,6 +49,9 @@ final class LiteralSelector {
   /** Whether the previous token is '@', after which a reserved word is a name. */
   private boolean precedesVariableName;
 
+  /** Whether the previous token is a JSON operator. Its path can select an expression index. */
+  private boolean precedesJsonPath;
+
   /** The depth of the outermost open parenthesis whose literals stay. */
   private int constantDepth = NO_DEPTH;
 
@@ -71,6 +75,8 @@ final class LiteralSelector {
   /** Takes the next token and returns whether it is a literal that becomes a parameter. */
   boolean acceptToken(TokenType type, int start, int end) {
     boolean isName = precedesVariableName;
+    boolean isPath = precedesJsonPath;
+    precedesJsonPath = type == TokenType.SYMBOL && text[start] == '-' && end - start > 1;
     precedesVariableName = type == TokenType.SYMBOL && text[start] == '@';
     if (type == TokenType.WORD && !isName) {
       wordStart = start;
@@ -82,7 +88,7 @@ final class LiteralSelector {
     if (type == TokenType.SYMBOL) {
       acceptSymbol(text[start]);
     } else if (extracting && depth < constantDepth && type.isLiteral()) {
-      extracted = type != TokenType.STRING || !isAnyWord(CONSTANT_STRING_PREFIXES);
+      extracted = type != TokenType.STRING || !(isPath || isAnyWord(CONSTANT_STRING_PREFIXES));
     }
     started = true;
     wordEnd = wordStart;

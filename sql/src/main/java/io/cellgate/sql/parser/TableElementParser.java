@@ -124,6 +124,10 @@ final class TableElementParser {
         null);
   }
 
+  KeyParser createKeyParser() {
+    return new KeyParser(tokens, constraints);
+  }
+
   boolean isAtKey() {
     return KEY_PREFIXES.contains(tokens.getKeyword());
   }
@@ -149,7 +153,7 @@ final class TableElementParser {
       throw tokens.createError("KEY");
     }
     String name = tokens.isAtIdentifier() ? tokens.readIdentifier() : constraintName;
-    KeyParser key = new KeyParser(tokens);
+    KeyParser key = createKeyParser();
     key.parseOptions();
     return key.parseColumnsAndOptions(kind, name);
   }

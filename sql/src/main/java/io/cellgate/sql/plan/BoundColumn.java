@@ -17,9 +17,13 @@ record BoundColumn(BoundTable table, int column) {
     return getDefinition().name().equalsIgnoreCase(name);
   }
 
-  /** Returns false for the generated key of a table that declares none. */
+  /**
+   * Returns false for the generated key of a table that declares none, and for hidden key parts.
+   */
   boolean isVisible() {
-    return !table.isStored() || column >= RowIdColumn.getFirstVisibleColumn(table.getDefinition());
+    return !table.isStored()
+        || (column >= RowIdColumn.getFirstVisibleColumn(table.getDefinition())
+            && !getDefinition().isHidden());
   }
 
   int getSlot() {

@@ -47,7 +47,7 @@ final class DeleteActions {
     }
   }
 
-  private static DatabaseException createRefusal(String cause) {
+  static DatabaseException createRefusal(String cause) {
     return SqlError.unsupported(
         "a DELETE whose %s that its foreign key actions can change; use DELETE t FROM t JOIN (SELECT id FROM t WHERE ...) s USING (id)"
             .formatted(cause));

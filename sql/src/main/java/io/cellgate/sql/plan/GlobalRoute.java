@@ -2,6 +2,7 @@ package io.cellgate.sql.plan;
 
 import io.cellgate.core.shard.Locking;
 import io.cellgate.sql.catalog.TableGuard;
+import io.cellgate.sql.program.AccessPath;
 import io.cellgate.sql.program.GlobalLookupProgram;
 import io.cellgate.sql.program.KeyCondition;
 import io.cellgate.sql.program.TableScan;
@@ -27,7 +28,7 @@ public record GlobalRoute(TableDefinition entryTable, byte[] keyProgram, byte[] 
     // A lock on an entry is not one on its row, so it could not decide NOWAIT or SKIP LOCKED.
     if (!index.isGlobal(table)
         || (locking != null && locking.waitPolicy() != Locking.WaitPolicy.WAIT)
-        || !scan.path().conditions().stream().allMatch(GlobalRoute::fixesFirstColumn)) {
+        || !fixesFirstColumn(scan.path())) {
       return null;
     }
     TableGuard guard = scan.table().guard();
@@ -45,8 +46,9 @@ public record GlobalRoute(TableDefinition entryTable, byte[] keyProgram, byte[] 
         new GlobalLookupProgram(guard, false, locking).encode());
   }
 
-  private static boolean fixesFirstColumn(KeyCondition condition) {
-    return !condition.prefix().isEmpty()
-        && !condition.prefix().getFirst().contains(KeyCondition.IS_NULL);
+  static boolean fixesFirstColumn(AccessPath path) {
+    return path.conditions().stream()
+        .map(KeyCondition::prefix)
+        .allMatch(prefix -> !prefix.isEmpty() && !prefix.getFirst().contains(KeyCondition.IS_NULL));
   }
 }

@@ -12,6 +12,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the part of one index that some conjuncts restrict a scan to. */
@@ -103,6 +104,18 @@ final class IndexMatcher {
   }
 
   private Match matchConjunction(List<BoundExpression> conjuncts) {
+    List<BoundExpression> derived = KeyPartConditions.deriveConditions(table, index, conjuncts);
+    if (derived.isEmpty()) {
+      return matchKeyColumns(conjuncts);
+    }
+    Match match = matchKeyColumns(Stream.concat(conjuncts.stream(), derived.stream()).toList());
+    return new Match(
+        match.conditions,
+        match.residual.stream().filter(conjuncts::contains).toList(),
+        match.rowCount);
+  }
+
+  private Match matchKeyColumns(List<BoundExpression> conjuncts) {
     List<BoundExpression> residual = new ArrayList<>(conjuncts);
     List<List<BoundExpression>> prefix = new ArrayList<>();
     List<Integer> keyColumns = AccessPath.getKeyColumns(table.getDefinition(), index);

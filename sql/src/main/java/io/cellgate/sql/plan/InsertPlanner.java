@@ -87,7 +87,7 @@ final class InsertPlanner {
           "INSERT IGNORE whose ON DUPLICATE KEY UPDATE assigns a referenced key; omit IGNORE");
     }
     boolean involvesOtherShards =
-        !definition.getGlobalIndexes().isEmpty()
+        definition.hasRemoteEntries()
             || !foreignKeys.getEdgesToParents(definition).isEmpty()
             || (insert.mode() == Statement.Insert.Mode.REPLACE
                 && !foreignKeys.getEdgesToChildren(definition).isEmpty())
@@ -113,9 +113,7 @@ final class InsertPlanner {
 
   private List<Integer> getInsertedColumns() {
     if (insert.columns().isEmpty()) {
-      return IntStream.range(RowIdColumn.getFirstVisibleColumn(table.definition()), columnCount)
-          .boxed()
-          .toList();
+      return RowIdColumn.getVisibleColumns(table.definition());
     }
     Set<Integer> columns = new LinkedHashSet<>();
     for (String name : insert.columns()) {

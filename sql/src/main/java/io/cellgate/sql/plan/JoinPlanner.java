@@ -141,6 +141,10 @@ final class JoinPlanner {
             table.outer() ? match.residual() : List.of(),
             table.outer() ? filters : match.residual());
     double cost = match.rowCount() * (index.isPrimary() || indexOnly ? 1 : INDEX_LOOKUP_COST);
+    if (index.isHidden() && !path.selectsSingleKeys() && GlobalRoute.fixesFirstColumn(path)) {
+      // The declared primary key has the same entries, and finds their shards.
+      cost *= INDEX_LOOKUP_COST + 1;
+    }
     return new Step(
         tableIndex,
         scan,

@@ -51,6 +51,8 @@ final class JoinedModifyPlanner {
         .forEach(name -> planner.addTarget(getTarget(planner.values.getScope(), name), "DELETE"));
     if (delete.tables() instanceof TableSource.Table) {
       planner.checkDeleteActions(delete.limit());
+    } else {
+      planner.orderDeleteTargets();
     }
     return planner.createPlan(
         delete.orderBy().isEmpty() ? planner.chooseOrder() : delete.orderBy(),
@@ -100,7 +102,15 @@ final class JoinedModifyPlanner {
     values.addTarget(definition, table.alias(), verb);
   }
 
-  /** For joins, which include IN and EXISTS, MySQL too has plans that select all rows first. */
+  private void orderDeleteTargets() {
+    List<BoundTable> targets = List.copyOf(updatesByTable.keySet());
+    updatesByTable.clear();
+    new JoinedDeleteOrder(values, where, targets, binder.getForeignKeys())
+        .orderTargets()
+        .forEach(target -> updatesByTable.put(target, null));
+  }
+
+  /** For IN and EXISTS, MySQL too has plans that select all rows first. */
   private void checkDeleteActions(@Nullable Expression limit) {
     TableDefinition table = values.getScope().tables().getFirst().getDefinition();
     DeleteActions actions = new DeleteActions(table, binder.getForeignKeys());

@@ -155,9 +155,10 @@ final class ModifyPlanner {
     List<IndexDefinition> globalIndexes = definition.getGlobalIndexes();
     ForeignKeyGraph foreignKeys = binder.getForeignKeys();
     if (update == null) {
-      return !globalIndexes.isEmpty() || !foreignKeys.getEdgesToChildren(definition).isEmpty();
+      return definition.hasRemoteEntries() || !foreignKeys.getEdgesToChildren(definition).isEmpty();
     }
-    return update.canChangeAny(foreignKeys.getReferencingColumns(definition))
+    return definition.findCopy() != null
+        || update.canChangeAny(foreignKeys.getReferencingColumns(definition))
         || update.canChangeAny(foreignKeys.getReferencedColumns(definition))
         || update.canChangeAny(List.of(definition.shardKeyColumn()))
         || globalIndexes.stream()

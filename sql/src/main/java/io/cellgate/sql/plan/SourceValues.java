@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class SourceValues {
   private final QueryContext context;
   private final NameScope scope;
+  private final JoinGroup group;
   private final List<Select.Item> items = new ArrayList<>();
   private final List<Target> targets = new ArrayList<>();
 
@@ -28,7 +29,17 @@ final class SourceValues {
   /** It binds {@code from} only to resolve names and types. */
   SourceValues(@Nullable TableSource from, QueryContext context) {
     this.context = context;
-    scope = new FromBinder(from, null, Select.Lock.NONE, context).getScope();
+    FromBinder fromBinder = new FromBinder(from, null, Select.Lock.NONE, context);
+    scope = fromBinder.getScope();
+    group = fromBinder.getGroup();
+  }
+
+  JoinGroup getGroup() {
+    return group;
+  }
+
+  SlotTable getSlots() {
+    return context.slots();
   }
 
   NameScope getScope() {

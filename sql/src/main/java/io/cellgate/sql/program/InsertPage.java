@@ -199,7 +199,9 @@ final class InsertPage {
    */
   private boolean isReplacedInPlace() {
     return !hasChildTables
-        && table.indexes().stream().filter(index -> index.unique() && index.readable()).count()
+        && table.indexes().stream()
+                .filter(index -> index.unique() && index.readable() && !index.isHidden())
+                .count()
             == 1;
   }
 

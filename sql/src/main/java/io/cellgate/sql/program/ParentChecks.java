@@ -1,8 +1,11 @@
 package io.cellgate.sql.program;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.schema.ForeignKeyLink;
+import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
@@ -28,22 +31,32 @@ final class ParentChecks {
       @Nullable Row oldRow, Row newRow, Predicate<ForeignKeyGraph.Edge> isSelected) {
     for (ForeignKeyGraph.Edge edge : shards.getForeignKeys().getEdgesToParents(table)) {
       Object[] values = isSelected.test(edge) ? edge.link().readChildValues(table, newRow) : null;
-      if (values != null
-          && (oldRow == null
+      if (values == null) {
+        continue;
+      }
+      boolean isChecked =
+          oldRow == null
               || !Arrays.deepEquals(values, edge.link().readChildValues(table, oldRow))
-              || changesPrimaryKey(oldRow, newRow))
-          && !lockParent(edge, values, newRow)) {
+              || changesDeclaredKey(oldRow, newRow);
+      // InnoDB checks no parent if only the shard key changes, so that can fail only a schema job.
+      if ((isChecked || changesKey(table.getPrimaryKey(), requireNonNull(oldRow), newRow))
+          && !lockParent(edge, values, newRow)
+          && (isChecked || edge.isPending())) {
         return edge.link().key().createMissingParentError(table);
       }
     }
     return null;
   }
 
+  private boolean changesDeclaredKey(Row oldRow, Row newRow) {
+    IndexDefinition key = table.getDeclaredPrimaryKey();
+    return !key.isHidden() && changesKey(key, oldRow, newRow);
+  }
+
   /** Such a row can move to a range that a search for children, or a schema job, has passed. */
-  private boolean changesPrimaryKey(Row oldRow, Row newRow) {
+  private boolean changesKey(IndexDefinition index, Row oldRow, Row newRow) {
     return !Arrays.equals(
-        Keys.encodeKey(table, table.getPrimaryKey(), oldRow),
-        Keys.encodeKey(table, table.getPrimaryKey(), newRow));
+        Keys.encodeKey(table, index, oldRow), Keys.encodeKey(table, index, newRow));
   }
 
   private boolean lockParent(ForeignKeyGraph.Edge edge, Object[] values, Row row) {

@@ -22,7 +22,9 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +66,7 @@ final class ReferentialActions {
           && (newRow == null
               || !Arrays.deepEquals(values, edge.link().readParentValues(table, newRow)))
           && isEntryLocked(edge, values)) {
-        applyAction(edge, values, newRow);
+        applyAction(edge, values, newRow, new TreeSet<>(KeyRange.KEY_ORDER));
       }
     }
   }
@@ -77,11 +79,16 @@ final class ReferentialActions {
     return shards.getStore(entry.shardHash()).ensureExclusiveLock(entry.key());
   }
 
-  private void applyAction(ForeignKeyGraph.Edge edge, Object[] values, @Nullable Row newRow) {
+  private void applyAction(
+      ForeignKeyGraph.Edge edge, Object[] values, @Nullable Row newRow, Set<byte[]> visitedKeys) {
     TableDefinition child = edge.child().definition();
     ForeignKey key = edge.link().key();
     ForeignKey.Action action = newRow == null ? key.onDelete() : key.onUpdate();
+    boolean hasMissingRow = false;
     for (ChildRow row : findChildren(edge, values, action.changesChildren() && !edge.isPending())) {
+      if (!visitedKeys.add(row.primaryKey)) {
+        continue;
+      }
       if (edge.isPending()) {
         TableWriter.failPendingJob(child, row.store, key.createMissingParentError(child));
         return;
@@ -100,6 +107,11 @@ final class ReferentialActions {
       if (childRow != null && edge.link().readChildValues(child, childRow) != null) {
         changeChild(edge, action, childRow, newRow);
       }
+      hasMissingRow |= childRow == null;
+    }
+    if (hasMissingRow && child.getPrimaryKey().isHidden()) {
+      // SET NULL on its shard key can have moved a child that was already listed.
+      applyAction(edge, values, newRow, visitedKeys);
     }
   }
 
@@ -137,7 +149,10 @@ final class ReferentialActions {
     if (violated != null) {
       throw SqlError.CASCADE_CAUSES_DUPLICATE.toException(
           "Foreign key constraint for table '%s' would lead to a duplicate entry in table '%s', key '%s'"
-              .formatted(table.name(), child.name(), violated.name()));
+              .formatted(
+                  table.name(),
+                  child.name(),
+                  violated.isHidden() ? IndexDefinition.PRIMARY_NAME : violated.name()));
     }
     writer.updateRow(oldValues, newValues);
   }

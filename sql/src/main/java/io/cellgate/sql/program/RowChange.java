@@ -1,9 +1,12 @@
 package io.cellgate.sql.program;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.expression.ConstantFolding;
+import io.cellgate.sql.schema.GlobalEntry;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.schema.StoredRow;
@@ -79,10 +82,32 @@ public record RowChange(TableDefinition table, @Nullable RowUpdate update, boole
       return Arrays.copyOf(source.values(), table.columns().size());
     }
     Row row = Row.of(source.values());
-    RemoteStore store = shards.getStore(ShardHash.computeHash(table, row));
-    byte[] primaryKey = Keys.encodeKey(table, table.getPrimaryKey(), row);
     byte[] rowBytes =
-        store.ensureExclusiveLock(primaryKey) ? store.lockKey(primaryKey, true) : null;
+        lockValue(
+            shards,
+            ShardHash.computeHash(table, row),
+            Keys.encodeKey(table, table.getPrimaryKey(), row));
+    if (rowBytes == null && !table.getDeclaredPrimaryKey().isPrimary()) {
+      rowBytes = lockMovedRow(shards, row);
+    }
     return rowBytes == null ? null : new StoredRow(table).reset(rowBytes).getValues();
+  }
+
+  /** Finds {@code row} after SET NULL on its shard key. */
+  private byte @Nullable [] lockMovedRow(ShardSet shards, Row row) {
+    TableWriter.requireUndamaged(table.getDeclaredPrimaryKey());
+    GlobalEntry entry =
+        requireNonNull(GlobalEntry.create(table, table.getDeclaredPrimaryKey(), row));
+    byte[] entryValue = lockValue(shards, entry.shardHash(), entry.key());
+    if (entryValue == null) {
+      return null;
+    }
+    GlobalEntry.RowLocation location = GlobalEntry.RowLocation.decode(entryValue);
+    return lockValue(shards, location.shardHash(), location.primaryKey());
+  }
+
+  private static byte @Nullable [] lockValue(ShardSet shards, long shardHash, byte[] key) {
+    RemoteStore store = shards.getStore(shardHash);
+    return store.ensureExclusiveLock(key) ? store.lockKey(key, true) : null;
   }
 }

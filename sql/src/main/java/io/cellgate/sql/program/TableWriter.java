@@ -95,6 +95,7 @@ final class TableWriter {
     EntryStore store = getStore(row);
     byte[] primaryKey = encodePrimaryKey(row);
     store.delete(primaryKey);
+    deleteCopy(row);
     // As in InnoDB, the row still has its index entries, so it can be its own child.
     new ReferentialActions(table, shards, causes).applyActions(row, null);
     for (IndexDefinition index : getSecondaryIndexes()) {
@@ -217,8 +218,14 @@ final class TableWriter {
     if (pending == null) {
       return;
     }
+    if (oldRow != null) {
+      deleteCopy(oldRow);
+    }
     try {
       pending.checkRow(table, row);
+      if (table.findCopy() != null) {
+        new CopyWriter(table, shards).insertCopy(row);
+      }
     } catch (DatabaseException error) {
       if (!ColumnConversion.isValueError(error)) {
         throw error;
@@ -229,6 +236,12 @@ final class TableWriter {
         new ParentChecks(table, shards).findViolation(oldRow, row, ForeignKeyGraph.Edge::isPending);
     if (missingParent != null) {
       failPendingJob(table, store, missingParent);
+    }
+  }
+
+  private void deleteCopy(Row row) {
+    if (table.findCopy() != null) {
+      new CopyWriter(table, shards).deleteCopy(row);
     }
   }
 

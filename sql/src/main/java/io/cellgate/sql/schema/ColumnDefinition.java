@@ -34,6 +34,9 @@ public record ColumnDefinition(
     @Nullable Object absentValue,
     int storageIndex,
     List<ColumnConversion> conversions) {
+  public static final String ROW_ID_NAME = "DB_ROW_ID";
+  public static final String HIDDEN_PREFIX = "!hidden!";
+
   public ColumnDefinition {
     conversions = List.copyOf(conversions);
     if ((defaultKind == DefaultKind.VIRTUAL || defaultKind == DefaultKind.STORED)
@@ -84,6 +87,16 @@ public record ColumnDefinition(
 
   public boolean isGenerated() {
     return defaultValue instanceof RowExpression;
+  }
+
+  /** Returns whether this column holds the prefix or expression of a key part. */
+  public boolean isHidden() {
+    return isGenerated() && name.startsWith(HIDDEN_PREFIX);
+  }
+
+  /** Returns whether this is the generated key of a table that declares none. */
+  public boolean isRowId() {
+    return autoIncrement && name.equals(ROW_ID_NAME);
   }
 
   public RowExpression getGeneration() {

@@ -2,6 +2,7 @@ package io.cellgate.sql.schema;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.codec.CodedEnum;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.catalog.Names;
@@ -20,12 +21,23 @@ public record ForeignKey(
     List<String> parentColumns,
     Action onDelete,
     Action onUpdate) {
-  /** What a change of a parent row does to its children. Ordinals are stored in the catalog. */
-  public enum Action {
-    NO_ACTION,
-    RESTRICT,
-    CASCADE,
-    SET_NULL;
+  /** What a change of a parent row does to its children. */
+  public enum Action implements CodedEnum {
+    NO_ACTION(0),
+    RESTRICT(1),
+    CASCADE(2),
+    SET_NULL(3);
+
+    private final int code;
+
+    Action(int code) {
+      this.code = code;
+    }
+
+    @Override
+    public int getCode() {
+      return code;
+    }
 
     public boolean changesChildren() {
       return this == CASCADE || this == SET_NULL;

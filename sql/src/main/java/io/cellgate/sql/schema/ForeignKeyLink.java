@@ -60,7 +60,7 @@ public record ForeignKeyLink(ForeignKey key, int childIndexId, @Nullable ParentK
   private static @Nullable IndexDefinition findIndex(
       TableDefinition table, Predicate<IndexDefinition> isSuitable) {
     return table.indexes().stream()
-        .filter(isSuitable)
+        .filter(index -> !index.isHidden() && isSuitable.test(index))
         .min(
             Comparator.comparing((IndexDefinition index) -> !index.readable())
                 .thenComparing(index -> !index.isEstablished())

@@ -27,6 +27,10 @@ public record IndexDefinition(
     IndexOptions options,
     List<ColumnDefinition> stagedColumns) {
   public static final int PRIMARY_ID = 0;
+  public static final String PRIMARY_NAME = "PRIMARY";
+
+  /** The name of a primary index that is not the declared primary key. InnoDB reserves it too. */
+  public static final String HIDDEN_PRIMARY_NAME = "GEN_CLUST_INDEX";
 
   private static final int READABLE_FLAG = 1;
   private static final int DAMAGED_FLAG = 1 << 1;
@@ -44,11 +48,22 @@ public record IndexDefinition(
   }
 
   public static IndexDefinition ofPrimaryKey(List<Integer> columns) {
-    return new IndexDefinition(PRIMARY_ID, "PRIMARY", columns, true, true);
+    return new IndexDefinition(PRIMARY_ID, PRIMARY_NAME, columns, true, true);
   }
 
+  /** Returns whether the entries of this index are the rows. */
   public boolean isPrimary() {
     return id == PRIMARY_ID;
+  }
+
+  /** Returns whether this is what clients know as the PRIMARY KEY. */
+  public boolean isDeclaredPrimary() {
+    return name.equals(PRIMARY_NAME);
+  }
+
+  /** Returns whether this is a primary index that extends the declared key by the shard key. */
+  public boolean isHidden() {
+    return isPrimary() && !isDeclaredPrimary();
   }
 
   /**
@@ -96,7 +111,9 @@ public record IndexDefinition(
     if (!unique) {
       return 2;
     }
-    return columns.stream().anyMatch(column -> getColumn(table, column).nullable()) ? 1 : 0;
+    return !isPrimary() && columns.stream().anyMatch(column -> getColumn(table, column).nullable())
+        ? 1
+        : 0;
   }
 
   public IndexDefinition withState(int newId, boolean isReadable, boolean isDamaged) {

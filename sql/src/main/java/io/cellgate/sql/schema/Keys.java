@@ -54,7 +54,7 @@ public final class Keys {
   public static byte[] encodeKey(TableDefinition table, IndexDefinition index, Row row) {
     ByteWriter writer = startKey(table.id(), index.id());
     boolean hasNull = appendColumns(writer, table, index, row);
-    if (hasNull || !index.unique()) {
+    if (!index.isPrimary() && (hasNull || !index.unique())) {
       appendColumns(writer, table, table.getPrimaryKey(), row);
     }
     return writer.toByteArray();
@@ -136,6 +136,19 @@ public final class Keys {
       case STRING -> type.enumValues().get(integer.intValue());
       default -> Temporals.fromMicros(type, integer.longValue());
     };
+  }
+
+  /** Reads an integer that fits a long, such as a table id. */
+  static long readLong(ByteReader reader) {
+    int marker = reader.readByte();
+    boolean negative = marker < ZERO_MARKER;
+    long value = negative ? -1 : 0;
+    for (int count = negative ? ZERO_MARKER - 1 - marker : marker - ZERO_MARKER;
+        count > 0;
+        count--) {
+      value = (value << Byte.SIZE) | reader.readByte();
+    }
+    return value;
   }
 
   private static ByteWriter startKey(long tableId) {

@@ -58,7 +58,7 @@ public final class OrphanedEntries {
     return false;
   }
 
-  private static void skipValue(ByteReader reader, SqlType type) {
+  static void skipValue(ByteReader reader, SqlType type) {
     if (!type.getFamily().isStringOrBytes() || type.kind() == TypeKind.ENUM) {
       Keys.readValue(reader, SqlType.ofDecimal(0));
     } else if (reader.readByte() == Keys.STRING_MARKER) {

@@ -28,6 +28,10 @@ public record PendingDefinition(
     for (ColumnDefinition column : target.columns()) {
       int source = table.findColumnById(column.getId());
       if (source < 0 && lacksInitialValue(column)) {
+        if (column.autoIncrement()) {
+          throw SqlError.unsupported(
+              "adding an AUTO_INCREMENT column to a table with rows; copy them to a new table with INSERT ... SELECT");
+        }
         throw SqlError.TRUNCATED_VALUE.toException(
             "Incorrect date value: '0000-00-00' for column '%s'; give it a DEFAULT"
                 .formatted(column.name()));
@@ -46,12 +50,14 @@ public record PendingDefinition(
   }
 
   /**
-   * Returns whether only an empty table can gain {@code column}, as MySQL would store zero dates.
+   * Returns whether only an empty table can gain {@code column}, as MySQL would store zero dates or
+   * generate ids.
    */
   public static boolean lacksInitialValue(ColumnDefinition column) {
     return !column.nullable()
         && column.defaultKind() == DefaultKind.NONE
-        && column.type().getFamily() == TypeFamily.DATETIME;
+        && (column.type().getFamily() == TypeFamily.DATETIME
+            || (column.autoIncrement() && !column.isRowId()));
   }
 
   /** Returns a view of {@code row} of {@code table} with the columns of the target. */

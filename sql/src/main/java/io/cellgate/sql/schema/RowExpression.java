@@ -52,6 +52,12 @@ public final class RowExpression {
         : binder.bindAssignment(root, targetType);
   }
 
+  /** Binds the expression as a query would, with its own type. */
+  public BoundExpression bindValue(
+      List<ColumnDefinition> columns, Consumer<Expression> nodeVisitor) {
+    return new Binder(new RowScope(columns, nodeVisitor)).bind(Parser.parseExpression(text));
+  }
+
   /** Returns the indexes of the {@code columns} that the text names, in ascending order. */
   public List<Integer> findSourceColumns(List<ColumnDefinition> columns) {
     Set<Integer> sources = new TreeSet<>();

@@ -73,8 +73,22 @@ public record TableDefinition(
         null);
   }
 
+  /** Returns the index that stores the rows. It contains the shard key, which may be NULL. */
   public IndexDefinition getPrimaryKey() {
     return indexes.getFirst();
+  }
+
+  /**
+   * Returns the PRIMARY KEY, which is a global index if it lacks the shard key. A table without one
+   * has its row id's.
+   */
+  public IndexDefinition getDeclaredPrimaryKey() {
+    for (IndexDefinition index : indexes) {
+      if (index.isDeclaredPrimary()) {
+        return index;
+      }
+    }
+    return getPrimaryKey();
   }
 
   public IndexDefinition getIndex(int indexId) {
@@ -94,6 +108,31 @@ public record TableDefinition(
   /** Returns the global indexes, readable or not. */
   public List<IndexDefinition> getGlobalIndexes() {
     return indexes.stream().filter(index -> index.isGlobal(this)).toList();
+  }
+
+  /** Returns the table to which a schema job copies the rows, or null. See {@link RowCopy}. */
+  public @Nullable TableDefinition findCopy() {
+    return pending != null && pending.target().id != id ? pending.target() : null;
+  }
+
+  /** Returns whether a row can have entries on other shards than its own. */
+  public boolean hasRemoteEntries() {
+    return findCopy() != null || !getGlobalIndexes().isEmpty();
+  }
+
+  public TableDefinition withIdentity(long newId, String newDatabase) {
+    return new TableDefinition(
+        newId,
+        newDatabase,
+        name,
+        columns,
+        indexes,
+        shardKeyColumn,
+        collation,
+        comment,
+        storageIndexCount,
+        constraints,
+        pending);
   }
 
   public SqlType getColumnType(int column) {

@@ -2,6 +2,7 @@ package io.cellgate.sql.type;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.codec.CodedEnum;
 import io.cellgate.sql.SqlError;
 import java.util.Arrays;
 import java.util.Locale;
@@ -9,22 +10,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How strings compare, sort and hash. Keys derived from collations are stored, so weights come from
- * tables in this package, never from the JDK. Ordinals are stored too: new constants go last.
+ * tables in this package, never from the JDK.
  */
-public enum Collation {
-  BINARY("binary", 63, false),
+public enum Collation implements CodedEnum {
+  BINARY(0, "binary", 63, false),
   /** What the first release stored as utf8mb4_0900_ai_ci. The name and number are MariaDB's. */
-  AI_CI_1400("utf8mb4_uca1400_nopad_ai_ci", 2308, false),
-  GENERAL_CI("utf8mb4_general_ci", 45, true),
-  UNICODE_CI("utf8mb4_unicode_ci", 224, true),
-  BIN("utf8mb4_bin", 46, true),
-  BIN_0900("utf8mb4_0900_bin", 309, false),
-  AI_CI_0900("utf8mb4_0900_ai_ci", 255, false),
-  UTF8MB3_GENERAL_CI("utf8mb3_general_ci", 33, true),
-  UTF8MB3_UNICODE_CI("utf8mb3_unicode_ci", 192, true),
-  UTF8MB3_BIN("utf8mb3_bin", 83, true),
-  ASCII_GENERAL_CI("ascii_general_ci", 11, true),
-  ASCII_BIN("ascii_bin", 65, true);
+  AI_CI_1400(1, "utf8mb4_uca1400_nopad_ai_ci", 2308, false),
+  GENERAL_CI(2, "utf8mb4_general_ci", 45, true),
+  UNICODE_CI(3, "utf8mb4_unicode_ci", 224, true),
+  BIN(4, "utf8mb4_bin", 46, true),
+  BIN_0900(5, "utf8mb4_0900_bin", 309, false),
+  AI_CI_0900(6, "utf8mb4_0900_ai_ci", 255, false),
+  UTF8MB3_GENERAL_CI(7, "utf8mb3_general_ci", 33, true),
+  UTF8MB3_UNICODE_CI(8, "utf8mb3_unicode_ci", 192, true),
+  UTF8MB3_BIN(9, "utf8mb3_bin", 83, true),
+  ASCII_GENERAL_CI(10, "ascii_general_ci", 11, true),
+  ASCII_BIN(11, "ascii_bin", 65, true);
 
   public static final Collation DEFAULT = AI_CI_0900;
 
@@ -41,14 +42,21 @@ public enum Collation {
   private static final int PADDING_TO_END = 2;
   private static final int PADDING_THEN_HIGHER = 3;
 
+  private final int code;
   private final String sqlName;
   private final int id;
   private final boolean padsSpaces;
 
-  Collation(String sqlName, int id, boolean padsSpaces) {
+  Collation(int code, String sqlName, int id, boolean padsSpaces) {
+    this.code = code;
     this.sqlName = sqlName;
     this.id = id;
     this.padsSpaces = padsSpaces;
+  }
+
+  @Override
+  public int getCode() {
+    return code;
   }
 
   /** Returns the named collation. */

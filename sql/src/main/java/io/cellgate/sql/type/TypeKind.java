@@ -1,34 +1,43 @@
 package io.cellgate.sql.type;
 
-/** The SQL type names. Ordinals are stored in the catalog, so new constants go last. */
-public enum TypeKind {
-  NULL(TypeFamily.NULL),
-  TINYINT(TypeFamily.INTEGER),
-  SMALLINT(TypeFamily.INTEGER),
-  MEDIUMINT(TypeFamily.INTEGER),
-  INT(TypeFamily.INTEGER),
-  BIGINT(TypeFamily.INTEGER),
-  BIT(TypeFamily.INTEGER),
-  DECIMAL(TypeFamily.DECIMAL),
-  FLOAT(TypeFamily.FLOATING_POINT),
-  DOUBLE(TypeFamily.FLOATING_POINT),
-  CHAR(TypeFamily.STRING),
-  VARCHAR(TypeFamily.STRING),
-  TEXT(TypeFamily.STRING),
-  BINARY(TypeFamily.BYTES),
-  VARBINARY(TypeFamily.BYTES),
-  BLOB(TypeFamily.BYTES),
-  JSON(TypeFamily.STRING),
-  ENUM(TypeFamily.STRING),
-  DATE(TypeFamily.DATETIME),
-  TIME(TypeFamily.TIME),
-  DATETIME(TypeFamily.DATETIME),
-  TIMESTAMP(TypeFamily.DATETIME);
+import io.cellgate.core.codec.CodedEnum;
 
+/** The SQL type names. */
+public enum TypeKind implements CodedEnum {
+  NULL(0, TypeFamily.NULL),
+  TINYINT(1, TypeFamily.INTEGER),
+  SMALLINT(2, TypeFamily.INTEGER),
+  MEDIUMINT(3, TypeFamily.INTEGER),
+  INT(4, TypeFamily.INTEGER),
+  BIGINT(5, TypeFamily.INTEGER),
+  BIT(6, TypeFamily.INTEGER),
+  DECIMAL(7, TypeFamily.DECIMAL),
+  FLOAT(8, TypeFamily.FLOATING_POINT),
+  DOUBLE(9, TypeFamily.FLOATING_POINT),
+  CHAR(10, TypeFamily.STRING),
+  VARCHAR(11, TypeFamily.STRING),
+  TEXT(12, TypeFamily.STRING),
+  BINARY(13, TypeFamily.BYTES),
+  VARBINARY(14, TypeFamily.BYTES),
+  BLOB(15, TypeFamily.BYTES),
+  JSON(16, TypeFamily.STRING),
+  ENUM(17, TypeFamily.STRING),
+  DATE(18, TypeFamily.DATETIME),
+  TIME(19, TypeFamily.TIME),
+  DATETIME(20, TypeFamily.DATETIME),
+  TIMESTAMP(21, TypeFamily.DATETIME);
+
+  private final int code;
   private final TypeFamily family;
 
-  TypeKind(TypeFamily family) {
+  TypeKind(int code, TypeFamily family) {
+    this.code = code;
     this.family = family;
+  }
+
+  @Override
+  public int getCode() {
+    return code;
   }
 
   public TypeFamily getFamily() {

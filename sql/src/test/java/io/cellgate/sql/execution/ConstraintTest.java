@@ -104,6 +104,20 @@ class ConstraintTest {
         .containsExactly("affected 1, matched 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE p FROM parents p LEFT JOIN children c ON c.id = p.id WHERE c.id IS NULL",
+        "DELETE p, c FROM parents p LEFT JOIN children c ON c.id = p.id",
+        "DELETE p FROM children c RIGHT JOIN parents p ON c.parent_id = p.id - 1 WHERE c.id IS NULL"
+      })
+  void refusesDeleteWhoseActionsChangeItsJoinUnderEveryJoinOrder(String statement) {
+    TestDatabase database = createDatabase(2);
+    database.run("ALTER TABLE children ADD " + FOREIGN_KEY + " ON DELETE CASCADE");
+
+    database.assertFails(statement, 1235);
+  }
+
   @Test
   void findsChildBehindRowsThatItsStatementHasDeleted() {
     TestDatabase database = createDatabase(300);

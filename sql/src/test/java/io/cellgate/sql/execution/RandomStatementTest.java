@@ -8,6 +8,7 @@ import io.cellgate.sql.program.PageLimits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomStatementTest {
   private static final int STATEMENT_COUNT = Integer.getInteger("cellgate.statementCount", 300);
   private static final List<String> COLUMNS = List.of("k", "n", "a", "b", "u");
-  private static final List<String> TABLES = List.of("t", "s", "r");
+  private static final List<String> TABLES = List.of("t", "s", "r", "q");
   private static final String ALL_INDEXES = " IGNORE INDEX (PRIMARY, by_a, by_b_a, by_u)";
 
   private SplittableRandom random;
@@ -41,7 +42,7 @@ class RandomStatementTest {
                   + " KEY by_a (a)%3$s, KEY by_b_a (b, a)%3$s, UNIQUE KEY by_u (%4$s)) PARTITION BY KEY (k)")
               .formatted(
                   table,
-                  table.equals("s") ? "n, k" : "k, n",
+                  Map.of("s", "n, k", "q", "n, b").getOrDefault(table, "k, n"),
                   table.equals("r") ? " GLOBAL" : "",
                   table.equals("r") ? "u, n" : "k, u"));
       statements.add("INSERT IGNORE INTO " + table + " VALUES " + repeat(30, this::generateRow));

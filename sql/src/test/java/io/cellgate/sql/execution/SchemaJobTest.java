@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.catalog.Catalog;
@@ -14,6 +15,7 @@ import io.cellgate.sql.catalog.JobStatus;
 import io.cellgate.sql.catalog.SchemaJobMonitor;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.RowFormat;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
@@ -59,9 +61,46 @@ class SchemaJobTest {
       })
   void convertsRowsThatChangeDuringJob(String clause) {
     database.run("ALTER TABLE t " + clause);
+    convertBesideWrites(CONVERSION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ", ADD UNIQUE ((id + 1)) PARTITION BY KEY (code)",
+        ", DROP PRIMARY KEY, ADD PRIMARY KEY (code), ADD UNIQUE (id)",
+        ", DROP PRIMARY KEY, ADD UNIQUE (id)"
+      })
+  void copiesRowsThatChangeDuringJob(String clauses) {
+    long tableId = database.catalogCache.getCatalog().getTables("app").getFirst().id();
+    convertBesideWrites(CONVERSION + clauses);
+    assertThat(
+            KeyRange.ofPrefix(Keys.getTablePrefix(tableId))
+                .selectFrom(database.cluster.getEntries(0)))
+        .isEmpty();
+  }
+
+  @Test
+  void duplicateThatIsWrittenDuringCopyFailsJobAndLeavesNoEntries() {
+    KeyRange tableKeys = new KeyRange(Keys.getTablePrefix(0), Keys.getTablePrefix(Long.MAX_VALUE));
+    CompletableFuture<Long> job =
+        startJob("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (code)");
+    database.runWithRetry("INSERT INTO t (id, code) VALUES (-1, 'same'), (-2, 'same')");
+    database.runWithRetry("DELETE FROM t WHERE id < 0");
+    database.loop.runUntil(job::isDone);
+
+    assertThat(job.exceptionNow()).hasMessage("Duplicate entry 'same' for key 't.PRIMARY'");
+    assertThat(
+            IntStream.range(0, 2)
+                .map(shard -> tableKeys.selectFrom(database.cluster.getEntries(shard)).size())
+                .sum())
+        .isEqualTo(ROW_COUNT);
+  }
+
+  private void convertBesideWrites(String statement) {
     Map<Integer, Integer> codesById = new TreeMap<>();
     IntStream.range(0, ROW_COUNT).forEach(id -> codesById.put(id, id));
-    CompletableFuture<Long> job = startJob(CONVERSION);
+    CompletableFuture<Long> job = startJob(statement);
     RandomGenerator random = new SplittableRandom(1);
     for (int code = ROW_COUNT; !job.isDone(); code++) {
       // The job repeats a transaction that met a conflict only after a delay.

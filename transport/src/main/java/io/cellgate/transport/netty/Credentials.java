@@ -1,5 +1,6 @@
 package io.cellgate.transport.netty;
 
+import io.cellgate.core.version.ClusterVersion;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -24,7 +25,8 @@ public record Credentials(
     byte[] secret,
     @Nullable PeerTls tls,
     InjectedLinks links,
-    Supplier<GenerationState> generation) {
+    Supplier<GenerationState> generation,
+    ClusterVersion version) {
   /** The peer id of command-line tools. They are in no site, so no injected link affects them. */
   public static final String OPERATOR_ID = "operator";
 
@@ -36,11 +38,19 @@ public record Credentials(
       byte[] secret,
       @Nullable PeerTls tls,
       InjectedLinks links) {
-    this(clusterId, localId, peers, secret, tls, links, () -> GenerationState.INITIAL);
+    this(
+        clusterId,
+        localId,
+        peers,
+        secret,
+        tls,
+        links,
+        () -> GenerationState.INITIAL,
+        ClusterVersion.PROCESS);
   }
 
   public Credentials withGeneration(Supplier<GenerationState> newGeneration) {
-    return new Credentials(clusterId, localId, peers, secret, tls, links, newGeneration);
+    return new Credentials(clusterId, localId, peers, secret, tls, links, newGeneration, version);
   }
 
   /**

@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.version.ClusterVersion;
+import io.cellgate.core.version.VersionState;
 import io.cellgate.transport.Message;
 import io.cellgate.transport.Service;
+import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -18,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Mutual authentication by the cluster secret, which never crosses the network.
  *
  * <pre>
- * client: hello      version, cluster id, client id, server id, binding digests, service,
+ * client: hello      layout, versions, cluster id, client id, server id, binding digests, service,
  *                    generation, instances, nonce
- * server: challenge  true, (generation, instances, nonce), HMAC("server", all so far);
+ * server: challenge  true, (versions, generation, instances, nonce), HMAC("server", all so far);
  *                    or false, the reason
  * client: proof      HMAC("client", all so far), followed at once by its queued messages
  * </pre>
@@ -29,7 +32,11 @@ final class Handshake {
   /** A hello between nodes has 18 bytes and twice the id for each node of the cluster. */
   static final int MAX_FRAME_BYTES = 64 << 10;
 
-  private static final int PROTOCOL_VERSION = 6;
+  /**
+   * Identifies the layout of the hello. Releases that did not negotiate sent their version here.
+   */
+  private static final int HELLO_LAYOUT = ClusterVersion.FIRST;
+
   private static final int NONCE_BYTES = 16;
   private static final String MAC_ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -52,6 +59,7 @@ final class Handshake {
   private @Nullable String peerId;
   private @Nullable BindingExchange bindings;
   private @Nullable GenerationState peerGeneration;
+  private @Nullable VersionState peerVersions;
 
   Handshake(Credentials credentials, InstanceRegistry registry) {
     this.instances = new InstanceExchange(credentials, registry);
@@ -59,8 +67,8 @@ final class Handshake {
   }
 
   Message createHello(String serverId, Service service) {
+    credentials.version().getState().writeTo(transcript.writeInt(HELLO_LAYOUT));
     transcript
-        .writeInt(PROTOCOL_VERSION)
         .writeLong(credentials.clusterId())
         .writeString(credentials.localId())
         .writeString(serverId);
@@ -76,10 +84,10 @@ final class Handshake {
   Hello readHello(ByteReader hello) throws RefusedException {
     transcript.writeRaw(hello.getBuffer(), hello.getOffset(), hello.getRemaining());
     int version = hello.readInt();
-    if (version != PROTOCOL_VERSION) {
-      throw new RefusedException(
-          "protocol version is " + version + ", expected " + PROTOCOL_VERSION);
+    if (version != HELLO_LAYOUT) {
+      throw new RefusedException("protocol version is " + version + ", expected " + HELLO_LAYOUT);
     }
+    readPeerVersions(hello);
     if (hello.readLong() != credentials.clusterId()) {
       throw new RefusedException("the two ends have different cluster ids or shard placements");
     }
@@ -97,6 +105,7 @@ final class Handshake {
 
   Message createChallenge() {
     ByteWriter claims = new ByteWriter();
+    credentials.version().getState().writeTo(claims);
     credentials.generation().get().writeTo(claims);
     instances.writeNumbers(claims);
     byte[] body = claims.writeRaw(createNonce()).toByteArray();
@@ -118,6 +127,7 @@ final class Handshake {
     transcript.writeRaw(body);
     verifyMac("server", challenge);
     ByteReader claims = new ByteReader(body);
+    readPeerVersions(claims);
     readPeerGeneration(claims);
     instances.readNumbers(claims);
     return writer -> writer.writeRaw(computeMac("client"));
@@ -137,6 +147,28 @@ final class Handshake {
     return instances.hasUnconfirmedEnd(requireNonNull(peerId));
   }
 
+  /** Returns the newest version of both ends, which determines the connection's framing. */
+  int getProtocolVersion() {
+    return Math.min(
+        credentials.version().getState().newest(), requireNonNull(peerVersions).newest());
+  }
+
+  /** Stores the cluster version of the authenticated peer before it can send those formats. */
+  void adoptClusterVersion() throws RefusedException {
+    int active = requireNonNull(peerVersions).active();
+    // A tool may have learned its version from another cluster.
+    if (Credentials.OPERATOR_ID.equals(peerId)
+        || active <= credentials.version().getState().active()) {
+      return;
+    }
+    try {
+      credentials.version().raiseVersions(active, active);
+    } catch (IOException e) {
+      throw new RefusedException(
+          "cluster version " + active + " cannot be stored: " + e.getMessage());
+    }
+  }
+
   /** Follows {@link #answerChallenge} or {@link #verifyProof}. */
   void storeInstanceNumbers() throws RefusedException {
     instances.storeNumbers(requireNonNull(peerId));
@@ -147,7 +179,23 @@ final class Handshake {
    * peer has been fenced.
    */
   boolean isOutdated() {
-    return isPeerFenced() || instances.isOutdated() || (bindings != null && bindings.isOutdated());
+    return isPeerFenced()
+        || isPeerIncompatible()
+        || instances.isOutdated()
+        || (bindings != null && bindings.isOutdated());
+  }
+
+  private void readPeerVersions(ByteReader reader) throws RefusedException {
+    peerVersions = VersionState.readFrom(reader);
+    if (isPeerIncompatible()) {
+      throw new RefusedException(
+          "the two ends run incompatible releases: %s supports %s, and its peer %s"
+              .formatted(credentials.localId(), credentials.version().getState(), peerVersions));
+    }
+  }
+
+  private boolean isPeerIncompatible() {
+    return peerVersions != null && !credentials.version().getState().isCompatibleWith(peerVersions);
   }
 
   private void readPeerGeneration(ByteReader reader) throws RefusedException {

@@ -176,6 +176,7 @@ abstract sealed class NettyConnection extends ChannelInboundHandlerAdapter
    */
   final void completeHandshake() throws Handshake.RefusedException {
     Map<String, Long> previousNumbers = network.getInstances().getNumbers();
+    handshake.adoptClusterVersion();
     handshake.storeInstanceNumbers();
     if (!previousNumbers.equals(network.getInstances().getNumbers())) {
       network.closeOutdatedConnections();

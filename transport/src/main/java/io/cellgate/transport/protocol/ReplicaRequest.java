@@ -96,6 +96,38 @@ public sealed interface ReplicaRequest extends Request {
     }
   }
 
+  /**
+   * Asks for the applied entries above {@code afterIndex}. Answered at once, by {@link Reply.Rows}
+   * with an encoded {@code LogPage}, or by {@link Reply.Unavailable} if the replica is not current.
+   */
+  record ReadLog(long afterIndex) implements ReplicaRequest {
+    static final int TAG = 110;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(afterIndex);
+    }
+  }
+
+  /**
+   * Keeps the entries above {@code index} for a reader that has stored all changes through {@code
+   * position}. Not answered.
+   */
+  record RetainLog(long readerId, long index, long position, long leaseNanos)
+      implements ReplicaRequest {
+    static final int TAG = 111;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer
+          .writeByte(TAG)
+          .writeLong(readerId)
+          .writeLong(index)
+          .writeLong(position)
+          .writeLong(leaseNanos);
+    }
+  }
+
   /** Keeps a snapshot readable for a transaction that may still come here. Not answered. */
   record RetainHistory(long snapshot) implements ReplicaRequest {
     /** The request is in force for a few of these intervals. */

@@ -73,6 +73,10 @@ public sealed interface Request extends Message
           new GetOutcome(ReadOptions.readFrom(reader), TransactionId.readFrom(reader));
       case GetLastPosition.TAG -> new GetLastPosition();
       case AcquireJobPermit.TAG -> new AcquireJobPermit(reader.readVarLong());
+      case ReplicaRequest.ReadLog.TAG -> new ReplicaRequest.ReadLog(reader.readLong());
+      case ReplicaRequest.RetainLog.TAG ->
+          new ReplicaRequest.RetainLog(
+              reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
       case GetClock.TAG -> new GetClock();
       case InDoubt.TAG -> InDoubt.readFields(reader);
       case Committed.TAG -> new Committed(TransactionId.readFrom(reader), reader.readLong());

@@ -9,7 +9,8 @@ import io.cellgate.core.shard.IsolationLevel;
  *
  * @param firstBatch the number of the statement's first batch
  * @param snapshotBatch the number of the batch that took the snapshot, or {@link #NO_SNAPSHOT}
- * @param isStrongCut whether the snapshot is known to cover every write acknowledged before it
+ * @param uncertaintyLimit each write that was acknowledged before the snapshot and is not in it has
+ *     a record at or below this position: 0 for a strong cut, or {@link #UNKNOWN_LIMIT}
  * @param repeatsSnapshot whether the statement only reads the snapshot of an earlier one
  * @param locksRanges whether READ COMMITTED locks ranges, until {@link PrimaryRequest.UnlockRanges}
  */
@@ -17,14 +18,15 @@ public record StatementOptions(
     IsolationLevel isolation,
     int firstBatch,
     int snapshotBatch,
-    boolean isStrongCut,
+    long uncertaintyLimit,
     boolean repeatsSnapshot,
     boolean locksRanges) {
   public static final int NO_SNAPSHOT = Integer.MAX_VALUE;
+  public static final long UNKNOWN_LIMIT = Long.MAX_VALUE;
 
   /** The first statement of a transaction at the default level. */
   public static final StatementOptions FIRST =
-      new StatementOptions(IsolationLevel.REPEATABLE_READ, 0, 0, false, false, false);
+      new StatementOptions(IsolationLevel.REPEATABLE_READ, 0, 0, UNKNOWN_LIMIT, false, false);
 
   /** Returns whether one of the statement's own batches took the snapshot. */
   public boolean takesSnapshot() {
@@ -38,7 +40,7 @@ public record StatementOptions(
 
   void writeTo(ByteWriter writer) {
     writer.writeEnum(isolation).writeVarInt(firstBatch).writeVarInt(snapshotBatch);
-    writer.writeBoolean(isStrongCut).writeBoolean(repeatsSnapshot).writeBoolean(locksRanges);
+    writer.writeLong(uncertaintyLimit).writeBoolean(repeatsSnapshot).writeBoolean(locksRanges);
   }
 
   static StatementOptions readFrom(ByteReader reader) {
@@ -46,7 +48,7 @@ public record StatementOptions(
         reader.readEnum(IsolationLevel.values()),
         reader.readVarInt(),
         reader.readVarInt(),
-        reader.readBoolean(),
+        reader.readLong(),
         reader.readBoolean(),
         reader.readBoolean());
   }

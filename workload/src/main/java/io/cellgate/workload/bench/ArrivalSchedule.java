@@ -9,11 +9,22 @@ import java.util.random.RandomGenerator;
  * responses. Thread-safe.
  */
 public final class ArrivalSchedule {
+  private static final double INITIAL_RATE_SHARE = 0.1;
+
   private final DoubleSupplier requestsPerSecond;
+  private final long startNanos;
+  private final long rampNanos;
   private final AtomicLong lastArrivalNanos;
 
   public ArrivalSchedule(DoubleSupplier requestsPerSecond, long startNanos) {
+    this(requestsPerSecond, startNanos, 0);
+  }
+
+  /** The rate rises linearly during the first {@code rampNanos}, from a tenth of its value. */
+  ArrivalSchedule(DoubleSupplier requestsPerSecond, long startNanos, long rampNanos) {
     this.requestsPerSecond = requestsPerSecond;
+    this.startNanos = startNanos;
+    this.rampNanos = rampNanos;
     this.lastArrivalNanos = new AtomicLong(startNanos);
   }
 
@@ -23,7 +34,14 @@ public final class ArrivalSchedule {
   }
 
   public long claimArrivalNanos(RandomGenerator random) {
-    double meanGapNanos = 1e9 / requestsPerSecond.getAsDouble();
+    double meanGapNanos = 1e9 / (requestsPerSecond.getAsDouble() * computeRateShare());
     return lastArrivalNanos.addAndGet(Math.round(random.nextExponential() * meanGapNanos));
+  }
+
+  private double computeRateShare() {
+    long elapsedNanos = lastArrivalNanos.get() - startNanos;
+    return elapsedNanos >= rampNanos
+        ? 1
+        : INITIAL_RATE_SHARE + (1 - INITIAL_RATE_SHARE) * elapsedNanos / rampNanos;
   }
 }

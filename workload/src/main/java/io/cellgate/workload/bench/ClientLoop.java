@@ -88,11 +88,15 @@ final class ClientLoop {
     }
     for (RequestStream stream : streams) {
       DoubleSupplier rate = () -> stream.rate() * rateFactor.getAsDouble() / loopCount;
+      long startNanos = stream.start().toNanos();
+      // The warmup has negative times. Its last third has the full rate, which uncompiled code
+      // would turn into a backlog. See journal/capacity.md.
+      long rampNanos = Math.max(0, -startNanos) * 2 / 3;
       sources.add(
           new Source(
               stream,
               requireNonNull(poolSpecs.get(getPoolClass.apply(stream))),
-              new ArrivalSchedule(rate, stream.start().toNanos())));
+              new ArrivalSchedule(rate, startNanos, rampNanos)));
     }
   }
 

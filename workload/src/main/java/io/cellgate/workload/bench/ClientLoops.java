@@ -22,6 +22,11 @@ import java.util.stream.Collectors;
 /** The event loops of one client machine. */
 final class ClientLoops {
   private static final int REQUESTS_PER_SECOND_PER_LOOP = 16_000;
+
+  /** Further loops are busier, and so wait less for a core. See journal/capacity.md. */
+  private static final int MAX_LIGHT_LOOP_COUNT = 3;
+
+  private static final int MAX_REQUESTS_PER_SECOND_PER_LOOP = 24_000;
   private static final int LOGINS_PER_SECOND_PER_LOOP = 2500;
   private static final int PARALLEL_LOGIN_COUNT = 16;
   private static final int SET_UP_TIMEOUT_SECONDS = 15;
@@ -45,13 +50,20 @@ final class ClientLoops {
             .values()) {
       double rate = group.stream().mapToDouble(RequestStream::rate).sum();
       boolean isLoginBurst = group.getFirst().requestClass() == RequestClass.NEW_CONNECTION_READ;
-      int loopRate = isLoginBurst ? LOGINS_PER_SECOND_PER_LOOP : REQUESTS_PER_SECOND_PER_LOOP;
       int threadCount = context.options().traffic().threadCount();
-      int loopCount = threadCount > 0 ? threadCount : (int) Math.ceil(rate / loopRate);
+      int loopCount = threadCount > 0 ? threadCount : computeLoopCount(rate, isLoginBurst);
       for (int index = 0; index < loopCount; index++) {
         loops.add(new ClientLoop(context, group, loopCount, rateFactor));
       }
     }
+  }
+
+  private static int computeLoopCount(double rate, boolean isLoginBurst) {
+    if (isLoginBurst) {
+      return (int) Math.ceil(rate / LOGINS_PER_SECOND_PER_LOOP);
+    }
+    double lightCount = Math.min(rate / REQUESTS_PER_SECOND_PER_LOOP, MAX_LIGHT_LOOP_COUNT);
+    return (int) Math.ceil(Math.max(lightCount, rate / MAX_REQUESTS_PER_SECOND_PER_LOOP));
   }
 
   /** Makes the initial writes and fills the pools, through transient errors such as an election. */

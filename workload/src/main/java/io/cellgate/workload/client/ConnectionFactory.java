@@ -36,7 +36,17 @@ public final class ConnectionFactory {
     properties.setProperty("connectTimeout", Long.toString(CONNECT_TIMEOUT.toMillis()));
     properties.setProperty("socketTimeout", Long.toString(socketTimeout.toMillis()));
     properties.putAll(driverProperties);
-    return DriverManager.getConnection(driver.getUrl(router), properties);
+    String url = driver.getUrl(router);
+    try {
+      DriverManager.getDriver(url);
+    } catch (SQLException e) {
+      throw new SQLException(
+          "the JDBC driver "
+              + driver
+              + " is not installed; use --driver mariadb, or copy its jar from a checkout's cli/target/distribution/lib to this installation's lib",
+          e);
+    }
+    return DriverManager.getConnection(url, properties);
   }
 
   public static void closeQuietly(@Nullable Connection connection) {

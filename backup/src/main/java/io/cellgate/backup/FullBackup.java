@@ -1,0 +1,174 @@
+package io.cellgate.backup;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.backup.archive.Archive;
+import io.cellgate.backup.archive.BackupManifest;
+import io.cellgate.backup.archive.StreamHead;
+import io.cellgate.backup.stream.ChangeStream;
+import io.cellgate.backup.stream.StreamLostException;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.position.PositionToken;
+import io.cellgate.core.shard.Page;
+import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.export.cut.DurableCut;
+import io.cellgate.export.cut.NodeClient;
+import io.cellgate.export.cut.RecoveryCheck;
+import io.cellgate.export.cut.ShardReader;
+import io.cellgate.export.cut.SnapshotRetainer;
+import io.cellgate.sql.catalog.RestorePrograms;
+import io.cellgate.transport.protocol.SnapshotKind;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Copies every shard's entries at one cut from followers to an archive. See journal/backup.md. */
+public final class FullBackup {
+  /** A killed backup does not resume, so its cut need only outlast a restart of its holders. */
+  private static final Duration CUT_LEASE = Duration.ofMinutes(2);
+
+  private static final Duration STREAM_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration STOPPED_STREAM_TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * How a backup reads the cluster.
+   *
+   * @param site whose replicas are read while they can serve, or null for any
+   * @param diskBudgetBytes what the cut may retain on each replica
+   * @param timeout how long a shard may have too few usable replicas
+   */
+  public record Options(@Nullable String site, long diskBudgetBytes, Duration timeout) {}
+
+  private final NodeClient client;
+  private final Archive archive;
+  private final Options options;
+  private final PrintWriter output;
+
+  public FullBackup(NodeClient client, Archive archive, Options options, PrintWriter output) {
+    this.client = client;
+    this.archive = archive;
+    this.options = options;
+    this.output = output;
+  }
+
+  /** Returns once the backup is complete and durable. */
+  public BackupManifest createBackup() throws InterruptedException {
+    long clusterId = client.getTopology().getClusterId();
+    archive.requireCluster(clusterId);
+    StreamHead stream = archive.findNewestStream();
+    String id = archive.startBackup();
+    DurableCut cut =
+        new SnapshotRetainer(
+                client, SnapshotKind.EXPORT, "backup " + id, CUT_LEASE, options.diskBudgetBytes)
+            .retainSnapshot(0, options.timeout);
+    Instant time = convertToTime(client, cut.position());
+    String token = PositionToken.encode(clusterId, cut.position());
+    output.println("Backing up the cut " + token + ".");
+    output.flush();
+    try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          timer.scheduleWithFixedDelay(
+              () -> client.renewLease(cut.snapshotId(), CUT_LEASE), 1, 1, SECONDS);
+      TransferProgress progress = new TransferProgress(output, "Copied", 0);
+      LongAdder fileBytes = new LongAdder();
+      Integer[] fileCounts = new Integer[cut.shards().size()];
+      ParallelTasks.runForAll(
+          IntStream.range(0, fileCounts.length).boxed().toList(),
+          Archive.getFileConcurrency(),
+          shard -> fileCounts[shard] = copyShard(id, cut, shard, progress, fileBytes));
+      progress.printProgress();
+      new RecoveryCheck(client, cut).confirmCut(options.timeout);
+      if (stream != null && !isContinuedBy(stream, cut)) {
+        output.println("No running 'backup --follow' continues this backup.");
+        stream = null;
+      }
+      BackupManifest backup =
+          new BackupManifest(
+              id,
+              clusterId,
+              cut.position(),
+              time,
+              List.of(fileCounts),
+              progress.getByteCount(),
+              fileBytes.sum(),
+              stream == null ? "" : stream.id(),
+              stream == null ? 0 : stream.segmentCount());
+      archive.completeBackup(backup);
+      output.println("Backup " + id + " is complete, at " + token + ".");
+      output.flush();
+      return backup;
+    } finally {
+      client.releaseCut(cut.snapshotId());
+    }
+  }
+
+  /** Returns the wall time of a recent {@code position}, by this machine's clock. */
+  static Instant convertToTime(NodeClient client, long position) {
+    return Instant.now().minusNanos(client.getPosition() - position);
+  }
+
+  /** Returns the number of files. */
+  private int copyShard(
+      String id, DurableCut cut, int shard, TransferProgress progress, LongAdder fileBytes)
+      throws InterruptedException {
+    ShardReader reader =
+        new ShardReader(
+            client, cut, null, shard, new ShardReader.Policy(options.site, true, options.timeout));
+    ShardRequest request = RestorePrograms.createScanRequest(shard);
+    ByteWriter entries = new ByteWriter();
+    int fileCount = 0;
+    ShardReader.PendingPage pending = reader.requestPage(request);
+    while (pending != null) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      Page page = pending.getPage();
+      byte[] continuation = page.continuation();
+      pending =
+          continuation == null ? null : reader.requestPage(request.withContinuation(continuation));
+      entries.writeRaw(page.output());
+      progress.addBytes(page.output().length);
+      if (pending == null || entries.getSize() >= Archive.DATA_FILE_BYTES) {
+        fileBytes.add(
+            archive.writeData(id, new BackupManifest.DataFile(shard, fileCount++), entries));
+        entries.truncate(0);
+      }
+    }
+    return fileCount;
+  }
+
+  /**
+   * Returns whether the stream, whose head was {@code before} before the cut, has passed the cut in
+   * the cut's own history. A stopped stream could later continue another one.
+   */
+  private boolean isContinuedBy(StreamHead before, DurableCut cut) throws InterruptedException {
+    if (before.cursor().position() > cut.position()) {
+      return false;
+    }
+    StreamHead head = before;
+    long progressNanoTime = System.nanoTime();
+    while (head.cursor().position() < cut.position()) {
+      if (System.nanoTime() - progressNanoTime > STOPPED_STREAM_TIMEOUT.toNanos()) {
+        return false;
+      }
+      Thread.sleep(STREAM_POLL_INTERVAL);
+      StreamHead previous = head;
+      head = archive.readHead(before.id());
+      if (!head.equals(previous)) {
+        progressNanoTime = System.nanoTime();
+      }
+    }
+    try {
+      ChangeStream.confirmHistory(client, head.cursor(), options.timeout);
+      return true;
+    } catch (StreamLostException _) {
+      return false;
+    }
+  }
+}

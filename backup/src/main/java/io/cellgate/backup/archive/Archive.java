@@ -1,0 +1,240 @@
+package io.cellgate.backup.archive;
+
+import io.cellgate.backup.BackupException;
+import io.cellgate.backup.store.ObjectStore;
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The backups and change streams of one cluster in an {@link ObjectStore}. Thread-safe.
+ *
+ * <pre>
+ * backups/ID/incomplete         exists while the backup is written or deleted
+ * backups/ID/SHARD-INDEX.data   entries in key order
+ * backups/ID/manifest           {@link BackupManifest}, written last
+ * streams/ID/SEQUENCE-WRITER.changes   {@link ChangeSegment}
+ * streams/ID/head               {@link StreamHead}
+ * </pre>
+ *
+ * An id is a serial number, the time of its creation and a random part.
+ */
+public final class Archive {
+  /** A data file ends with the page that reaches this size before compression. */
+  public static final int DATA_FILE_BYTES = 8 << 20;
+
+  private static final String BACKUPS = "backups";
+  private static final String STREAMS = "streams";
+  private static final String MANIFEST = "manifest";
+  private static final String INCOMPLETE = "incomplete";
+  private static final String HEAD = "head";
+  private static final Pattern ID_PATTERN =
+      Pattern.compile("(\\d{6})-(\\d{8}T\\d{6}Z)-\\p{XDigit}{8}");
+  private static final DateTimeFormatter ID_TIME =
+      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
+
+  private final ObjectStore store;
+  private final ArchiveFiles files;
+
+  public Archive(ObjectStore store) {
+    this.store = store;
+    this.files = new ArchiveFiles(store);
+  }
+
+  /** Returns how many data files this process has the memory to work on at once. */
+  public static int getFileConcurrency() {
+    return Math.clamp(Runtime.getRuntime().maxMemory() / (8L * DATA_FILE_BYTES), 2, 64);
+  }
+
+  public String getLocation() {
+    return store.getLocation("");
+  }
+
+  /** Returns the id of a new backup, which counts once {@link #completeBackup} returns. */
+  public String startBackup() {
+    String id = createId(BACKUPS);
+    store.writeFile(getBackupFile(id, INCOMPLETE), new byte[0]);
+    return id;
+  }
+
+  /** Returns the size of the file. */
+  public int writeData(String backupId, BackupManifest.DataFile file, ByteWriter entries) {
+    return files.writeFile(getBackupFile(backupId, getDataName(file)), entries);
+  }
+
+  public ByteReader readData(BackupManifest backup, BackupManifest.DataFile file) {
+    return files.readFile(getBackupFile(backup.id(), getDataName(file)));
+  }
+
+  public void completeBackup(BackupManifest backup) {
+    requireDataFiles(backup);
+    files.writeFile(getBackupFile(backup.id(), MANIFEST), backup.encode());
+    store.deleteFile(getBackupFile(backup.id(), INCOMPLETE));
+  }
+
+  /** Throws an error that names the first data file that is missing. */
+  public void requireDataFiles(BackupManifest backup) {
+    Set<String> names = new HashSet<>(store.listNames(BACKUPS + "/" + backup.id()));
+    for (BackupManifest.DataFile file : backup.listFiles()) {
+      if (!names.contains(getDataName(file))) {
+        throw files.createMissingError(getBackupFile(backup.id(), getDataName(file)));
+      }
+    }
+  }
+
+  /** Returns the ids of complete and incomplete backups, oldest first. */
+  public List<String> listBackupIds() {
+    return listIds(BACKUPS);
+  }
+
+  /** Returns null for an incomplete backup, and throws if a complete one has lost its manifest. */
+  public @Nullable BackupManifest findBackup(String id) {
+    String name = getBackupFile(id, MANIFEST);
+    ByteReader content = files.findFile(name);
+    if (content == null) {
+      List<String> names = store.listNames(BACKUPS + "/" + id);
+      if (names.contains(INCOMPLETE) || names.stream().noneMatch(file -> file.endsWith(".data"))) {
+        return null;
+      }
+      content = files.readFile(name);
+    }
+    return BackupManifest.decode(id, content);
+  }
+
+  /** Returns the complete backups, newest first. A manifest is read when it is reached. */
+  public Stream<BackupManifest> streamBackups() {
+    return listBackupIds().reversed().stream().flatMap(id -> Stream.ofNullable(findBackup(id)));
+  }
+
+  void deleteBackup(String id) {
+    store.writeFile(getBackupFile(id, INCOMPLETE), new byte[0]);
+    store.deleteFile(getBackupFile(id, MANIFEST));
+    deleteFiles(BACKUPS + "/" + id, name -> !name.equals(INCOMPLETE));
+    store.deleteFile(getBackupFile(id, INCOMPLETE));
+  }
+
+  public String createStreamId() {
+    return createId(STREAMS);
+  }
+
+  /** Returns the ids of the streams, oldest first. */
+  List<String> listStreamIds() {
+    return listIds(STREAMS);
+  }
+
+  public @Nullable StreamHead findNewestStream() {
+    for (String id : listStreamIds().reversed()) {
+      ByteReader content = files.findFile(getStreamFile(id, HEAD));
+      if (content != null) {
+        return StreamHead.decode(id, content);
+      }
+    }
+    return null;
+  }
+
+  public StreamHead readHead(String streamId) {
+    return StreamHead.decode(streamId, files.readFile(getStreamFile(streamId, HEAD)));
+  }
+
+  /** Returns the head of the stream that continues {@code backup}, or null if none does. */
+  public @Nullable StreamHead findHead(BackupManifest backup) {
+    return backup.streamId().isEmpty() ? null : readHead(backup.streamId());
+  }
+
+  public void writeHead(StreamHead head) {
+    files.writeFile(getStreamFile(head.id(), HEAD), head.encode());
+  }
+
+  /** Writes the segment that follows {@code head}. */
+  public void writeSegment(StreamHead head, ChangeSegment segment) {
+    files.writeFile(getSegmentFile(head, head.segmentCount()), segment.encode());
+  }
+
+  public ChangeSegment readSegment(StreamHead head, long sequence) {
+    return ChangeSegment.decode(files.readFile(getSegmentFile(head, sequence)));
+  }
+
+  void deleteSegmentsBelow(String streamId, long sequence) {
+    String limit = formatSequence(sequence);
+    deleteFiles(
+        STREAMS + "/" + streamId, name -> name.endsWith(".changes") && name.compareTo(limit) < 0);
+  }
+
+  void deleteStream(String streamId) {
+    deleteFiles(STREAMS + "/" + streamId, _ -> true);
+  }
+
+  /** Throws if the archive has a backup or stream of another cluster than {@code clusterId}. */
+  public void requireCluster(long clusterId) {
+    StreamHead head = findNewestStream();
+    if ((head != null && head.clusterId() != clusterId)
+        || streamBackups().limit(1).anyMatch(backup -> backup.clusterId() != clusterId)) {
+      throw new BackupException(getLocation() + " holds backups of another cluster");
+    }
+  }
+
+  public BackupException createEmptyError() {
+    return new BackupException(getLocation() + " holds no complete backup");
+  }
+
+  static Instant getCreationTime(String id) {
+    return ID_TIME.parse(ID_PATTERN.matcher(id).replaceFirst("$2"), Instant::from);
+  }
+
+  private String createId(String directory) {
+    List<String> ids = listIds(directory);
+    int serial =
+        ids.isEmpty()
+            ? 1
+            : Integer.parseInt(ID_PATTERN.matcher(ids.getLast()).replaceFirst("$1")) + 1;
+    return String.format(
+        Locale.ROOT,
+        "%06d-%s-%08x",
+        serial,
+        ID_TIME.format(Instant.now()),
+        new SecureRandom().nextInt());
+  }
+
+  private List<String> listIds(String directory) {
+    return store.listNames(directory).stream().filter(ID_PATTERN.asMatchPredicate()).toList();
+  }
+
+  private void deleteFiles(String directory, Predicate<String> isDeleted) {
+    store.listNames(directory).parallelStream()
+        .filter(isDeleted)
+        .forEach(name -> store.deleteFile(directory + "/" + name));
+  }
+
+  private static String getBackupFile(String id, String name) {
+    return BACKUPS + "/" + id + "/" + name;
+  }
+
+  private static String getStreamFile(String id, String name) {
+    return STREAMS + "/" + id + "/" + name;
+  }
+
+  private static String getDataName(BackupManifest.DataFile file) {
+    return String.format(Locale.ROOT, "%04d-%06d.data", file.shard(), file.index());
+  }
+
+  private static String getSegmentFile(StreamHead head, long sequence) {
+    return getStreamFile(
+        head.id(),
+        "%s-%016x.changes".formatted(formatSequence(sequence), head.getWriterId(sequence)));
+  }
+
+  private static String formatSequence(long sequence) {
+    return String.format(Locale.ROOT, "%012d", sequence);
+  }
+}

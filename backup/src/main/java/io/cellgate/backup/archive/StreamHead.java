@@ -1,0 +1,71 @@
+package io.cellgate.backup.archive;
+
+import io.cellgate.backup.stream.StreamCursor;
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The end of an archived change stream, which is one unforked history of one cluster. It is
+ * replaced after each segment is written, and a segment counts only once the head includes it.
+ *
+ * @param time the wall time of the cursor's position
+ * @param segmentCount the sequence number of the next segment
+ * @param writers in ascending {@code firstSequence}. Each names its segments with its own id, so
+ *     two processes never replace each other's
+ */
+public record StreamHead(
+    String id,
+    long clusterId,
+    StreamCursor cursor,
+    Instant time,
+    long segmentCount,
+    List<Writer> writers) {
+
+  /** A process that wrote the segments from {@code firstSequence} to that of the next one. */
+  public record Writer(long firstSequence, long id) {}
+
+  public StreamHead withWriter(long writerId) {
+    return new StreamHead(
+        id,
+        clusterId,
+        cursor,
+        time,
+        segmentCount,
+        Stream.concat(
+                writers.stream().filter(writer -> writer.firstSequence < segmentCount),
+                Stream.of(new Writer(segmentCount, writerId)))
+            .toList());
+  }
+
+  public long getWriterId(long sequence) {
+    return writers.reversed().stream()
+        .filter(writer -> writer.firstSequence <= sequence)
+        .findFirst()
+        .orElseThrow()
+        .id;
+  }
+
+  ByteWriter encode() {
+    ByteWriter output = new ByteWriter().writeLong(clusterId);
+    cursor.writeTo(output);
+    return output
+        .writeString(time.toString())
+        .writeLong(segmentCount)
+        .writeList(
+            writers,
+            (writer, element) -> element.writeLong(writer.firstSequence).writeLong(writer.id));
+  }
+
+  static StreamHead decode(String id, ByteReader reader) {
+    return new StreamHead(
+        id,
+        reader.readLong(),
+        StreamCursor.readFrom(reader),
+        Instant.parse(reader.readString()),
+        reader.readLong(),
+        reader.readList(element -> new Writer(element.readLong(), element.readLong())));
+  }
+}

@@ -1,0 +1,174 @@
+package io.cellgate.backup.store;
+
+import io.cellgate.backup.BackupException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/**
+ * Stores files in an S3 bucket. It takes its settings only from the given variables, so it reads no
+ * profile and contacts no metadata service.
+ */
+final class S3Store implements ObjectStore {
+  static final String SCHEME = "s3://";
+  private static final int MAX_ATTEMPTS = 8;
+
+  private final S3Client client;
+  private final String bucket;
+
+  /** Empty, or ends with a slash. */
+  private final String prefix;
+
+  S3Store(String location, Map<String, String> environment) {
+    String[] parts =
+        (location.substring(SCHEME.length()) + "/").replaceAll("/+", "/").split("/", 2);
+    bucket = parts[0];
+    prefix = parts[1];
+    if (bucket.isEmpty()) {
+      throw new BackupException("'" + location + "' has no bucket; expected s3://BUCKET/PREFIX");
+    }
+    String region =
+        findVariable(environment, "AWS_REGION", "AWS_DEFAULT_REGION").orElse("us-east-1");
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .defaultsMode(DefaultsMode.STANDARD)
+            .region(Region.of(region))
+            .credentialsProvider(StaticCredentialsProvider.create(readCredentials(environment)))
+            // Each file has its own checksum, and many compatible stores lack the SDK's.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .overrideConfiguration(options ->
+                options
+                    .defaultProfileFile(ProfileFile.aggregator().build())
+                    .retryStrategy(retries -> retries.maxAttempts(MAX_ATTEMPTS)));
+    findVariable(environment, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
+        .ifPresent(
+            endpoint -> builder.endpointOverride(parseEndpoint(endpoint)).forcePathStyle(true));
+    client = builder.build();
+  }
+
+  private static URI parseEndpoint(String endpoint) {
+    if (!endpoint.matches("https?://[\\w.:\\[\\]/-]+")) {
+      throw new BackupException(
+          "AWS_ENDPOINT_URL is '" + endpoint + "', expected http[s]://HOST[:PORT]");
+    }
+    return URI.create(endpoint);
+  }
+
+  private static Optional<String> findVariable(Map<String, String> environment, String... names) {
+    return Stream.of(names)
+        .map(name -> environment.getOrDefault(name, ""))
+        .filter(value -> !value.isBlank())
+        .findFirst();
+  }
+
+  private static AwsCredentials readCredentials(Map<String, String> environment) {
+    Supplier<BackupException> createError =
+        () ->
+            new BackupException(
+                "an s3:// location needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+    String keyId = findVariable(environment, "AWS_ACCESS_KEY_ID").orElseThrow(createError);
+    String secret = findVariable(environment, "AWS_SECRET_ACCESS_KEY").orElseThrow(createError);
+    return findVariable(environment, "AWS_SESSION_TOKEN")
+        .<AwsCredentials>map(token -> AwsSessionCredentials.create(keyId, secret, token))
+        .orElseGet(() -> AwsBasicCredentials.create(keyId, secret));
+  }
+
+  @Override
+  public void writeFile(String name, byte[] content) {
+    sendRequest(
+        "write",
+        name,
+        () ->
+            client.putObject(
+                request -> request.bucket(bucket).key(prefix + name),
+                RequestBody.fromBytes(content)));
+  }
+
+  @Override
+  public byte @Nullable [] readFile(String name) {
+    try {
+      return sendRequest(
+              "read",
+              name,
+              () -> client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name)))
+          .asByteArrayUnsafe();
+    } catch (BackupException e) {
+      if (e.getCause() instanceof NoSuchKeyException) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public List<String> listNames(String directory) {
+    String start = prefix + directory + "/";
+    return sendRequest(
+        "list",
+        directory,
+        () ->
+            client
+                .listObjectsV2Paginator(
+                    request -> request.bucket(bucket).prefix(start).delimiter("/"))
+                .stream()
+                .flatMap(page ->
+                    Stream.concat(
+                        page.contents().stream().map(S3Object::key),
+                        page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+                .map(key -> key.substring(start.length()).replace("/", ""))
+                .filter(name -> !name.isEmpty())
+                .sorted()
+                .toList());
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    sendRequest(
+        "delete",
+        name,
+        () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
+  }
+
+  @Override
+  public String getLocation(String name) {
+    return SCHEME + bucket + "/" + prefix + name;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private <T> T sendRequest(String verb, String name, Supplier<T> request) {
+    try {
+      return request.get();
+    } catch (SdkException | UncheckedIOException e) {
+      throw new BackupException(
+          "cannot " + verb + " " + getLocation(name) + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package io.cellgate.backup.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.node.read.LogPage;
+import io.cellgate.node.state.Command;
+import io.cellgate.node.state.Fragments;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.RecoveryEpoch;
+import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.transport.protocol.PrimaryRequest;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Turns one shard's committed log entries into {@link ShardChange}s. It does no I/O. */
+final class LogDecoder {
+  /** {@code resumeIndex} precedes the first entry of the command that has the writes. */
+  private record Logged(ShardChange change, long resumeIndex) {}
+
+  private final int shard;
+  private final Fragments fragments = new Fragments();
+
+  /** The PREPAREs without a RESOLVE, at their own positions, which ascend. */
+  private final LinkedHashMap<TransactionId, Logged> prepared = new LinkedHashMap<>();
+
+  private final List<Logged> committed = new ArrayList<>();
+  private long committedBytes;
+  private long takenPosition;
+  private long closedPosition;
+  private EntryId last;
+
+  /** {@code commandEndIndex <= readIndex}; they differ inside a fragmented command. */
+  private long commandEndIndex;
+
+  private long readIndex;
+
+  LogDecoder(int shard, StreamCursor cursor) {
+    this.shard = shard;
+    takenPosition = cursor.position();
+    last = cursor.shards().get(shard).last();
+    readIndex = cursor.shards().get(shard).resumeIndex();
+    commandEndIndex = readIndex;
+  }
+
+  long getReadIndex() {
+    return readIndex;
+  }
+
+  long getBufferedBytes() {
+    return committedBytes;
+  }
+
+  /** Takes the answer to a request for the entries above {@link #getReadIndex}. */
+  void addPage(LogPage page) {
+    requireSameHistory(shard, last, page);
+    page.entries().forEach(this::addEntry);
+    if (page.previous() != null && readIndex == page.applied().index()) {
+      closedPosition = Math.max(closedPosition, page.closedPosition());
+    }
+  }
+
+  /** Throws if {@code page} shows that its replica's history does not continue {@code last}. */
+  static void requireSameHistory(int shard, EntryId last, LogPage page) {
+    EntryId previous = page.previous();
+    EntryId applied = page.applied();
+    if ((previous != null && previous.index() == last.index() && !previous.equals(last))
+        || (applied.index() < last.index() && applied.position() >= last.position())
+        || RecoveryEpoch.fromTerm(applied.term()) > RecoveryEpoch.fromTerm(last.term())) {
+      throw StreamLostException.createForkError(shard, last.index());
+    }
+  }
+
+  private void addEntry(LogEntry entry) {
+    if (entry.index() == last.index() && !entry.getId().equals(last)) {
+      throw StreamLostException.createForkError(shard, entry.index());
+    }
+    boolean isNew = entry.index() > last.index();
+    if (isNew) {
+      last = entry.getId();
+    }
+    readIndex = entry.index();
+    closedPosition = Math.max(closedPosition, entry.position());
+    List<byte[]> payloads = fragments.add(entry.payload());
+    if (payloads == null) {
+      return;
+    }
+    if (entry.payload().length > 0 && !ShardConfiguration.isEntry(entry.payload())) {
+      Command command = Command.readFrom(new ByteReader(Fragments.join(payloads)));
+      boolean hasWrites = command instanceof Command.Commit || command instanceof Command.Prepare;
+      if (isNew && hasWrites && entry.position() <= takenPosition) {
+        // Restored disks have undone a closed position that was in no entry.
+        throw StreamLostException.createForkError(shard, entry.index());
+      }
+      addCommand(command, entry.position());
+    }
+    commandEndIndex = readIndex;
+  }
+
+  private void addCommand(Command command, long position) {
+    switch (command) {
+      case Command.Commit commit ->
+          addCommit(createLogged(commit.id(), commit.writeSet(), position), position);
+      case Command.Prepare prepare ->
+          prepared.put(prepare.id(), createLogged(prepare.id(), prepare.writeSet(), position));
+      case Command.Resolve(TransactionId id, long commitPosition) -> {
+        Logged prepare = prepared.remove(id);
+        if (commitPosition != PrimaryRequest.Resolve.ABORTED && commitPosition > takenPosition) {
+          addCommit(
+              requireNonNull(prepare, "the PREPARE precedes the stream's cursor"), commitPosition);
+        }
+      }
+      case Command.Fence _, Command.ExpireOutcomes _, Command.Watermark _ -> {}
+    }
+  }
+
+  private Logged createLogged(TransactionId id, Command.WriteSet writeSet, long position) {
+    return new Logged(
+        new ShardChange(position, id, shard, writeSet.writes(), writeSet.discardedRanges()),
+        commandEndIndex);
+  }
+
+  private void addCommit(Logged logged, long position) {
+    ShardChange change = logged.change;
+    if (position > takenPosition
+        && !(change.writes().isEmpty() && change.discardedRanges().isEmpty())) {
+      committed.add(
+          new Logged(
+              new ShardChange(
+                  position, change.id(), shard, change.writes(), change.discardedRanges()),
+              logged.resumeIndex));
+      committedBytes += change.getMemoryBytes();
+    }
+  }
+
+  /** Returns the highest position through which every change of the shard is known. */
+  long getResolvedPosition() {
+    if (readIndex < last.index()) {
+      // The history is not confirmed yet.
+      return takenPosition;
+    }
+    return Math.max(
+        takenPosition,
+        prepared.isEmpty()
+            ? closedPosition
+            : prepared.firstEntry().getValue().change.position() - 1);
+  }
+
+  /** Removes the changes through {@code position}, which is at most the resolved position. */
+  List<ShardChange> takeChanges(long position) {
+    List<ShardChange> changes =
+        committed.stream()
+            .map(Logged::change)
+            .filter(change -> change.position() <= position)
+            .toList();
+    committed.removeIf(logged -> logged.change.position() <= position);
+    committedBytes -= changes.stream().mapToLong(ShardChange::getMemoryBytes).sum();
+    takenPosition = position;
+    return changes;
+  }
+
+  /** Returns where to resume after the changes that were taken. */
+  StreamCursor.Shard getCursor() {
+    return new StreamCursor.Shard(
+        Stream.concat(prepared.values().stream(), committed.stream())
+            .mapToLong(Logged::resumeIndex)
+            .reduce(commandEndIndex, Math::min),
+        last);
+  }
+}

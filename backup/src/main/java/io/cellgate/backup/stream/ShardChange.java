@@ -1,0 +1,46 @@
+package io.cellgate.backup.stream;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * What one committed transaction wrote on one shard: the new values of rows, index entries and
+ * catalog entries. All parts of a transaction have the same {@code position} and {@code id}.
+ */
+public record ShardChange(
+    long position,
+    TransactionId id,
+    int shard,
+    List<Write> writes,
+    List<KeyRange> discardedRanges) {
+  public static final Comparator<ShardChange> COMMIT_ORDER =
+      Comparator.comparingLong(ShardChange::position)
+          .thenComparing(ShardChange::id)
+          .thenComparingInt(ShardChange::shard);
+
+  public long getMemoryBytes() {
+    return Write.sumMemoryBytes(writes);
+  }
+
+  public void writeTo(ByteWriter writer) {
+    id.writeTo(writer.writeLong(position));
+    writer
+        .writeVarInt(shard)
+        .writeList(writes, Write::writeTo)
+        .writeList(discardedRanges, KeyRange::writeTo);
+  }
+
+  public static ShardChange readFrom(ByteReader reader) {
+    return new ShardChange(
+        reader.readLong(),
+        TransactionId.readFrom(reader),
+        reader.readVarInt(),
+        reader.readList(Write::readFrom),
+        reader.readList(KeyRange::readFrom));
+  }
+}

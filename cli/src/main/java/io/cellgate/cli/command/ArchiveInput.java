@@ -1,0 +1,36 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.backup.BackupException;
+import io.cellgate.backup.ParallelTasks;
+import io.cellgate.backup.archive.Archive;
+import io.cellgate.backup.store.ObjectStore;
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.export.ExportException;
+import io.cellgate.server.CommandException;
+import picocli.CommandLine.Option;
+
+/** The option that names an existing archive. */
+final class ArchiveInput {
+  @Option(
+      names = "--input",
+      required = true,
+      paramLabel = "DIR|s3://BUCKET/PREFIX",
+      description = "The --output of 'backup'.")
+  private String location;
+
+  void useArchive(ParallelTasks.Task<Archive> task) {
+    useArchive(location, task);
+  }
+
+  /** Runs {@code task}, and reports each of its failures as a {@link CommandException}. */
+  static void useArchive(String location, ParallelTasks.Task<Archive> task) {
+    try (ObjectStore store = ObjectStore.open(location, System.getenv())) {
+      task.run(new Archive(store));
+    } catch (BackupException | ExportException | DatabaseException e) {
+      throw new CommandException(String.valueOf(e.getMessage()), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CommandException("the command was interrupted", e);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.cellgate.cli.command;
+
+import io.cellgate.backup.restore.Restore;
+import io.cellgate.backup.restore.RestorePoint;
+import io.cellgate.backup.restore.TargetCluster;
+import io.cellgate.server.CommandException;
+import io.cellgate.server.config.ClusterConfig;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "restore",
+    description = "Restores a backup into a running, empty cluster with any shard count.")
+final class RestoreCommand extends ClusterSubcommand {
+  @Mixin private ArchiveInput input;
+
+  @Option(
+      names = "--to-token",
+      paramLabel = "TOKEN",
+      description = "Restore the cut of this token, instead of the latest state.")
+  private @Nullable String token;
+
+  @Option(
+      names = "--to-time",
+      paramLabel = "TIME",
+      description =
+          "Restore the state at this time, such as 2027-01-09T18:30:00Z. Without an offset it is UTC.")
+  private @Nullable String time;
+
+  @Option(
+      names = "--follow",
+      description = "Keep applying the archive until SIGTERM. Resumes when it is run again.")
+  private boolean follow;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "Fail when a shard accepts no write for this long (default: 2m).")
+  private Duration timeout = Duration.ofMinutes(2);
+
+  @Override
+  void execute(ClusterConfig config, PrintWriter output) {
+    RestorePoint point = parsePoint();
+    input.useArchive(archive -> {
+      try (TargetCluster target = new TargetCluster(config, timeout)) {
+        Restore restore = new Restore(archive, target, point, output);
+        if (follow) {
+          StopSignal.runUntilSignal(output, restore::restoreUntilStopped);
+        } else {
+          restore.restoreOnce();
+        }
+      }
+    });
+  }
+
+  private RestorePoint parsePoint() {
+    if (Stream.of(token != null, time != null, follow).filter(isGiven -> isGiven).count() > 1) {
+      throw new CommandException("give at most one of --to-token, --to-time and --follow");
+    }
+    if (token != null) {
+      return new RestorePoint.AtToken(token);
+    }
+    return time == null ? new RestorePoint.Latest() : new RestorePoint.AtTime(parseTime(time));
+  }
+
+  private static Instant parseTime(String text) {
+    try {
+      return DateTimeFormatter.ISO_DATE_TIME
+          .withZone(ZoneOffset.UTC)
+          .parse(text.strip().replace(' ', 'T'), Instant::from);
+    } catch (DateTimeParseException e) {
+      throw new CommandException(
+          "--to-time is '" + text + "', expected a time such as 2027-01-09T18:30:00Z", e);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.cellgate.replication;
+
+import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.replication.log.EntryLog;
+import io.cellgate.replication.log.EntryReader;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves a replica's committed entries to readers outside the shard, and records which entries they
+ * still need. The log archive's limit applies to those too, so no reader can fill a disk.
+ */
+public final class LogTail {
+  private static final int MAX_PAGE_BYTES = 256 << 10;
+  private static final int MAX_READER_COUNT = 16;
+
+  /** Consecutive {@code entries} that follow {@code previous}. */
+  public record Slice(EntryId previous, List<LogEntry> entries) {}
+
+  private record Lease(long neededIndex, long position, long expiryNanoTime) {}
+
+  private final EntryLog log;
+  private final EventLoop loop;
+  private final EntryReader reader;
+
+  /** By reader id, with the last renewed one last. A restart of the node loses them. */
+  private final LinkedHashMap<Long, Lease> leases = new LinkedHashMap<>();
+
+  /** Spares a sequential reader the disk read for the id of its previous entry. */
+  private EntryId lastServed = EntryId.NONE;
+
+  LogTail(EntryLog log, EventLoop loop) {
+    this.log = log;
+    this.loop = loop;
+    this.reader = log.createReader();
+  }
+
+  /** Returns the lowest {@code afterIndex} of {@link #findEntries}. */
+  public long getRetainedIndex() {
+    return log.getRetainedIndex();
+  }
+
+  /**
+   * Returns the first entries above {@code afterIndex} and through the committed {@code lastIndex},
+   * or null while they are read from the disk.
+   */
+  public @Nullable Slice findEntries(long afterIndex, long lastIndex) {
+    long firstIndex = afterIndex + 1;
+    if (!reader.hasEntry(firstIndex)) {
+      reader.startRead(firstIndex);
+      return null;
+    }
+    EntryId previous =
+        afterIndex == lastServed.index() ? lastServed : reader.findPreviousId(firstIndex);
+    if (previous == null) {
+      previous = log.getId(afterIndex);
+    }
+    List<LogEntry> entries =
+        reader.takeEntries(firstIndex, MAX_PAGE_BYTES).stream()
+            .takeWhile(entry -> entry.index() <= lastIndex)
+            .toList();
+    lastServed = entries.getLast().getId();
+    return new Slice(previous, entries);
+  }
+
+  /** Keeps the entries above {@code index} for {@code leaseNanos}, instead of the reader's last. */
+  public void retainEntries(long readerId, long index, long position, long leaseNanos) {
+    leases.putLast(readerId, new Lease(index, position, loop.nanoTime() + leaseNanos));
+    if (leases.size() > MAX_READER_COUNT) {
+      leases.pollFirstEntry();
+    }
+  }
+
+  /** Returns the lowest index after which a reader needs entries. */
+  long getNeededIndex() {
+    leases.values().removeIf(lease -> lease.expiryNanoTime - loop.nanoTime() <= 0);
+    return leases.values().stream().mapToLong(Lease::neededIndex).min().orElse(Long.MAX_VALUE);
+  }
+}

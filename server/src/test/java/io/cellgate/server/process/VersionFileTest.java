@@ -1,0 +1,72 @@
+package io.cellgate.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellgate.core.version.ClusterVersion;
+import io.cellgate.core.version.VersionState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VersionFileTest {
+  @TempDir Path directory;
+
+  @Test
+  void newClusterStartsAtTheNewestVersion() throws IOException {
+    assertThat(startBuild(7, 8, true).isActive(8)).isTrue();
+  }
+
+  @Test
+  void emptyDiskActivatesNothingAndConnectsToEitherVersion() throws IOException {
+    startBuild(7, 8, false);
+    Files.createDirectory(directory.resolve("state"));
+    VersionState state = startBuild(7, 8, false).getState();
+
+    assertThat(state.active()).isEqualTo(VersionState.UNKNOWN);
+    assertThat(state.isCompatibleWith(new VersionState(7, 7, 7, 7))).isTrue();
+    assertThat(state.isCompatibleWith(new VersionState(8, 9, 8, 8))).isTrue();
+    assertThat(state.isCompatibleWith(new VersionState(8, 9, 9, 8))).isFalse();
+    assertThat(state.isCompatibleWith(new VersionState(6, 7, 6, 6))).isFalse();
+  }
+
+  @Test
+  void rollbackIsPossibleUntilTheVersionIsRequired() throws IOException {
+    startBuild(7, 7, true);
+    assertThat(startBuild(7, 8, false).isActive(8)).isFalse();
+    startBuild(7, 7, false);
+    startBuild(7, 8, false).raiseVersions(8, VersionState.UNKNOWN);
+
+    assertThat(startBuild(7, 8, false).isActive(8)).isFalse();
+    assertThatThrownBy(() -> startBuild(7, 7, false))
+        .hasMessageContaining("finalized at cluster version 8");
+  }
+
+  @Test
+  void releaseCannotBeSkipped() throws IOException {
+    Files.createDirectory(directory.resolve("state"));
+
+    assertThatThrownBy(() -> startBuild(8, 9, false))
+        .hasMessageContaining("is at cluster version 7");
+  }
+
+  @Test
+  void versionThatCannotBeStoredIsNotActive() {
+    ClusterVersion version = new ClusterVersion(7, 8);
+    version.setStore(_ -> {
+      throw new IOException("disk full");
+    });
+
+    assertThatThrownBy(() -> version.raiseVersions(8, 8)).hasMessage("disk full");
+    assertThat(version.isActive(8)).isFalse();
+  }
+
+  private ClusterVersion startBuild(int oldest, int newest, boolean isNewCluster)
+      throws IOException {
+    ClusterVersion version = new ClusterVersion(oldest, newest);
+    VersionFile.attachVersion(version, directory, isNewCluster);
+    return version;
+  }
+}

@@ -1,0 +1,135 @@
+package io.cellgate.sql.catalog;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.shard.KeyRange;
+import io.cellgate.sql.schema.TableDefinition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries under {@link CatalogKeys} that a restore has read from its source cluster, and which
+ * of them the target cluster lacks. Locks, job checkpoints and recovery epochs are not restored, so
+ * a schema job that was running starts again. Not thread-safe.
+ */
+public final class RestoredCatalog {
+  /** Holds how far a restore has come whose tables are visible already. */
+  static final byte[] PROGRESS_KEY = {0x00, 'y'};
+
+  private static final int COUNTER_KEY_LENGTH = 2 + Long.BYTES;
+
+  /** Receives a write to one shard of the target cluster. A null value deletes the key. */
+  @FunctionalInterface
+  public interface EntrySink {
+    void addEntry(int shard, byte[] key, byte @Nullable [] value);
+  }
+
+  private final int sourceShardCount;
+  private final int targetShardCount;
+  private final Consumer<TableDefinition> onTable;
+  private final NavigableMap<byte[], byte @Nullable []> unpublished =
+      new TreeMap<>(KeyRange.KEY_ORDER);
+
+  /** The keys of the target's own catalog, which the first published catalog replaces. */
+  private final List<byte[]> replacedKeys = new ArrayList<>();
+
+  private long targetGeneration;
+
+  /** {@code onTable} receives every version of every table. */
+  public RestoredCatalog(
+      int sourceShardCount, int targetShardCount, Consumer<TableDefinition> onTable) {
+    this.sourceShardCount = sourceShardCount;
+    this.targetShardCount = targetShardCount;
+    this.onTable = onTable;
+  }
+
+  /** Starts from {@code target}, which is an earlier catalog of the source if {@code isResumed}. */
+  public void setTargetCatalog(Catalog target, boolean isResumed) {
+    targetGeneration = target.getGeneration();
+    if (isResumed) {
+      target.copyObjects().tables.values().forEach(table -> onTable.accept(table.definition()));
+    } else {
+      replacedKeys.addAll(target.copyObjects().toEntries().keySet());
+    }
+  }
+
+  public static boolean isCatalogKey(byte[] key) {
+    return key[0] == 0x00;
+  }
+
+  /** Returns the lowest key for which {@link #isCatalogKey} is false. */
+  public static byte[] getFirstTableKey() {
+    return new byte[] {0x01};
+  }
+
+  static boolean isCounterResetKey(byte[] key) {
+    return isCatalogKey(key) && isKeyOf(key, CatalogKeys::getCounterResetKey);
+  }
+
+  /** Takes a write of {@code sourceShard} to a key for which {@link #isCatalogKey} holds. */
+  public void addEntry(int sourceShard, byte[] key, byte @Nullable [] value) {
+    if (isCounterKey(key)) {
+      if (sourceShard == IdCounter.getShard(readTableId(key), sourceShardCount)) {
+        unpublished.put(key, value);
+      }
+    } else if (sourceShard == 0 && isReplicatedKey(key)) {
+      unpublished.put(key, value);
+      if (value != null && isObjectKey(key, CatalogKeys.TABLE)) {
+        onTable.accept(CatalogTable.readFrom(CatalogKeys.openValue(value)).definition());
+      }
+    }
+  }
+
+  /** Passes the writes since the last call, and {@code progress}, to {@code sink}. */
+  public void publishEntries(byte[] progress, EntrySink sink) {
+    long sourceGeneration =
+        CatalogKeys.decodeNumber(unpublished.remove(CatalogKeys.GENERATION_KEY));
+    if (sourceGeneration > 0) {
+      // Routers ignore a catalog whose generation is not above that of their cached one.
+      targetGeneration = Math.max(targetGeneration + 1, sourceGeneration);
+      unpublished.put(CatalogKeys.GENERATION_KEY, CatalogKeys.encodeNumber(targetGeneration));
+      replacedKeys.forEach(key -> unpublished.putIfAbsent(key, null));
+      replacedKeys.clear();
+    }
+    unpublished.put(PROGRESS_KEY, progress);
+    unpublished.forEach((key, value) -> {
+      if (isCounterKey(key)) {
+        sink.addEntry(IdCounter.getShard(readTableId(key), targetShardCount), key, value);
+      } else {
+        IntStream.range(0, targetShardCount).forEach(shard -> sink.addEntry(shard, key, value));
+      }
+    });
+    unpublished.clear();
+  }
+
+  private static boolean isReplicatedKey(byte[] key) {
+    return Arrays.equals(key, CatalogKeys.GENERATION_KEY)
+        || isKeyOf(key, CatalogKeys::getVersionKey)
+        || (CatalogKeys.OBJECT_RANGE.contains(key) && !isObjectKey(key, CatalogKeys.TABLE_LOCK));
+  }
+
+  private static boolean isObjectKey(byte[] key, int objectType) {
+    return CatalogKeys.OBJECT_RANGE.contains(key) && CatalogKeys.getObjectType(key) == objectType;
+  }
+
+  private static boolean isCounterKey(byte[] key) {
+    return isKeyOf(key, CatalogKeys::getCounterKey)
+        || isKeyOf(key, CatalogKeys::getFenceKey)
+        || isCounterResetKey(key);
+  }
+
+  private static boolean isKeyOf(byte[] key, LongFunction<byte[]> getTableKey) {
+    return key.length == COUNTER_KEY_LENGTH
+        && Arrays.equals(key, getTableKey.apply(readTableId(key)));
+  }
+
+  private static long readTableId(byte[] key) {
+    return new ByteReader(key, 2, Long.BYTES).readLong();
+  }
+}

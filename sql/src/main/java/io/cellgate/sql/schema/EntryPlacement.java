@@ -1,0 +1,111 @@
+package io.cellgate.sql.schema;
+
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.ClusterError;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeFamily;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Computes the {@link ShardHash} of stored rows and index entries from their keys, so that they can
+ * move to a cluster with another shard count. Thread-safe.
+ */
+public final class EntryPlacement {
+  /** Follows the index id in the key of a job's error. No encoded value starts with it. */
+  private static final byte VIOLATION_SUFFIX = (byte) 0xFF;
+
+  private record IndexId(long tableId, long indexId) {}
+
+  /**
+   * @param isInValue whether the entry's value is the key that has the hashed column
+   * @param types of that key's columns, through the hashed one
+   */
+  private record Layout(boolean isInValue, boolean canChangeHash, List<SqlType> types) {}
+
+  /** Dropped indexes stay, since a write can commit above the DDL that it preceded. */
+  private final Map<IndexId, Layout> layouts = new ConcurrentHashMap<>();
+
+  /** Adds or updates the key layouts of {@code table}. */
+  public void addTable(TableDefinition table) {
+    List<Integer> keyColumns = table.getPrimaryKey().columns();
+    List<SqlType> rowTypes =
+        keyColumns.subList(0, keyColumns.indexOf(table.shardKeyColumn()) + 1).stream()
+            .map(table::getColumnType)
+            .toList();
+    for (IndexDefinition index : table.indexes()) {
+      layouts.put(
+          new IndexId(table.id(), index.id()),
+          new Layout(
+              !index.isPrimary(),
+              index.unique() && !index.columns().contains(table.shardKeyColumn()),
+              rowTypes));
+      if (index.isGlobal(table)) {
+        SqlType type = index.getColumn(table, index.columns().getFirst()).type();
+        layouts.put(new IndexId(table.id(), -index.id()), new Layout(false, false, List.of(type)));
+      }
+    }
+    PendingDefinition pending = table.pending();
+    if (pending != null) {
+      layouts.putIfAbsent(
+          new IndexId(table.id(), pending.jobId()), new Layout(false, false, rowTypes));
+      if (pending.target().id() != table.id()) {
+        addTable(pending.target());
+      }
+    }
+  }
+
+  /** Returns the hash that decides the entry's shard, or nothing if any shard can hold it. */
+  public OptionalLong computeHash(byte[] key, byte[] value) {
+    ByteReader reader = new ByteReader(key);
+    IndexId index = readIndexId(reader);
+    if (key[reader.getOffset()] == VIOLATION_SUFFIX) {
+      return OptionalLong.empty();
+    }
+    Layout layout = layouts.get(index);
+    if (layout == null) {
+      throw ClusterError.INTERNAL.toException(
+          "The catalog has no " + index + " for a stored entry");
+    }
+    if (layout.isInValue) {
+      reader = new ByteReader(value);
+      readIndexId(reader);
+    }
+    for (int column = 0; column < layout.types.size() - 1; column++) {
+      OrphanedEntries.skipValue(reader, layout.types.get(column));
+    }
+    return OptionalLong.of(hashKeyValue(reader, layout.types.getLast()));
+  }
+
+  /** Returns whether two values of {@code key} can have different hashes. */
+  public boolean canChangeHash(byte[] key) {
+    Layout layout = layouts.get(readIndexId(new ByteReader(key)));
+    return layout != null && layout.canChangeHash;
+  }
+
+  /** Returns false for an entry whose index was dropped before the first {@link #addTable}. */
+  public boolean hasIndex(byte[] key) {
+    return layouts.containsKey(readIndexId(new ByteReader(key)));
+  }
+
+  private static long hashKeyValue(ByteReader reader, SqlType type) {
+    int start = reader.getOffset();
+    if (Keys.isDecodable(type) || reader.getBuffer()[start] == Keys.NULL_MARKER) {
+      return ShardHash.computeHash(type, Keys.readValue(reader, type));
+    }
+    OrphanedEntries.skipValue(reader, type);
+    // Text is hashed by its collation key, which follows the marker.
+    int hashedStart = type.getFamily() == TypeFamily.STRING ? start + 1 : start;
+    return ShardHash.computeHash(
+        new ByteWriter()
+            .writeRaw(reader.getBuffer(), hashedStart, reader.getOffset() - hashedStart));
+  }
+
+  private static IndexId readIndexId(ByteReader reader) {
+    reader.skip(1);
+    return new IndexId(Keys.readLong(reader), Keys.readLong(reader));
+  }
+}
