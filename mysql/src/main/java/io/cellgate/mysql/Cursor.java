@@ -14,7 +14,7 @@ final class Cursor {
   private static final int CHUNK_BYTES = 256 * 1024;
 
   private final MysqlConnection connection;
-  private final MemoryBudget memoryBudget;
+  private final ConnectionBudget memoryBudget;
   private final ChunkFile file;
   private final ResultColumns columns;
 

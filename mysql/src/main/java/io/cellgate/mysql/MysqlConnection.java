@@ -45,7 +45,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private final ServerSettings settings;
   private final ClientBatch batch;
   private final PacketSequence sequence = new PacketSequence();
-  private final MemoryBudget memoryBudget;
+  private final ConnectionBudget memoryBudget;
   private final BudgetReservation inputMemory;
   private final PacketDecoder decoder;
   private final PacketWriter packets;
@@ -85,7 +85,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     this.id = id;
     this.settings = settings;
     this.batch = batch;
-    this.memoryBudget = new MemoryBudget(settings.memoryBudget(), this::getBudgetOwner);
+    this.memoryBudget = new ConnectionBudget(settings.memoryBudget(), this::getBudgetOwner);
     this.inputMemory = new BudgetReservation(settings.bufferBudget(), this::getBudgetOwner);
     this.decoder = new PacketDecoder(memoryBudget, sequence);
     this.packets =
@@ -93,8 +93,8 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
             channel,
             batch.buffers,
             sequence,
-            new MemoryBudget(settings.outputBudget(), this::getBudgetOwner),
-            new MemoryBudget(settings.bufferBudget(), this::getBudgetOwner));
+            new ConnectionBudget(settings.outputBudget(), this::getBudgetOwner),
+            new ConnectionBudget(settings.bufferBudget(), this::getBudgetOwner));
     this.responses = new ResponseWriter(this, packets, settings);
     this.authenticator = new Authenticator(this, packets, settings);
     this.dispatcher = new CommandDispatcher(this, responses, settings);
@@ -134,7 +134,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     return tls == null ? "" : tls.engine().getSession().getCipherSuite();
   }
 
-  public MemoryBudget getMemoryBudget() {
+  public ConnectionBudget getMemoryBudget() {
     return memoryBudget;
   }
 
@@ -463,9 +463,9 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     }
     restartReadTimeout();
     // Reading continues during a command, so that a disconnect interrupts it.
-    boolean hasRoom = input.readableBytes() < MAX_PIPELINED_BYTES;
-    if (hasRoom != channel.config().isAutoRead()) {
-      channel.config().setAutoRead(hasRoom);
+    boolean hasCapacity = input.readableBytes() < MAX_PIPELINED_BYTES;
+    if (hasCapacity != channel.config().isAutoRead()) {
+      channel.config().setAutoRead(hasCapacity);
     }
   }
 

@@ -21,7 +21,7 @@ final class PacketDecoder {
 
   private static final byte[] EMPTY = {};
 
-  private final MemoryBudget memoryBudget;
+  private final ConnectionBudget memoryBudget;
   private final PacketSequence sequence;
   private byte[] payload = EMPTY;
   private int payloadLength;
@@ -33,7 +33,7 @@ final class PacketDecoder {
   /** Set while a refused payload is skipped, because its sender reads no error before its end. */
   private @Nullable DatabaseException refusal;
 
-  PacketDecoder(MemoryBudget memoryBudget, PacketSequence sequence) {
+  PacketDecoder(ConnectionBudget memoryBudget, PacketSequence sequence) {
     this.memoryBudget = memoryBudget;
     this.sequence = sequence;
   }

@@ -21,8 +21,8 @@ final class PacketWriter {
 
   private final Channel channel;
   private final BufferStack buffers;
-  private final MemoryBudget outputBudget;
-  private final MemoryBudget bufferBudget;
+  private final ConnectionBudget outputBudget;
+  private final ConnectionBudget bufferBudget;
   private final PacketSequence sequence;
 
   /** Null between responses, so that an idle connection holds no buffer. */
@@ -43,8 +43,8 @@ final class PacketWriter {
       Channel channel,
       BufferStack buffers,
       PacketSequence sequence,
-      MemoryBudget outputBudget,
-      MemoryBudget bufferBudget) {
+      ConnectionBudget outputBudget,
+      ConnectionBudget bufferBudget) {
     this.bufferBudget = bufferBudget;
     this.outputBudget = outputBudget;
     this.channel = channel;
@@ -193,7 +193,7 @@ final class PacketWriter {
   }
 
   /** Writes complete in order, and fail when the channel closes. */
-  private void releaseAfterWrite(MemoryBudget budget, long byteCount) {
+  private void releaseAfterWrite(ConnectionBudget budget, long byteCount) {
     var _ =
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> budget.release(byteCount));
   }

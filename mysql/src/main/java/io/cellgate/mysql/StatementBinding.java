@@ -12,7 +12,7 @@ final class StatementBinding {
 
   private final PreparedStatement statement;
   private final ServerSettings settings;
-  private final MemoryBudget memoryBudget;
+  private final ConnectionBudget memoryBudget;
 
   /** Two bytes per parameter: type and flags. Clients send them only when they change. */
   private byte @Nullable [] types;
@@ -30,7 +30,7 @@ final class StatementBinding {
       PreparedStatement statement,
       int columnCount,
       ServerSettings settings,
-      MemoryBudget memoryBudget) {
+      ConnectionBudget memoryBudget) {
     this.columnCount = columnCount;
     this.statement = statement;
     this.settings = settings;

@@ -13,11 +13,11 @@ final class StatementTable {
   private record Entry(StatementBinding binding, long reservedBytes) {}
 
   private final ServerSettings settings;
-  private final MemoryBudget memoryBudget;
+  private final ConnectionBudget memoryBudget;
   private final IntObjectHashMap<Entry> entries = new IntObjectHashMap<>(2);
   private int lastId;
 
-  StatementTable(ServerSettings settings, MemoryBudget memoryBudget) {
+  StatementTable(ServerSettings settings, ConnectionBudget memoryBudget) {
     this.settings = settings;
     this.memoryBudget = memoryBudget;
   }

@@ -56,7 +56,8 @@ class ClientMemoryTest {
     assertThat(client.bufferBudget.getUsedBytes()).isGreaterThan(1000);
     assertThat(client.channel.isOpen()).isTrue();
 
-    MemoryBudget other = new MemoryBudget(client.bufferBudget, client.handler::getBudgetOwner);
+    ConnectionBudget other =
+        new ConnectionBudget(client.bufferBudget, client.handler::getBudgetOwner);
     long freeBytes = WireClient.BUDGET_BYTES - client.bufferBudget.getUsedBytes();
     other.reserve(freeBytes);
     client.sendCommand(QUERY, new byte[1000]);
@@ -66,7 +67,8 @@ class ClientMemoryTest {
 
   @Test
   void smallResponseThatIsSentAtOnceNeedsNoMemory() {
-    MemoryBudget other = new MemoryBudget(client.bufferBudget, client.handler::getBudgetOwner);
+    ConnectionBudget other =
+        new ConnectionBudget(client.bufferBudget, client.handler::getBudgetOwner);
     other.reserve(WireClient.BUDGET_BYTES);
     client.sendCommand(QUERY, new byte[1000]);
     other.release(WireClient.BUDGET_BYTES);
@@ -98,11 +100,11 @@ class ClientMemoryTest {
 
   @Test
   void otherAccountLeavesMemoryForSmallShares() {
-    MemoryBudget other = new MemoryBudget(client.budget, () -> 5);
+    ConnectionBudget other = new ConnectionBudget(client.budget, () -> 5);
     other.reserve(WireClient.BUDGET_BYTES);
     client.sendCommand(QUERY, new byte[100_000]);
     assertThat(client.readEchoedRow()).hasSize(100_000);
-    assertThatThrownBy(() -> new MemoryBudget(client.budget, () -> 5).reserve(1))
+    assertThatThrownBy(() -> new ConnectionBudget(client.budget, () -> 5).reserve(1))
         .hasFieldOrPropertyWithValue("code", 9002);
     other.release(WireClient.BUDGET_BYTES);
   }
@@ -124,7 +126,8 @@ class ClientMemoryTest {
 
   @Test
   void rowBeyondOutputBudgetFailsOnlyItsCommand() {
-    MemoryBudget other = new MemoryBudget(client.outputBudget, client.handler::getBudgetOwner);
+    ConnectionBudget other =
+        new ConnectionBudget(client.outputBudget, client.handler::getBudgetOwner);
     other.reserve(WireClient.BUDGET_BYTES);
     client.sendCommand(QUERY, new byte[LARGE_BYTES]);
     skipPayloads(2);
@@ -138,7 +141,8 @@ class ClientMemoryTest {
   void fetchBeyondOutputBudgetFailsOnlyItsCommand() {
     executeWithCursor(List.of(createRow(50_000)));
     skipPayloads(3);
-    MemoryBudget other = new MemoryBudget(client.outputBudget, client.handler::getBudgetOwner);
+    ConnectionBudget other =
+        new ConnectionBudget(client.outputBudget, client.handler::getBudgetOwner);
     other.reserve(WireClient.BUDGET_BYTES);
     client.sendCommand(FETCH, "01000000 01000000");
     assertThat(client.readErrorCode()).isEqualTo(9002);

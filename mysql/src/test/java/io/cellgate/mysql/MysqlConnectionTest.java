@@ -106,7 +106,7 @@ class MysqlConnectionTest {
   @Test
   void largePayloadIsRefusedWhenMemoryBudgetIsExhausted() {
     WireClient client = WireClient.connect(Capabilities.DEPRECATE_EOF);
-    new MemoryBudget(client.budget, client.handler::getBudgetOwner)
+    new ConnectionBudget(client.budget, client.handler::getBudgetOwner)
         .reserve(WireClient.BUDGET_BYTES);
     client.sendCommand(QUERY, "00");
     assertThat(client.readEchoedRow()).containsExactly(0);

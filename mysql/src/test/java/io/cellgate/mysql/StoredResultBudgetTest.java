@@ -54,7 +54,8 @@ class StoredResultBudgetTest {
     executeQuery(LARGE_ROW_COUNT);
     assertThat(client.hasOutput()).isTrue();
     assertThat(client.outputBudget.getUsedBytes()).isPositive();
-    MemoryBudget other = new MemoryBudget(client.outputBudget, client.handler::getBudgetOwner);
+    ConnectionBudget other =
+        new ConnectionBudget(client.outputBudget, client.handler::getBudgetOwner);
     long freeBytes = WireClient.BUDGET_BYTES - client.outputBudget.getUsedBytes();
     other.reserve(freeBytes);
     setWritable(true);

@@ -508,7 +508,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public boolean isSuspected(int peer) {
-      return !links.isConnected(peer) || getPeerSite(peer).isSilent();
+      return !links.isConnected(peer) || getPeerSite(peer).isUnresponsive();
     }
 
     @Override

@@ -17,7 +17,7 @@ import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.core.topology.RouterSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.router.cache.ResultStore;
-import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.client.RoutedCluster;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.PlacementView;
@@ -88,7 +88,7 @@ public final class TargetCluster implements AutoCloseable {
         new Multiplexer(loop, network, topology::getProcessId).openEndpoint(spec.id());
     this.cluster =
         loop.callAndWait(() ->
-            new ClusterClient(
+            new RoutedCluster(
                 monitor, loop, endpoint, new ResultStore(topology.getShardCount(), 0)));
     this.clusterId = topology.getClusterId();
     this.timeout = timeout;

@@ -91,12 +91,14 @@ class MalformedMessageIT {
   void nodeClosesTheConnectionOfARequestThatDoesNotFitItsShard() throws Exception {
     Network endpoint =
         openEndpoint(new NettyNetwork(loop, config.createCredentials(Credentials.OPERATOR_ID)));
-    RetentionOptions terms = RetentionOptions.createForExport(1, "test", 1L << 40, 1L << 30);
+    RetentionOptions retention = RetentionOptions.createForExport(1, "test", 1L << 40, 1L << 30);
     for (Request request :
         List.of(
             new PrimaryRequest.ExecuteAndPrepare(new TransactionId(1, 1), 1, List.of(), List.of()),
-            new SnapshotRequest.OfferSnapshot(terms, 1, 1, 0, terms.leaseNanos(), "unknown"),
-            new SnapshotRequest.OfferSnapshot(terms, 1, 1, 0, terms.leaseNanos(), REPLICA_ID))) {
+            new SnapshotRequest.OfferSnapshot(
+                retention, 1, 1, 0, retention.leaseNanos(), "unknown"),
+            new SnapshotRequest.OfferSnapshot(
+                retention, 1, 1, 0, retention.leaseNanos(), REPLICA_ID))) {
       ByteWriter frame = new ByteWriter();
       new NodeLink.Frame(1, 0, request).writeTo(frame);
       sendUntilClosed(endpoint, REPLICA_ID, Service.SHARD, frame.toByteArray());

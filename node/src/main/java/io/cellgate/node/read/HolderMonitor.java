@@ -38,7 +38,7 @@ final class HolderMonitor {
   private final Supplier<Topology> topology;
   private final RetainedSnapshots cuts;
 
-  private final PeerLinks links;
+  private final PeerReadLinks links;
 
   /** The replies of the running round, or null between rounds. */
   private @Nullable Map<ReplicaSpec, Reply> replies;
@@ -55,7 +55,10 @@ final class HolderMonitor {
   private long promotableVersion = -1;
 
   HolderMonitor(
-      NodeContext context, Supplier<Topology> topology, RetainedSnapshots cuts, PeerLinks links) {
+      NodeContext context,
+      Supplier<Topology> topology,
+      RetainedSnapshots cuts,
+      PeerReadLinks links) {
     this.context = context;
     this.topology = topology;
     this.cuts = cuts;

@@ -40,7 +40,7 @@ final class RetainedSnapshot {
 
   private static final long MIN_CLOCK_MARGIN_NANOS = SECONDS.toNanos(60);
 
-  final RetentionOptions terms;
+  final RetentionOptions retention;
   final long position;
   final long logIndex;
 
@@ -72,18 +72,18 @@ final class RetainedSnapshot {
   boolean replicated;
 
   RetainedSnapshot(
-      RetentionOptions terms,
+      RetentionOptions retention,
       long position,
       long logIndex,
       long recoveryEpoch,
       Engine.Snapshot view,
       long nanoTime) {
-    this.terms = terms;
+    this.retention = retention;
     this.position = position;
     this.logIndex = logIndex;
     this.recoveryEpoch = recoveryEpoch;
     this.view = view;
-    this.expiryNanoTime = nanoTime + terms.leaseNanos();
+    this.expiryNanoTime = nanoTime + retention.leaseNanos();
     this.checkpointDeadlineNanoTime = nanoTime;
   }
 
@@ -130,7 +130,7 @@ final class RetainedSnapshot {
       SnapshotRequest.OfferSnapshot offer, Checkpoint checkpoint, long nanoTime) {
     RetainedSnapshot cut =
         new RetainedSnapshot(
-            offer.terms(),
+            offer.retention(),
             offer.position(),
             offer.logIndex(),
             offer.recoveryEpoch(),
@@ -143,9 +143,9 @@ final class RetainedSnapshot {
 
   /** Describes the limit that a cut exceeds by retaining {@code byteCount} bytes; else null. */
   static @Nullable String findExceededLimit(
-      RetentionOptions terms, long byteCount, long freeBytes) {
-    if (byteCount > terms.diskBudgetBytes()) {
-      return "its disk budget of " + terms.diskBudgetBytes() + " bytes";
+      RetentionOptions retention, long byteCount, long freeBytes) {
+    if (byteCount > retention.diskBudgetBytes()) {
+      return "its disk budget of " + retention.diskBudgetBytes() + " bytes";
     }
     return byteCount > freeBytes
         ? "the " + Math.max(0, freeBytes) + " bytes that it left free on the disk"
@@ -154,7 +154,7 @@ final class RetainedSnapshot {
 
   SnapshotRequest.OfferSnapshot createOffer(String sourceId, long nanoTime) {
     return new SnapshotRequest.OfferSnapshot(
-        terms, position, logIndex, recoveryEpoch, getRemainingLeaseNanos(nanoTime), sourceId);
+        retention, position, logIndex, recoveryEpoch, getRemainingLeaseNanos(nanoTime), sourceId);
   }
 
   /**
@@ -194,7 +194,7 @@ final class RetainedSnapshot {
 
   private byte[] encodeDescription(byte[] marker) {
     ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
-    terms.writeTo(writer);
+    retention.writeTo(writer);
     byte[] body =
         writer
             .writeLong(position)
@@ -209,7 +209,7 @@ final class RetainedSnapshot {
   }
 
   long getId() {
-    return terms.snapshotId();
+    return retention.snapshotId();
   }
 
   /**
@@ -217,7 +217,7 @@ final class RetainedSnapshot {
    * named cut also ends by the cluster's clock, with a margin for that clock's jumps.
    */
   boolean isExpired(long nanoTime, long clockPosition) {
-    long leaseNanos = terms.leaseNanos();
+    long leaseNanos = retention.leaseNanos();
     return nanoTime - expiryNanoTime >= 0
         || (isNamed()
             && clockPosition - position
@@ -225,7 +225,7 @@ final class RetainedSnapshot {
   }
 
   boolean isNamed() {
-    return terms.kind() == SnapshotKind.NAMED;
+    return retention.kind() == SnapshotKind.NAMED;
   }
 
   /**
@@ -246,8 +246,8 @@ final class RetainedSnapshot {
         position,
         recoveryEpoch,
         logIndex,
-        terms.kind(),
-        terms.owner(),
+        retention.kind(),
+        retention.owner(),
         isDurable(),
         getRemainingLeaseNanos(nanoTime),
         retainedBytes);

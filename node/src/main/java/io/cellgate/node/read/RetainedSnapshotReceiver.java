@@ -78,7 +78,7 @@ final class RetainedSnapshotReceiver {
   }
 
   void handleOffer(Call call, SnapshotRequest.OfferSnapshot offer) {
-    long snapshotId = offer.terms().snapshotId();
+    long snapshotId = offer.retention().snapshotId();
     Transfer current = transfer;
     if (cuts.isReleasedByOwner(snapshotId)) {
       cuts.failCall(call, RetainedSnapshots.RELEASED_BY_OWNER);
@@ -102,7 +102,7 @@ final class RetainedSnapshotReceiver {
       if (current != null
           || deletingFiles
           || context.loop().getBudgets().snapshotCopies().isExhausted()
-          || cuts.findExceededQuota(offer.terms()) != null
+          || cuts.findExceededQuota(offer.retention()) != null
           || refusalEndNanoTimes.containsKey(snapshotId)) {
         call.fail(
             ClusterError.OVERLOADED,
@@ -157,7 +157,7 @@ final class RetainedSnapshotReceiver {
     }
 
     long getId() {
-      return offer.terms().snapshotId();
+      return offer.retention().snapshotId();
     }
 
     RetainedSnapshotStatus getStatus() {
@@ -166,8 +166,8 @@ final class RetainedSnapshotReceiver {
           offer.position(),
           offer.recoveryEpoch(),
           offer.logIndex(),
-          offer.terms().kind(),
-          offer.terms().owner(),
+          offer.retention().kind(),
+          offer.retention().owner(),
           false,
           offer.remainingLeaseNanos(),
           retainedBytes);
@@ -241,7 +241,7 @@ final class RetainedSnapshotReceiver {
       retainedBytes = missingBytes;
       String limit =
           RetainedSnapshot.findExceededLimit(
-              offer.terms(),
+              offer.retention(),
               missingBytes,
               usableBytes - cuts.getOtherReplicasBytes() - missingBytes);
       if (limit != null) {
@@ -298,7 +298,7 @@ final class RetainedSnapshotReceiver {
     private void completeTransfer(RetainedSnapshot cut) {
       if (isNeeded()) {
         LOGGER.info(
-            "Received the retained snapshot of {}: {} bytes", cut.terms.owner(), retainedBytes);
+            "Received the retained snapshot of {}: {} bytes", cut.retention.owner(), retainedBytes);
         receivedCuts.increment();
         cuts.addCut(cut);
         checkpoint = null;
@@ -326,7 +326,8 @@ final class RetainedSnapshotReceiver {
     }
 
     private void logFailure(String reason) {
-      LOGGER.warn("Cannot receive the retained snapshot of {}: {}", offer.terms().owner(), reason);
+      LOGGER.warn(
+          "Cannot receive the retained snapshot of {}: {}", offer.retention().owner(), reason);
     }
 
     private void refuseCut() {

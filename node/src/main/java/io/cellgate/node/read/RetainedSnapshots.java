@@ -182,8 +182,8 @@ public final class RetainedSnapshots {
   /** Retains the cut of {@code request}, at or below which nothing is in doubt, and answers. */
   void retain(Call call, CutRequest.RetainSnapshot request) {
     releaseInvalidCuts();
-    RetainedSnapshot cut = cuts.get(request.terms().snapshotId());
-    String quota = cut == null ? findExceededQuota(request.terms()) : null;
+    RetainedSnapshot cut = cuts.get(request.retention().snapshotId());
+    String quota = cut == null ? findExceededQuota(request.retention()) : null;
     if (quota != null) {
       call.fail(
           ClusterError.OVERLOADED,
@@ -193,11 +193,11 @@ public final class RetainedSnapshots {
     if (cut == null) {
       VersionStore versions = context.state().getVersions();
       long position = request.options().position();
-      boolean isScan = request.terms().kind() == SnapshotKind.SCAN && !request.durable();
+      boolean isScan = request.retention().kind() == SnapshotKind.SCAN && !request.durable();
       long now = context.loop().nanoTime();
       cut =
           new RetainedSnapshot(
-              request.terms(),
+              request.retention(),
               position,
               versions.findLogIndex(position),
               getAppliedEpoch(),
@@ -274,8 +274,8 @@ public final class RetainedSnapshots {
         ? List.of()
         : cuts.values().stream()
             .filter(RetainedSnapshot::isDurable)
-            .filter(
-                cut -> cut.replicated || cut.isNamed() || cut.terms.kind() == SnapshotKind.EXPORT)
+            .filter(cut ->
+                cut.replicated || cut.isNamed() || cut.retention.kind() == SnapshotKind.EXPORT)
             .toList();
   }
 
@@ -291,7 +291,7 @@ public final class RetainedSnapshots {
         reason.equals(RELEASED_BY_OWNER)
             || reason.equals(LEASE_EXPIRED)
             || reason.equals(RELEASED_BY_RECOVERY);
-    endedCuts.addLast(new EndedCut(cut.getId(), cut.terms.owner(), reason, isFinal));
+    endedCuts.addLast(new EndedCut(cut.getId(), cut.retention.owner(), reason, isFinal));
     if (endedCuts.size() > MAX_ENDED_CUTS) {
       endedCuts.removeFirst();
     }
@@ -324,8 +324,8 @@ public final class RetainedSnapshots {
   /** Returns the exports' cuts that this process has seen no renewal of, as after a restart. */
   List<RetainedSnapshot> getUnrenewedExportCuts() {
     return cuts.values().stream()
-        .filter(
-            cut -> !cut.replicated && cut.isDurable() && cut.terms.kind() == SnapshotKind.EXPORT)
+        .filter(cut ->
+            !cut.replicated && cut.isDurable() && cut.retention.kind() == SnapshotKind.EXPORT)
         .toList();
   }
 
@@ -441,21 +441,23 @@ public final class RetainedSnapshots {
         && String.valueOf(error.getMessage()).endsWith(RELEASED_BY_OWNER);
   }
 
-  /** Names the snapshots whose quota leaves no room for one with {@code terms}; else null. */
-  @Nullable String findExceededQuota(RetentionOptions terms) {
+  /** Names the snapshots whose quota has no capacity for one with {@code retention}; else null. */
+  @Nullable String findExceededQuota(RetentionOptions retention) {
     List<RetainedSnapshot> ofKind =
-        cuts.values().stream().filter(cut -> cut.terms.kind() == terms.kind()).toList();
+        cuts.values().stream().filter(cut -> cut.retention.kind() == retention.kind()).toList();
     // Of two commands that create one name at once, only one gets two sites of every shard.
-    if (ofKind.stream().anyMatch(cut -> cut.isNamed() && cut.terms.owner().equals(terms.owner()))) {
-      return "cuts with the name '" + terms.owner() + "'";
+    if (ofKind.stream()
+        .anyMatch(cut -> cut.isNamed() && cut.retention.owner().equals(retention.owner()))) {
+      return "cuts with the name '" + retention.owner() + "'";
     }
-    if (exceedsShare(terms.kind(), ofKind, 1)) {
-      return terms.kind().getPluralName();
+    if (exceedsShare(retention.kind(), ofKind, 1)) {
+      return retention.kind().getPluralName();
     }
     List<RetainedSnapshot> ofAccount =
-        ofKind.stream().filter(cut -> cut.terms.account().equals(terms.account())).toList();
-    return !terms.account().isEmpty() && exceedsShare(terms.kind(), ofAccount, ACCOUNT_SHARE)
-        ? terms.kind().getPluralName() + " of user '" + terms.account() + "'"
+        ofKind.stream().filter(cut -> cut.retention.account().equals(retention.account())).toList();
+    return !retention.account().isEmpty()
+            && exceedsShare(retention.kind(), ofAccount, ACCOUNT_SHARE)
+        ? retention.kind().getPluralName() + " of user '" + retention.account() + "'"
         : null;
   }
 

@@ -106,12 +106,12 @@ final class SnapshotDiskBudget {
       cut.retainedBytes = usage.retainedBytes().get(index);
       String limit =
           RetainedSnapshot.findExceededLimit(
-              cut.terms, cut.retainedBytes, usage.freeBytes() - getOtherReplicasBytes());
+              cut.retention, cut.retainedBytes, usage.freeBytes() - getOtherReplicasBytes());
       if (limit == null) {
         maxKeptBytes = Math.max(maxKeptBytes, cut.retainedBytes);
       } else {
         String reason = "it retained " + cut.retainedBytes + " bytes, more than " + limit;
-        LOGGER.warn("Releasing the retained snapshot of {}: {}", cut.terms.owner(), reason);
+        LOGGER.warn("Releasing the retained snapshot of {}: {}", cut.retention.owner(), reason);
         release.accept(cut, reason);
       }
     }

@@ -59,7 +59,7 @@ public final class SnapshotReads {
   private final ReadService reads;
   private final LongAdder scannedPages;
   private final BackgroundThrottle throttle;
-  private final PeerLinks links;
+  private final PeerReadLinks links;
   private final HolderMonitor holders;
   private final RetainedSnapshotReceiver receiver;
   private int scanCount;
@@ -82,7 +82,7 @@ public final class SnapshotReads {
     this.reads = reads;
     this.scannedPages = context.counters().getCounter("node_export_pages_total");
     this.throttle = context.log().getBackgroundThrottle();
-    this.links = new PeerLinks(context, network);
+    this.links = new PeerReadLinks(context, network);
     this.holders = new HolderMonitor(context, topology, cuts, links);
     this.receiver = new RetainedSnapshotReceiver(context, engine, cuts);
     context

@@ -79,7 +79,7 @@ final class Election {
   private boolean votedInTerm = true;
 
   /** Whether this replica has delayed its next campaign for another candidate. It does so once. */
-  private boolean yielded;
+  private boolean hasDeferredCampaign;
 
   /**
    * One round of requests and its answers.
@@ -149,7 +149,7 @@ final class Election {
     lastPrimary = primary;
     awaitedReplica = primary;
     votedInTerm = true;
-    yielded = false;
+    hasDeferredCampaign = false;
     preVote = null;
     vote = null;
     deadline = now + computeTimeout();
@@ -161,7 +161,7 @@ final class Election {
       return;
     }
     awaitedReplica = -1;
-    yielded = false;
+    hasDeferredCampaign = false;
     long rank =
         IntStream.of(replica.getMembership().voters)
             .filter(voter -> getRank(voter) < getRank(replica.index) && !isSuspected(voter))
@@ -272,12 +272,12 @@ final class Election {
     boolean granted =
         acceptsLog(request.last()) && request.term() > log.getTerm() && log.isTermDurable();
     replica.host.send(candidate, createResponse(request, granted));
-    if (yielded) {
+    if (hasDeferredCampaign) {
       return;
     }
     if (granted
         && (preVote == null || logOrder > 0 || getRank(candidate) < getRank(replica.index))) {
-      yielded = true;
+      hasDeferredCampaign = true;
       awaitedReplica = candidate;
       preVote = null;
       deadline = Math.max(deadline, now + YIELD_NANOS);
@@ -365,7 +365,7 @@ final class Election {
       awaitTimeout(lastPrimary, now);
       awaitedReplica = unsentGrant.candidate();
       unsentGrant = null;
-      yielded = true;
+      hasDeferredCampaign = true;
     }
     if (vote != null && replica.toProofTime(now) >= vote.expiry()) {
       vote = null;
@@ -378,7 +378,7 @@ final class Election {
     }
     if (now >= deadline) {
       scheduleRetry(now);
-      yielded = false;
+      hasDeferredCampaign = false;
       if (log.isTermDurable() && !replica.host.isDiskStalled() && mayCampaign()) {
         preVote = startCampaign(log.getTerm() + 1, VoteKind.PRE_VOTE, now);
       }

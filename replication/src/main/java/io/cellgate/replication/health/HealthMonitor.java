@@ -43,7 +43,7 @@ public final class HealthMonitor {
   /**
    * Creates a monitor.
    *
-   * @param onSilentSite runs when {@link PeerSite#isSilent} has become true
+   * @param onSilentSite runs when {@link PeerSite#isUnresponsive} has become true
    */
   public HealthMonitor(
       EventLoop loop, NodeRoutes routes, SharedLog log, Runnable onSilentSite, Counters counters) {

@@ -34,7 +34,7 @@ public final class PeerSite {
   private final Map<String, PeerNode> nodesById = new LinkedHashMap<>();
   private boolean isCheckScheduled;
   private boolean hasNewMessage;
-  private boolean isSilent;
+  private boolean isUnresponsive;
   private long remainingWatchNanos;
   private long checkNanoTime;
 
@@ -54,8 +54,8 @@ public final class PeerSite {
     nodesById.put(nodeId, node);
   }
 
-  public boolean isSilent() {
-    return isSilent;
+  public boolean isUnresponsive() {
+    return isUnresponsive;
   }
 
   /** Records any message from a node of this site. */
@@ -65,7 +65,7 @@ public final class PeerSite {
       // A silence that has ended raises the timeout too, so a flapping link causes few elections.
       jitter.addSample(getPingAgeNanos() - getRoundTripNanos());
       emptyCheckCount = 0;
-      isSilent = false;
+      isUnresponsive = false;
     }
   }
 
@@ -98,7 +98,7 @@ public final class PeerSite {
           "No node of site {} has answered within {} ms",
           name,
           NANOSECONDS.toMillis(getPingAgeNanos()));
-      isSilent = true;
+      isUnresponsive = true;
       onSilence.run();
     } else if (remainingWatchNanos > 0 || emptyCheckCount > 0) {
       scheduleCheck();

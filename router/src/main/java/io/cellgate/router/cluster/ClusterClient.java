@@ -4,30 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
-import io.cellgate.core.shard.CutOptions;
-import io.cellgate.core.shard.NamedCut;
-import io.cellgate.core.shard.ShardSession;
-import io.cellgate.core.shard.Transaction;
-import io.cellgate.core.shard.TransactionOptions;
-import io.cellgate.router.cache.ReadCache;
-import io.cellgate.router.cache.ResultStore;
-import io.cellgate.router.commit.DirectCommits;
-import io.cellgate.router.commit.OpenTransactions;
-import io.cellgate.router.commit.OutcomeLookup;
-import io.cellgate.router.commit.PrimaryTransaction;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.router.routing.NodeLatency;
 import io.cellgate.router.routing.ReadMetrics.RefusalCause;
 import io.cellgate.router.routing.RecentWrites;
-import io.cellgate.transport.MalformedMessageException;
 import io.cellgate.transport.Network;
-import io.cellgate.transport.protocol.CutRequest;
-import io.cellgate.transport.protocol.PrimaryRequest;
-import io.cellgate.transport.protocol.ReadOptions;
-import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
@@ -36,10 +19,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** The cluster as one event loop of a router uses it. The loop has its own node connections. */
-public final class ClusterClient implements Cluster {
+/** One event loop's node connections, and the state that its calls to nodes share. */
+public final class ClusterClient {
   private static final Map<Integer, String> COUNTER_BY_ERROR_CODE =
       Map.of(
           ClusterError.CONFLICT.getCode(),
@@ -60,7 +42,7 @@ public final class ClusterClient implements Cluster {
    * the staleness bound covers every write from before its start.
    */
   private static final long START_ROUND_TIMEOUT_NANOS =
-      MAX_STALENESS_NANOS + MILLISECONDS.toNanos(200);
+      Cluster.MAX_STALENESS_NANOS + MILLISECONDS.toNanos(200);
 
   private static final Map<Integer, RefusalCause> CAUSE_BY_ERROR_CODE =
       Map.of(
@@ -72,12 +54,9 @@ public final class ClusterClient implements Cluster {
 
   private final ClusterMonitor monitor;
   private final EventLoop loop;
-  private final OpenTransactions transactions;
   private final List<ShardLinks> shards;
   private final RetryBudget retryBudget = new RetryBudget();
   private final SlowCallDetector slowCalls;
-  private final DirectCommits directCommits;
-  private final ReadCache readCache;
   private final StrongCuts strongCuts;
   private final ClockChecks clockChecks;
   private final ProgressWaiters progressWaiters;
@@ -86,8 +65,9 @@ public final class ClusterClient implements Cluster {
   private final ClientMetrics metrics;
   private long readCount;
 
+  /** {@code onNotification} receives the requests that nodes send to this loop. */
   public ClusterClient(
-      ClusterMonitor monitor, EventLoop loop, Network network, ResultStore results) {
+      ClusterMonitor monitor, EventLoop loop, Network network, Consumer<Request> onNotification) {
     this.monitor = monitor;
     this.loop = loop;
     this.progressWaiters = new ProgressWaiters(loop, monitor);
@@ -95,12 +75,9 @@ public final class ClusterClient implements Cluster {
     Function<String, NodeLatency> latencies = monitor.getNodeLatencies().addLoop(loop.nanoTime());
     this.shards =
         IntStream.range(0, monitor.getTopology().getShardCount())
-            .mapToObj(shard ->
-                new ShardLinks(shard, monitor, loop, network, latencies, this::onNotification))
+            .mapToObj(
+                shard -> new ShardLinks(shard, monitor, loop, network, latencies, onNotification))
             .toList();
-    this.readCache = new ReadCache(this, results);
-    this.transactions = new OpenTransactions(this);
-    this.directCommits = new DirectCommits(this, loop.nanoTime());
     this.slowCalls = new SlowCallDetector(loop);
     this.clockChecks = new ClockChecks(this);
     this.strongCuts = new StrongCuts(this);
@@ -116,56 +93,13 @@ public final class ClusterClient implements Cluster {
     }
   }
 
-  @Override
   public int getShardCount() {
     return shards.size();
   }
 
-  @Override
-  public ShardSession openCut(CutOptions options) {
-    return new CutSession(this, options);
-  }
-
-  @Override
-  public void openLongSnapshot(CutOptions options, Callback<ShardSession> callback) {
-    CutSession.openLongSnapshot(this, options, callback);
-  }
-
-  @Override
-  public void findNamedCut(String name, Callback<NamedCut> callback) {
-    NamedCutReader.findCut(this, name, callback);
-  }
-
-  @Override
-  public Transaction beginTransaction(TransactionOptions options) {
-    return new PrimaryTransaction(this, options);
-  }
-
-  @Override
-  public void acquireJobPermit(int shard, long costNanos, Runnable onGranted) {
-    int primaryIndex = monitor.getRoute(shard).primaryIndex();
-    if (primaryIndex < 0) {
-      onGranted.run();
-    } else {
-      getLinks(shard)
-          .getLink(primaryIndex)
-          .call(new ReplicaRequest.AcquireJobPermit(costNanos), _ -> onGranted.run());
-    }
-  }
-
-  @Override
+  /** See {@link Cluster#chooseCut}. */
   public long chooseCut(long minPosition) {
     return raiseToSiteCut(Math.max(minPosition, monitor.getRecentWrites().getHighestPosition()));
-  }
-
-  @Override
-  public boolean isHoldRequired(long position) {
-    return replyHold.isHoldRequired(position);
-  }
-
-  @Override
-  public void holdReply(long position, Runnable reply) {
-    replyHold.holdReply(position, reply);
   }
 
   /** Returns the higher of {@code minPosition} and the site cut. */
@@ -173,70 +107,6 @@ public final class ClusterClient implements Cluster {
     // Before the first reports the site cut is 0, which sessions take for "no cut chosen yet".
     long siteCut = Math.max(monitor.getSiteCut(), monitor.getTopology().getInitialPosition());
     return Math.max(siteCut, minPosition);
-  }
-
-  @Override
-  public void getLogIndexes(long position, Callback<List<Long>> callback) {
-    ReplicaCall.Target target =
-        new ReplicaCall.Target(position, ReadOptions.UNCHECKED, loop.nanoTime());
-    ReplyCollector.collect(
-        getShardCount(),
-        (shard, onReply) ->
-            new ReplicaCall(
-                    this,
-                    shard,
-                    target,
-                    0,
-                    CutRequest.GetLogIndex::new,
-                    (reply, _) -> onReply.accept(reply))
-                .start(),
-        replies -> {
-          DatabaseException error = ReplyCollector.findError(replies);
-          if (error != null) {
-            callback.onFailure(error);
-          } else if (ReplyCollector.findRequiredPosition(replies) > 0) {
-            callback.onFailure(
-                ClusterError.NOT_FRESH.toException(
-                    "Refused: the cut is older than the replicas' history"));
-          } else {
-            callback.onSuccess(
-                replies.stream().map(reply -> ((Reply.Reached) reply).logIndex()).toList());
-          }
-        });
-  }
-
-  @Override
-  public @Nullable String findReplicaId(int shard, boolean primary) {
-    int replicaIndex =
-        primary
-            ? monitor.getRoute(shard).primaryIndex()
-            : getLinks(shard).findBestRanked(monitor.getSiteCut(), 0);
-    return replicaIndex < 0 ? null : getLinks(shard).getLink(replicaIndex).getNodeId();
-  }
-
-  @Override
-  public boolean isRecovering() {
-    return monitor.isRecovering();
-  }
-
-  @Override
-  public boolean isCutOff() {
-    return monitor.isCutOff();
-  }
-
-  @Override
-  public long getMissedNanos() {
-    return monitor.getClock().getMissedNanos();
-  }
-
-  @Override
-  public void checkClock(Consumer<Boolean> callback) {
-    clockChecks.checkClock(callback::accept);
-  }
-
-  @Override
-  public void addDataLossListener(Runnable listener) {
-    monitor.addDataLossListener(() -> loop.execute(listener));
   }
 
   public static DatabaseException createInterruptedError() {
@@ -247,10 +117,6 @@ public final class ClusterClient implements Cluster {
     return new TransactionId(monitor.getClock().getPosition(), loop.getRandom().nextLong());
   }
 
-  public OpenTransactions getOpenTransactions() {
-    return transactions;
-  }
-
   /**
    * Returns whether reports arrive but show no usable replica of {@code shard}, so waiting is
    * futile.
@@ -259,7 +125,7 @@ public final class ClusterClient implements Cluster {
     return monitor.hasAllReports() && !monitor.getRoute(shard).isReadable();
   }
 
-  void recordRead(int shard, int replicaIndex) {
+  public void recordRead(int shard, int replicaIndex) {
     if (replicaIndex == monitor.getRoute(shard).primaryIndex()) {
       metrics.primaryReads().increment();
     } else if (getLinks(shard).isLocal(replicaIndex)) {
@@ -270,14 +136,14 @@ public final class ClusterClient implements Cluster {
   }
 
   /** Records how old the cut {@code position} is, for one read in {@link #READS_PER_SAMPLE}. */
-  void sampleStaleness(long position) {
+  public void sampleStaleness(long position) {
     if (readCount++ % READS_PER_SAMPLE == 0) {
       monitor.getReadMetrics().recordStaleness(monitor.getClock().getPosition() - position);
     }
   }
 
   /** Counts the final {@code reply} to a read of {@code shard}, if it is a refusal. */
-  void recordRefusal(int shard, Reply reply) {
+  public void recordRefusal(int shard, Reply reply) {
     RefusalCause cause =
         switch (reply) {
           case Reply.TooOld _ -> RefusalCause.OLD_CUT;
@@ -310,20 +176,12 @@ public final class ClusterClient implements Cluster {
     return loop;
   }
 
-  public DirectCommits getDirectCommits() {
-    return directCommits;
-  }
-
   public StrongCuts getStrongCuts() {
     return strongCuts;
   }
 
   public ClockChecks getClockChecks() {
     return clockChecks;
-  }
-
-  ReadCache getReadCache() {
-    return readCache;
   }
 
   public ReplyHold getReplyHold() {
@@ -348,15 +206,5 @@ public final class ClusterClient implements Cluster {
 
   public ClientMetrics getMetrics() {
     return metrics;
-  }
-
-  private void onNotification(Request request) {
-    if (request instanceof PrimaryRequest.DeadlockProbe probe) {
-      transactions.onProbe(probe);
-    } else if (request instanceof Request.InDoubt inDoubt) {
-      MalformedMessageException.decodeMessage(
-          inDoubt, message -> message.checkIndexes(monitor.getTopology()));
-      new OutcomeLookup(this, inDoubt).start();
-    }
   }
 }

@@ -43,12 +43,12 @@ public final class ReplicaCall {
       this(position, maxStalenessNanos, startNanoTime, 0, 0);
     }
 
-    Target withoutFreshnessCheck() {
+    public Target withoutFreshnessCheck() {
       return new Target(position, ReadOptions.UNCHECKED, startNanoTime, 0, uncertaintyLimit);
     }
 
     /** Returns the target of a later batch of the same statement. */
-    Target withStartTime(long nanoTime) {
+    public Target withStartTime(long nanoTime) {
       return new Target(
           position,
           maxStalenessNanos,
@@ -59,7 +59,7 @@ public final class ReplicaCall {
           uncertaintyLimit);
     }
 
-    Target withUncertaintyLimit(long limit) {
+    public Target withUncertaintyLimit(long limit) {
       return limit == uncertaintyLimit
           ? this
           : new Target(position, maxStalenessNanos, startNanoTime, statementAgeNanos, limit);
@@ -120,7 +120,7 @@ public final class ReplicaCall {
    * Starts a call whose cut can no longer move. A replica that has just caught up holds only new
    * freshness proofs and finds a recent cut too old, so the others are asked too.
    */
-  void startAtFixedCut() {
+  public void startAtFixedCut() {
     isCutFixed = true;
     start();
   }
@@ -129,7 +129,7 @@ public final class ReplicaCall {
    * Starts a call whose request leaves state on each replica that it reaches, even after the end.
    * If {@code newIsCutFixed}, it fails over like {@link #startAtFixedCut}.
    */
-  void startWithLateListener(boolean newIsCutFixed, Listener newLateListener) {
+  public void startWithLateListener(boolean newIsCutFixed, Listener newLateListener) {
     isCutFixed = newIsCutFixed;
     lateListener = newLateListener;
     start();
@@ -251,7 +251,7 @@ public final class ReplicaCall {
         && (failed.error().hasCode(ClusterError.NOT_FRESH)
             || failed.error().hasCode(ClusterError.OVERLOADED))) {
       refusal = failed;
-      if (failed.error().hasCode(ClusterError.OVERLOADED) && client.isRecovering()) {
+      if (failed.error().hasCode(ClusterError.OVERLOADED) && client.getMonitor().isRecovering()) {
         // The replica's backlog is expected to drain, so the next check may ask it again.
         triedMask &= ~(1 << replicaIndex);
         return;
@@ -280,7 +280,7 @@ public final class ReplicaCall {
       refuseCall();
     } else if (replicaIndex >= 0) {
       if (!overloaded
-          || client.isRecovering()
+          || client.getMonitor().isRecovering()
           || (links.getRank(replicaIndex, target.position()).isBetterThan(Rank.LAGGING)
               && mayRetryAfterOverload(replicaIndex))) {
         sendRequest(replicaIndex);

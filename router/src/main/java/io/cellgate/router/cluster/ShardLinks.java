@@ -93,7 +93,7 @@ public final class ShardLinks {
     return List.copyOf(members.subList(0, memberCount));
   }
 
-  Member getMember(int replicaIndex) {
+  public Member getMember(int replicaIndex) {
     if (replicaIndex >= members.size()) {
       getRoute();
     }
@@ -216,7 +216,7 @@ public final class ShardLinks {
   }
 
   /** Returns the best replica by rank alone that is not in {@code excludedMask}, or -1. */
-  int findBestRanked(long position, int excludedMask) {
+  public int findBestRanked(long position, int excludedMask) {
     ShardRoute route = getRoute();
     int bestIndex = -1;
     Rank bestRank = Rank.UNUSABLE;

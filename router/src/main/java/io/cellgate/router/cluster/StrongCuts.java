@@ -73,13 +73,13 @@ public final class StrongCuts {
   /**
    * Like {@link #startRound(Consumer)}, but asks missing shards again until {@code timeoutNanos}.
    */
-  void repeatRound(long timeoutNanos, Consumer<StrongCut> callback) {
+  public void repeatRound(long timeoutNanos, Consumer<StrongCut> callback) {
     long deadlineNanoTime = loop.nanoTime() + timeoutNanos;
     startRound(cut -> askMissingShards(allShards, cut.limitByShard(), deadlineNanoTime, callback));
   }
 
   /** Asks the primary of {@code shard} until it answers, or {@code timeoutNanos} has passed. */
-  void askShard(int shard, long timeoutNanos, Consumer<StrongCut> callback) {
+  public void askShard(int shard, long timeoutNanos, Consumer<StrongCut> callback) {
     queues.get(shard).addRetry(new Retry(loop.nanoTime() + timeoutNanos, callback));
   }
 

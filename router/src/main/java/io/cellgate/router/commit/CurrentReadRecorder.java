@@ -26,20 +26,22 @@ final class CurrentReadRecorder {
       return;
     }
     RecentWrites recentWrites = client.getMonitor().getRecentWrites();
-    if (!client.isHoldRequired(reads.position())) {
+    if (!client.getReplyHold().isHoldRequired(reads.position())) {
       recentWrites.recordCommit(shard, reads.position(), reads.keyHashes());
       return;
     }
     heldCount++;
-    client.holdReply(
-        reads.position(),
-        () -> {
-          recentWrites.recordCommit(shard, reads.position(), reads.keyHashes());
-          heldCount--;
-          while (heldCount == 0 && !waiters.isEmpty()) {
-            waiters.removeFirst().run();
-          }
-        });
+    client
+        .getReplyHold()
+        .holdReply(
+            reads.position(),
+            () -> {
+              recentWrites.recordCommit(shard, reads.position(), reads.keyHashes());
+              heldCount--;
+              while (heldCount == 0 && !waiters.isEmpty()) {
+                waiters.removeFirst().run();
+              }
+            });
   }
 
   void runWhenRecorded(Runnable action) {

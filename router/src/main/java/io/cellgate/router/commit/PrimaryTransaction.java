@@ -45,6 +45,8 @@ public final class PrimaryTransaction implements Transaction {
   final SnapshotState snapshot;
   final CurrentReadRecorder currentReads;
   private final ClusterClient client;
+  private final OpenTransactions openTransactions;
+  private final DirectCommits directCommits;
   private final long minPosition;
   private final Map<Integer, Participant> participants = new TreeMap<>();
 
@@ -72,8 +74,14 @@ public final class PrimaryTransaction implements Transaction {
   /** Why the transaction ended, if not by its commit. */
   private @Nullable DatabaseException abortCause;
 
-  public PrimaryTransaction(ClusterClient client, TransactionOptions options) {
+  public PrimaryTransaction(
+      ClusterClient client,
+      OpenTransactions openTransactions,
+      DirectCommits directCommits,
+      TransactionOptions options) {
     this.client = client;
+    this.openTransactions = openTransactions;
+    this.directCommits = directCommits;
     this.currentReads = new CurrentReadRecorder(client);
     this.minPosition = options.minPosition();
     this.lockWaitTimeoutNanos = options.lockWaitTimeoutNanos();
@@ -166,9 +174,7 @@ public final class PrimaryTransaction implements Transaction {
                 callback.onSuccess(false);
               }
             });
-    if (!active
-        || nextBatch > 0
-        || !client.getDirectCommits().tryStart(requests, minPosition, onOutcome)) {
+    if (!active || nextBatch > 0 || !directCommits.tryStart(requests, minPosition, onOutcome)) {
       callback.onSuccess(false);
     }
   }
@@ -320,7 +326,7 @@ public final class PrimaryTransaction implements Transaction {
     }
     active = false;
     abortCause = cause;
-    client.getOpenTransactions().remove(this);
+    openTransactions.remove(this);
     for (Participant participant : participants.values()) {
       if (participant.link != null && (participant.hasLocks || running != null)) {
         lockRelease.sendRequest(participant.link, new PrimaryRequest.Rollback(id));
@@ -340,7 +346,7 @@ public final class PrimaryTransaction implements Transaction {
       callback.onFailure(getAbortCause());
       return;
     }
-    client.getOpenTransactions().add(this);
+    openTransactions.add(this);
     Batch batch = new Batch(client, this, nextBatch++, requests, ending, callback);
     running = batch;
     if (nextBatch > 1 || !tryReserveRow(() -> batch.start(minPosition))) {

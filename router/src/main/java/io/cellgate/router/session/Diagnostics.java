@@ -2,7 +2,7 @@ package io.cellgate.router.session;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.mysql.MemoryBudget;
+import io.cellgate.mysql.ConnectionBudget;
 import io.cellgate.sql.Warning;
 import io.cellgate.sql.Warnings;
 import java.util.List;
@@ -19,7 +19,7 @@ final class Diagnostics {
   /** What the running statement has raised. */
   final Warnings current = new Warnings(this::tryReserveMemory);
 
-  private final MemoryBudget memoryBudget;
+  private final ConnectionBudget memoryBudget;
   private long reservedBytes;
   private long conditionBytes;
   private boolean isTruncated;
@@ -31,7 +31,7 @@ final class Diagnostics {
   private long rowCount;
   private long foundRows;
 
-  Diagnostics(MemoryBudget memoryBudget) {
+  Diagnostics(ConnectionBudget memoryBudget) {
     this.memoryBudget = memoryBudget;
   }
 

@@ -1,7 +1,7 @@
 package io.cellgate.router.session;
 
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.mysql.MemoryBudget;
+import io.cellgate.mysql.ConnectionBudget;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Collation;
 import java.util.ArrayList;
@@ -26,11 +26,11 @@ final class Savepoints {
 
   private record Savepoint(String name, int id, long chargedBytes) {}
 
-  private final MemoryBudget memoryBudget;
+  private final ConnectionBudget memoryBudget;
   private final List<Savepoint> entries = new ArrayList<>();
   private int startId;
 
-  Savepoints(MemoryBudget memoryBudget) {
+  Savepoints(ConnectionBudget memoryBudget) {
     this.memoryBudget = memoryBudget;
   }
 

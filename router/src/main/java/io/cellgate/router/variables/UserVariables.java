@@ -1,6 +1,6 @@
 package io.cellgate.router.variables;
 
-import io.cellgate.mysql.MemoryBudget;
+import io.cellgate.mysql.ConnectionBudget;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
@@ -17,11 +17,11 @@ public final class UserVariables {
   private static final int MAX_BYTES = 1 << 20;
   private static final int VARIABLE_OVERHEAD_BYTES = 128;
 
-  private final MemoryBudget memoryBudget;
+  private final ConnectionBudget memoryBudget;
   private Map<String, Constant> values = Collections.emptyMap();
   private long reservedBytes;
 
-  public UserVariables(MemoryBudget memoryBudget) {
+  public UserVariables(ConnectionBudget memoryBudget) {
     this.memoryBudget = memoryBudget;
   }
 

@@ -199,11 +199,11 @@ final class HostedReplicas {
   private void startAddedReplicas(ClusterConfig config) throws IOException {
     Set<Integer> usedShards =
         listUndeleted().stream().map(ReplicaSpec::shard).collect(Collectors.toSet());
-    Predicate<ReplicaSpec> hasRoom = spec -> !usedShards.contains(spec.shard());
+    Predicate<ReplicaSpec> hasCapacity = spec -> !usedShards.contains(spec.shard());
     List<ReplicaSpec> storedSpecs =
-        listKnown().stream().filter(hasRoom).filter(engines::isStored).toList();
+        listKnown().stream().filter(hasCapacity).filter(engines::isStored).toList();
     List<ReplicaSpec> newSpecs =
-        selectRunnable(config, nodeId, storedSpecs).stream().filter(hasRoom).toList();
+        selectRunnable(config, nodeId, storedSpecs).stream().filter(hasCapacity).toList();
     if (hasReconciled()) {
       newSpecs.forEach(this::discardPredecessorLog);
     }

@@ -43,7 +43,7 @@ final class NodeEngines implements AutoCloseable {
   private final long clusterId;
   private final EngineResources resources;
   private final Map<ReplicaSpec, Engine> engines = new ConcurrentHashMap<>();
-  private final Map<ReplicaSpec, DamagedState> damagedStates = new ConcurrentHashMap<>();
+  private final Map<ReplicaSpec, QuarantineDirectory> quarantines = new ConcurrentHashMap<>();
   private final Set<ReplicaSpec> unownedSpecs = ConcurrentHashMap.newKeySet();
   private final Set<ReplicaSpec> createdSpecs = ConcurrentHashMap.newKeySet();
 
@@ -68,7 +68,7 @@ final class NodeEngines implements AutoCloseable {
    */
   Map<ReplicaSpec, RuntimeException> openAll(List<ReplicaSpec> specs) {
     specs.forEach(
-        spec -> damagedStates.put(spec, new DamagedState(getDirectory(stateDirectory, spec))));
+        spec -> quarantines.put(spec, new QuarantineDirectory(getDirectory(stateDirectory, spec))));
     long startNanoTime = System.nanoTime();
     Map<ReplicaSpec, RuntimeException> corruptions = new ConcurrentHashMap<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(OPEN_THREAD_COUNT)) {
@@ -138,12 +138,12 @@ final class NodeEngines implements AutoCloseable {
 
   /** Returns the replicas of {@link #openAll} that have not been deleted. Does not block. */
   List<ReplicaSpec> listSpecs() {
-    return List.copyOf(damagedStates.keySet());
+    return List.copyOf(quarantines.keySet());
   }
 
   /** Does not block, and any thread may call it. */
   boolean hasOneReplica() {
-    return damagedStates.size() == 1;
+    return quarantines.size() == 1;
   }
 
   private void tryOpen(ReplicaSpec spec, Map<ReplicaSpec, RuntimeException> corruptions) {
@@ -219,14 +219,14 @@ final class NodeEngines implements AutoCloseable {
     closeEngine(spec);
     // An attempt that failed may have moved it already.
     if (CheckedFiles.isPresent(getDirectory(stateDirectory, spec))) {
-      requireNonNull(damagedStates.get(spec)).moveAside();
+      requireNonNull(quarantines.get(spec)).quarantineContents();
     }
     open(spec);
   }
 
   /** Returns whether the replica {@code spec} has been emptied, and not verified since. */
   boolean isAwaitingRebuild(ReplicaSpec spec) {
-    return requireNonNull(damagedStates.get(spec)).isAwaitingRebuild();
+    return requireNonNull(quarantines.get(spec)).isAwaitingRebuild();
   }
 
   /** Opens the engine of the stopped replica {@code spec} again, with its data. */
@@ -271,8 +271,8 @@ final class NodeEngines implements AutoCloseable {
     if (listSpecs().stream().noneMatch(other -> !other.equals(spec) && isStored(other))) {
       DurableFiles.writeFile(getNoEnginesMarker(), "");
     }
-    new DamagedState(getDirectory(stateDirectory, spec)).deleteAll();
-    damagedStates.remove(spec);
+    new QuarantineDirectory(getDirectory(stateDirectory, spec)).deleteAll();
+    quarantines.remove(spec);
     unownedSpecs.remove(spec);
     createdSpecs.remove(spec);
   }
@@ -280,13 +280,13 @@ final class NodeEngines implements AutoCloseable {
   /** Deletes what a crash in {@link #deleteEngine} has left of the retired replica {@code spec}. */
   void finishInterruptedDeletion(ReplicaSpec spec) {
     if (!isStored(spec)) {
-      new DamagedState(getDirectory(stateDirectory, spec)).deleteDiscarded();
+      new QuarantineDirectory(getDirectory(stateDirectory, spec)).deleteDiscarded();
     }
   }
 
   /** Records the end of each rebuild whose replica {@code isVerified}. */
   void markRebuilt(Predicate<ReplicaSpec> isVerified) {
-    damagedStates.forEach((spec, state) -> {
+    quarantines.forEach((spec, state) -> {
       if (state.isAwaitingRebuild() && isVerified.test(spec)) {
         state.markRebuilt();
       }

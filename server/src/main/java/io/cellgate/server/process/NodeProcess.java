@@ -67,7 +67,7 @@ public final class NodeProcess {
   private final int expectedReplicaCount;
   private final NodeMemory memory;
   private final Path creationMarker;
-  private final DamagedState damagedState;
+  private final QuarantineDirectory quarantine;
   private final RebuildGuard rebuildGuard;
   private final PositionClock clock;
   private final Set<ReplicaSpec> ineligibleSpecs = new HashSet<>();
@@ -84,7 +84,7 @@ public final class NodeProcess {
     this.expectedReplicaCount = context.config().estimateReplicaCount(context.process().id());
     this.memory = divideHeap(expectedReplicaCount);
     this.creationMarker = context.directory().getCreationMarker();
-    this.damagedState = new DamagedState(stateDirectory);
+    this.quarantine = new QuarantineDirectory(stateDirectory);
     this.rebuildGuard = new RebuildGuard(context);
     this.clock = context.createClock();
   }
@@ -207,12 +207,12 @@ public final class NodeProcess {
     LOGGER.error(
         "Rebuilding all replicas of this node from their peers, because its data is corrupted",
         cause);
-    boolean isNewDamage = ReplicaStarter.isNewDamage(cause, damagedState.isAwaitingRebuild());
+    boolean isNewDamage = ReplicaStarter.isNewDamage(cause, quarantine.isAwaitingRebuild());
     // Before anything is closed, so that a crash cannot leave a log without its engine.
     boolean isMoved =
         tryDiskOperation(() -> {
           DurableFiles.deleteTree(creationMarker);
-          damagedState.moveAside();
+          quarantine.quarantineContents();
         });
     closeResources(loops, engines);
     if (!isMoved || !isNewDamage) {
@@ -391,8 +391,8 @@ public final class NodeProcess {
           if (checkCount % ELIGIBILITY_CHECK_SECONDS == 0) {
             starter.restoreEligibility();
           }
-          if (damagedState.isAwaitingRebuild() && hosted.areAllVerified()) {
-            damagedState.markRebuilt();
+          if (quarantine.isAwaitingRebuild() && hosted.areAllVerified()) {
+            quarantine.markRebuilt();
           }
           nextCheckNanoTime = System.nanoTime() + CHECK_INTERVAL_NANOS;
         }

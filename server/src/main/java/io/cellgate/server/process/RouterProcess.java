@@ -2,7 +2,7 @@ package io.cellgate.server.process;
 
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.router.cache.ResultStore;
-import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.client.RoutedCluster;
 import io.cellgate.router.cluster.PrimaryProbe;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.router.session.ClientGate;
@@ -87,7 +87,7 @@ public final class RouterProcess {
             Runtime.getRuntime().maxMemory() / 4);
     ResultStore results = new ResultStore(config.getTopology().getShardCount(), cacheBytes);
     List<SqlLoop> sqlLoops = new ArrayList<>();
-    List<ClusterClient> clients = new ArrayList<>();
+    List<RoutedCluster> clients = new ArrayList<>();
     var networkFactory = NettyNetwork.createFactoryWithReplyLimit(context.credentials());
     for (NettyEventLoop loop : loops.getLoops()) {
       NettyNetwork network = networkFactory.apply(loop);
@@ -95,11 +95,14 @@ public final class RouterProcess {
       Network endpoint =
           new Multiplexer(loop, network, config.getTopology()::getProcessId).openEndpoint(id);
       context.enablePacing(loop);
-      clients.add(loop.callAndWait(() -> new ClusterClient(monitor, loop, endpoint, results)));
+      clients.add(loop.callAndWait(() -> new RoutedCluster(monitor, loop, endpoint, results)));
       sqlLoops.add(new SqlLoop(loop, clients.getLast()));
     }
     PrimaryProbe probe =
-        sqlLoops.getFirst().loop().callAndWait(() -> new PrimaryProbe(clients.getFirst()));
+        sqlLoops
+            .getFirst()
+            .loop()
+            .callAndWait(() -> new PrimaryProbe(clients.getFirst().getClient()));
     RouterLinks links =
         new RouterLinks(
             controlLoop,

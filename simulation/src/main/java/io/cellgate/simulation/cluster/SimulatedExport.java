@@ -68,11 +68,11 @@ public final class SimulatedExport {
             .orElse(0);
     ReadOptions options =
         new ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1));
-    RetentionOptions terms =
+    RetentionOptions retention =
         RetentionOptions.createForExport(
             SNAPSHOT_ID, "export", LEASE_NANOS, RetentionOptions.DEFAULT_DISK_BUDGET_BYTES);
     for (HostedReplica holder : holders) {
-      callReplica(holder, new CutRequest.RetainSnapshot(options, terms, true), _ -> {});
+      callReplica(holder, new CutRequest.RetainSnapshot(options, retention, true), _ -> {});
       callReplica(
           holder, new CutRequest.Read(options, fullScan), reply -> checkRows(holder, reply));
     }

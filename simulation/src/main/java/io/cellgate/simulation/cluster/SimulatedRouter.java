@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.topology.RouterSpec;
 import io.cellgate.router.cache.ResultStore;
-import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.client.RoutedCluster;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedProcess;
@@ -91,7 +91,7 @@ public final class SimulatedRouter extends Member {
         new Program(
             new Gateway(
                 process,
-                new ClusterClient(
+                new RoutedCluster(
                     monitor,
                     process,
                     network,

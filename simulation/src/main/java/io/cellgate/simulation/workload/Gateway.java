@@ -1,6 +1,6 @@
 package io.cellgate.simulation.workload;
 
-import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.client.RoutedCluster;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import java.util.function.LongSupplier;
 
@@ -11,4 +11,4 @@ import java.util.function.LongSupplier;
  *     know of, and which this router's requests cannot show it
  */
 public record Gateway(
-    SimulatedProcess process, ClusterClient cluster, LongSupplier undetectableNanos) {}
+    SimulatedProcess process, RoutedCluster cluster, LongSupplier undetectableNanos) {}

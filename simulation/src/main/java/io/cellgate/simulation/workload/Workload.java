@@ -67,9 +67,9 @@ public final class Workload {
       return;
     }
     Gateway gateway = candidates.get(random.nextInt(candidates.size()));
-    gateway.cluster().getMonitor().setRaisingWhenClosed(raisesWhenClosed);
+    gateway.cluster().getClient().getMonitor().setRaisingWhenClosed(raisesWhenClosed);
     if (usesCommitWait) {
-      gateway.cluster().getMonitor().getHoldPolicy().forceHolding();
+      gateway.cluster().getClient().getMonitor().getHoldPolicy().forceHolding();
     }
     long token =
         switch (random.nextInt(4)) {

@@ -19,7 +19,8 @@ class CutOffRouterScenarioTest extends Scenario {
   void startProbes() {
     cluster
         .getGateways()
-        .forEach(gateway -> gateway.process().execute(() -> new PrimaryProbe(gateway.cluster())));
+        .forEach(gateway ->
+            gateway.process().execute(() -> new PrimaryProbe(gateway.cluster().getClient())));
   }
 
   @Test

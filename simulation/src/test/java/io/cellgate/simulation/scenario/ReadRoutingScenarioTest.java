@@ -133,7 +133,8 @@ final class ReadRoutingScenarioTest extends Scenario {
 
   /** A neighbor still ranks first whenever its report alone has reached the site cut. */
   private void assertGetsAllReads(String site, HostedReplica replica) {
-    RouterStatus status = getRouter(site).findGateway().cluster().getMonitor().getStatus();
+    RouterStatus status =
+        getRouter(site).findGateway().cluster().getClient().getMonitor().getStatus();
     assertThat(status.nodesById().get(replica.getMachine().getId()).readShare()).isEqualTo(1);
     assertThat(measureShare(site, replica, 5000)).isGreaterThan(0.9);
   }

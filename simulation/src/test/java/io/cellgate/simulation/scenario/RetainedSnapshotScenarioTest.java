@@ -88,12 +88,12 @@ class RetainedSnapshotScenarioTest extends Scenario {
             SNAPSHOT_ID, "test", MILLISECONDS.toNanos(LEASE_MILLIS), 1));
   }
 
-  private Reply retainSnapshot(HostedReplica replica, long position, RetentionOptions terms) {
+  private Reply retainSnapshot(HostedReplica replica, long position, RetentionOptions retention) {
     return callDirectly(
         replica,
         new CutRequest.RetainSnapshot(
             new ReadOptions(position, Cluster.MAX_STALENESS_NANOS, SECONDS.toNanos(1)),
-            terms,
+            retention,
             true));
   }
 

@@ -28,7 +28,7 @@ final class RouterLinkScenarioTest extends Scenario {
   void probeFindsAPrimaryThatOnlyRelayedReportsShow() {
     Gateway gateway = getRouter("c").findGateway();
     AtomicReference<PrimaryProbe> probe = new AtomicReference<>();
-    gateway.process().execute(() -> probe.set(new PrimaryProbe(gateway.cluster())));
+    gateway.process().execute(() -> probe.set(new PrimaryProbe(gateway.cluster().getClient())));
     cutLink("c");
     runForMillis(6000);
 
@@ -50,6 +50,12 @@ final class RouterLinkScenarioTest extends Scenario {
   }
 
   private int getPrimaryIndex(String site) {
-    return getRouter(site).findGateway().cluster().getMonitor().getRoute(0).primaryIndex();
+    return getRouter(site)
+        .findGateway()
+        .cluster()
+        .getClient()
+        .getMonitor()
+        .getRoute(0)
+        .primaryIndex();
   }
 }

@@ -398,7 +398,7 @@ final class RouterWritesScenarioTest extends Scenario {
   }
 
   private ClusterMonitor getMonitor(String site) {
-    return getRouter(site).findGateway().cluster().getMonitor();
+    return getRouter(site).findGateway().cluster().getClient().getMonitor();
   }
 
   /** Keeps the site cut below new writes of shard 0, although that shard has closed them. */

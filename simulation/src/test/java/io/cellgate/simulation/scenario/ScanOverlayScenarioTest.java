@@ -58,9 +58,9 @@ final class ScanOverlayScenarioTest extends Scenario {
 
   private Reply retainScan(int id, long position) {
     ReadOptions options = new ReadOptions(position, ReadOptions.UNCHECKED, SECONDS.toNanos(1));
-    RetentionOptions terms =
+    RetentionOptions retention =
         new RetentionOptions(
             id, SnapshotKind.SCAN, "app", "test", SECONDS.toNanos(120), Long.MAX_VALUE);
-    return callDirectly(getReplica(0, 4), new CutRequest.RetainSnapshot(options, terms, false));
+    return callDirectly(getReplica(0, 4), new CutRequest.RetainSnapshot(options, retention, false));
   }
 }

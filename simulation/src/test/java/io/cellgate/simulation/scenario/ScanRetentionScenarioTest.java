@@ -105,10 +105,10 @@ final class ScanRetentionScenarioTest extends Scenario {
 
   private Request createRetainRequest(long position, String account, long diskBudgetBytes) {
     ReadOptions options = new ReadOptions(position, ReadOptions.UNCHECKED, SECONDS.toNanos(1));
-    RetentionOptions terms =
+    RetentionOptions retention =
         new RetentionOptions(
             snapshotCount++, SnapshotKind.SCAN, account, "test", LEASE_NANOS, diskBudgetBytes);
-    return new CutRequest.RetainSnapshot(options, terms, false);
+    return new CutRequest.RetainSnapshot(options, retention, false);
   }
 
   private Reply readSnapshot(int id) {

@@ -73,7 +73,7 @@ final class SharedPoolScenarioTest extends Scenario {
   @ParameterizedTest
   @EnumSource
   void withCommitWaitNoReadWaitsOrMissesAWrite(Loss loss) {
-    getRouter("c").findGateway().cluster().getMonitor().getHoldPolicy().forceHolding();
+    getRouter("c").findGateway().cluster().getClient().getMonitor().getHoldPolicy().forceHolding();
     runLoad(1500);
     loseSite(loss);
     runLoad(2500);

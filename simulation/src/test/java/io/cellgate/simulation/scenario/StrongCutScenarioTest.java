@@ -214,6 +214,8 @@ final class StrongCutScenarioTest extends Scenario {
 
   private void startRound(String site) {
     Gateway gateway = getRouter(site).findGateway();
-    gateway.process().execute(() -> gateway.cluster().getStrongCuts().startRound(cuts::add));
+    gateway
+        .process()
+        .execute(() -> gateway.cluster().getClient().getStrongCuts().startRound(cuts::add));
   }
 }

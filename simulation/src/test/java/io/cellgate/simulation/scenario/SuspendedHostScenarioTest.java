@@ -113,7 +113,8 @@ final class SuspendedHostScenarioTest extends Scenario {
     for (int round = 0; round < 35; round++) {
       gateway
           .process()
-          .execute(() -> gateway.cluster().getStrongCuts().startRound(List.of(0), cuts::add));
+          .execute(() ->
+              gateway.cluster().getClient().getStrongCuts().startRound(List.of(0), cuts::add));
       runForMillis(20);
     }
 

@@ -108,7 +108,7 @@ final class UncommittedEntryScenarioTest extends Scenario {
             .partition((from, to) -> from.getSite().equals("a") != to.getSite().equals("a")));
     runForMillis(1050);
     long clockPosition =
-        getRouter("a").findGateway().cluster().getMonitor().getClock().getPosition();
+        getRouter("a").findGateway().cluster().getClient().getMonitor().getClock().getPosition();
     long token = clockPosition - MILLISECONDS.toNanos(200);
     SessionRecord read = start("a", planRead(Mode.CUT, X).withToken(token));
     runForMillis(200);

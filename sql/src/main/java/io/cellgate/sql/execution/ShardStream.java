@@ -46,8 +46,8 @@ final class ShardStream implements RowSource {
    * page, or any row if its pages are large.
    */
   @Nullable ShardRequest getRequestToSend() {
-    boolean hasRoom = maxPageBytes > defaultPageBytes ? isRowNeeded : pages.size() < 2;
-    return hasRoom ? nextRequest : null;
+    boolean hasCapacity = maxPageBytes > defaultPageBytes ? isRowNeeded : pages.size() < 2;
+    return hasCapacity ? nextRequest : null;
   }
 
   /** Returns the most that the shard will answer to {@link #getRequestToSend}. */

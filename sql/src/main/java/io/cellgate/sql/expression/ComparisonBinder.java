@@ -50,8 +50,8 @@ final class ComparisonBinder {
   }
 
   Call bindComparison(Operator operator, BoundExpression left, BoundExpression right) {
-    boolean isTimeLeft = isTimeBesideVariable(left, right);
-    if (!isTimeLeft && !isTimeBesideVariable(right, left)) {
+    boolean isTimeLeft = comparesTimeWithVariable(left, right);
+    if (!isTimeLeft && !comparesTimeWithVariable(right, left)) {
       return roundTimeText(convertOperands(operator, left, right));
     }
     List<BoundExpression> strings = coercions.toStrings(List.of(left, right));
@@ -70,7 +70,7 @@ final class ComparisonBinder {
   }
 
   /** MySQL compares these as text, unless {@code time} is the operand of CASE. */
-  private boolean isTimeBesideVariable(BoundExpression time, BoundExpression other) {
+  private boolean comparesTimeWithVariable(BoundExpression time, BoundExpression other) {
     return time.type().kind() == TypeKind.TIME && isString(other) && containsVariable(other);
   }
 
@@ -167,8 +167,8 @@ final class ComparisonBinder {
     boolean hasTimeVariable =
         isScalar
             && candidates.stream()
-                .anyMatch(
-                    candidate -> isTimeBesideVariable(operand.getFirst(), candidate.getFirst()));
+                .anyMatch(candidate ->
+                    comparesTimeWithVariable(operand.getFirst(), candidate.getFirst()));
     if (hasTimeVariable) {
       // MySQL then treats no candidate as a constant.
       candidates.forEach(candidate -> markAsVariable(candidate.getFirst()));
@@ -290,7 +290,7 @@ final class ComparisonBinder {
       throw SqlError.unsupported("a TIME BETWEEN bounds of different types; add a CAST");
     }
     boolean hasVariableAndTime =
-        unified.stream().skip(1).anyMatch(bound -> isTimeBesideVariable(value, bound))
+        unified.stream().skip(1).anyMatch(bound -> comparesTimeWithVariable(value, bound))
             && unified.stream().skip(1).anyMatch(bound -> bound.type().kind() == TypeKind.TIME);
     if (isTimeComparedAsText(value, unified.get(1)) || hasVariableAndTime) {
       // Both comparisons have one collation.
@@ -315,7 +315,7 @@ final class ComparisonBinder {
     return unified.stream()
         .skip(1)
         .map(candidate ->
-            isTimeBesideVariable(candidate, unified.getFirst())
+            comparesTimeWithVariable(candidate, unified.getFirst())
                 ? bindComparison(Operator.EQUAL, unified.getFirst(), candidate)
                 : convertOperands(
                     Operator.EQUAL,

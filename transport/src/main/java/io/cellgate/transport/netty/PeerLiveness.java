@@ -55,7 +55,8 @@ public final class PeerLiveness {
    * sends no keepalive and retransmits for 15 minutes. Always false without epoll.
    */
   public static boolean isUnresponsive(Channel channel) {
-    return isSilent(channel, TIMEOUT, info -> Math.max(info.retransmits(), info.probes()) > 1);
+    return exceedsAckTimeout(
+        channel, TIMEOUT, info -> Math.max(info.retransmits(), info.probes()) > 1);
   }
 
   /**
@@ -64,10 +65,10 @@ public final class PeerLiveness {
    * window become rarer. They reveal a lost host only after up to 4 minutes.
    */
   public static boolean isStalled(Channel channel, Duration timeout) {
-    return isSilent(channel, timeout, info -> info.backoff() > 0);
+    return exceedsAckTimeout(channel, timeout, info -> info.backoff() > 0);
   }
 
-  private static boolean isSilent(
+  private static boolean exceedsAckTimeout(
       Channel channel, Duration timeout, Predicate<EpollTcpInfo> expectsAnswer) {
     if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
       return false;

@@ -23,14 +23,14 @@ public sealed interface CutRequest extends Request {
    *
    * @param durable whether the answer waits until the cut would survive a restart
    */
-  record RetainSnapshot(ReadOptions options, RetentionOptions terms, boolean durable)
+  record RetainSnapshot(ReadOptions options, RetentionOptions retention, boolean durable)
       implements CutRequest {
     static final int TAG = 3;
 
     @Override
     public void writeTo(ByteWriter writer) {
       options.writeTo(writer.writeByte(TAG));
-      terms.writeTo(writer);
+      retention.writeTo(writer);
       writer.writeBoolean(durable);
     }
   }

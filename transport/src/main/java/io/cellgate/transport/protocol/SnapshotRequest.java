@@ -77,7 +77,7 @@ public sealed interface SnapshotRequest extends Request {
    * once by {@link Reply.Reached}, or by a refusal.
    */
   record OfferSnapshot(
-      RetentionOptions terms,
+      RetentionOptions retention,
       long position,
       long logIndex,
       long recoveryEpoch,
@@ -88,7 +88,7 @@ public sealed interface SnapshotRequest extends Request {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      terms.writeTo(writer.writeByte(TAG));
+      retention.writeTo(writer.writeByte(TAG));
       writer.writeLong(position).writeVarLong(logIndex).writeVarLong(recoveryEpoch);
       writer.writeVarLong(remainingLeaseNanos).writeString(sourceId);
     }

@@ -133,16 +133,16 @@ final class GuardClient implements AutoCloseable {
   /** Takes the guard's locks, and returns whether the transaction may add its entry. */
   private boolean applyGuard(Guard guard) throws SQLException {
     return switch (guard) {
-      case PARENT_LOCK -> isOpen("FOR UPDATE") && hasRoom(drawCountQuery());
+      case PARENT_LOCK -> isOpen("FOR UPDATE") && hasCapacity(drawCountQuery());
       case PARENT_UPDATE -> {
         execute(tables.updateIsClosed(subjectId, "is_closed"));
-        yield hasRoom(drawCountQuery());
+        yield hasCapacity(drawCountQuery());
       }
       case SHARED_PARENT_LOCK -> isOpen("FOR SHARE");
       case CLOSE_PARENT -> closePayment();
-      case RANGE_LOCK -> hasRoom(tables.countEntries(subjectId, "FOR UPDATE"));
-      case SHARED_RANGE_LOCK -> hasRoom(tables.countEntries(subjectId, "FOR SHARE"));
-      case SERIALIZABLE_RANGE -> hasRoom(tables.countEntries(subjectId, ""));
+      case RANGE_LOCK -> hasCapacity(tables.countEntries(subjectId, "FOR UPDATE"));
+      case SHARED_RANGE_LOCK -> hasCapacity(tables.countEntries(subjectId, "FOR SHARE"));
+      case SERIALIZABLE_RANGE -> hasCapacity(tables.countEntries(subjectId, ""));
       case SERIALIZABLE_ROWS -> incrementCounter();
       case ENQUEUE -> enqueueJob();
       case SKIP_LOCKED -> finishNextJob("FOR UPDATE SKIP LOCKED");
@@ -159,7 +159,7 @@ final class GuardClient implements AutoCloseable {
     return !queryLongs(tables.selectIsClosed(subjectId, lockClause)).contains(1L);
   }
 
-  private boolean hasRoom(String countQuery) throws SQLException {
+  private boolean hasCapacity(String countQuery) throws SQLException {
     observedCount = queryLongs(countQuery).getFirst().intValue();
     return observedCount < MAX_ENTRIES_PER_PAYMENT;
   }
@@ -174,7 +174,7 @@ final class GuardClient implements AutoCloseable {
   }
 
   private boolean incrementCounter() throws SQLException {
-    if (!hasRoom(tables.sumCounters(subjectId))) {
+    if (!hasCapacity(tables.sumCounters(subjectId))) {
       return false;
     }
     execute(tables.incrementCounter(subjectId, random.nextInt(GuardTables.COUNTERS_PER_SUBJECT)));

@@ -11,13 +11,13 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** This replica's links to the other replicas of its shard. They connect on demand. */
-final class PeerLinks {
+final class PeerReadLinks {
   private final Map<String, NodeLink> linksById = new LinkedHashMap<>();
 
   private final NodeContext context;
   private final Network network;
 
-  PeerLinks(NodeContext context, Network network) {
+  PeerReadLinks(NodeContext context, Network network) {
     this.context = context;
     this.network = network;
   }

@@ -1,4 +1,4 @@
-package io.cellgate.router.cluster;
+package io.cellgate.router.cut;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -7,6 +7,9 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.CutOwner;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.ReplicaCall;
+import io.cellgate.router.cluster.ReplyCollector;
 import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.SnapshotKind;

@@ -8,25 +8,25 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-final class DamagedStateTest {
+final class QuarantineDirectoryTest {
   @TempDir Path directory;
 
-  private DamagedState restartAndMoveAside(String content) throws IOException {
+  private QuarantineDirectory restartAndQuarantine(String content) throws IOException {
     Path state = Files.createDirectory(directory.resolve("state"));
     Files.writeString(state.resolve("log"), content);
-    DamagedState damagedState = new DamagedState(state);
-    damagedState.moveAside();
-    return damagedState;
+    QuarantineDirectory quarantine = new QuarantineDirectory(state);
+    quarantine.quarantineContents();
+    return quarantine;
   }
 
   @Test
   void onlyTheDataOfARebuiltReplicaReplacesEarlierDamagedData() throws IOException {
-    restartAndMoveAside("complete");
-    DamagedState damagedState = restartAndMoveAside("partly rebuilt");
+    restartAndQuarantine("complete");
+    QuarantineDirectory quarantine = restartAndQuarantine("partly rebuilt");
     assertThat(directory.resolve("damaged/log")).hasContent("complete");
 
-    damagedState.markRebuilt();
-    restartAndMoveAside("rebuilt");
+    quarantine.markRebuilt();
+    restartAndQuarantine("rebuilt");
     assertThat(directory.resolve("damaged/log")).hasContent("rebuilt");
     assertThat(directory.resolve("discarded")).doesNotExist();
   }

@@ -1,4 +1,4 @@
-package io.cellgate.router.cluster;
+package io.cellgate.router.cut;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,7 +10,11 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
-import io.cellgate.router.cluster.SnapshotRead.Holder;
+import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.ReplicaCall;
+import io.cellgate.router.cluster.ReplyCollector;
+import io.cellgate.router.cluster.ShardLinks;
+import io.cellgate.router.cut.SnapshotRead.Holder;
 import io.cellgate.router.routing.ShardRoute;
 import io.cellgate.router.routing.ShardRoute.Rank;
 import io.cellgate.transport.protocol.CutDirectory;
@@ -32,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * Reads a named cut from whichever replicas hold it. The router keeps no lease and no list of its
  * holders, which can change: it asks the nearest replicas first, and remembers those that failed.
  */
-final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
+public final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
   /** Shorter than the retries of a read, so that it finds a replica that has just been added. */
   private static final long RANKING_LIFETIME_NANOS = SECONDS.toNanos(2);
 
@@ -48,7 +52,7 @@ final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
   }
 
   /** Any shard knows the name. Another one is asked while most replicas give no answer. */
-  static void findCut(ClusterClient client, String name, Callback<NamedCut> callback) {
+  public static void findCut(ClusterClient client, String name, Callback<NamedCut> callback) {
     findCut(client, name, client.getLoop().nanoTime(), callback);
   }
 

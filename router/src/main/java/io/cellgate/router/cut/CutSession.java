@@ -1,4 +1,4 @@
-package io.cellgate.router.cluster;
+package io.cellgate.router.cut;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,6 +15,9 @@ import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.router.cache.ReadCache;
+import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.ReplicaCall;
+import io.cellgate.router.cluster.ReplyCollector;
 import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.Reply;
 import java.util.List;
@@ -22,11 +25,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A read-only session on replicas. Its first successful batch fixes the cut for all later ones. */
-final class CutSession implements ShardSession {
+public final class CutSession implements ShardSession {
   /** How long a long snapshot waits for every primary to answer. It outlasts a failover. */
   private static final long SNAPSHOT_ROUND_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
   private final ClusterClient client;
+  private final ReadCache readCache;
   private final CutOptions options;
   private final long maxStalenessNanos;
   private final CutPolicy policy;
@@ -45,8 +49,9 @@ final class CutSession implements ShardSession {
   /** The first batch of the current statement, once it has succeeded. */
   private ReplicaCall.@Nullable Target statementTarget;
 
-  CutSession(ClusterClient client, CutOptions options) {
+  public CutSession(ClusterClient client, ReadCache readCache, CutOptions options) {
     this.client = client;
+    this.readCache = readCache;
     this.options = options;
     this.maxStalenessNanos = Math.min(options.maxStalenessNanos(), Cluster.MAX_STALENESS_NANOS);
     this.policy = CutPolicy.create(client, options);
@@ -54,8 +59,11 @@ final class CutSession implements ShardSession {
   }
 
   /** Opens a session at a strong cut that is retained on every shard, and never checked again. */
-  static void openLongSnapshot(
-      ClusterClient client, CutOptions requested, Callback<ShardSession> callback) {
+  public static void openLongSnapshot(
+      ClusterClient client,
+      ReadCache readCache,
+      CutOptions requested,
+      Callback<ShardSession> callback) {
     client
         .getStrongCuts()
         .repeatRound(
@@ -67,7 +75,7 @@ final class CutSession implements ShardSession {
                       Math.max(requested.minPosition(), cut.position()),
                       cut.isComplete() ? Cluster.MAX_STALENESS_NANOS : 0,
                       requested.owner());
-              new CutSession(client, options).retainAllShards(callback);
+              new CutSession(client, readCache, options).retainAllShards(callback);
             });
   }
 
@@ -271,7 +279,7 @@ final class CutSession implements ShardSession {
             && !longSnapshot
             && maxStalenessNanos == Cluster.MAX_STALENESS_NANOS
             && policy.allowsCache();
-    ReadCache.Hit hit = cacheable ? client.getReadCache().find(request, target.position()) : null;
+    ReadCache.Hit hit = cacheable ? readCache.find(request, target.position()) : null;
     if (hit == null) {
       sendToReplica(request, target, cacheable, callback);
     } else {
@@ -318,9 +326,7 @@ final class CutSession implements ShardSession {
         (reply, replicaIndex) -> {
           if (reply instanceof Reply.Rows rows) {
             if (cacheable) {
-              client
-                  .getReadCache()
-                  .add(request, target.position(), rows, options.isSingleStatement());
+              readCache.add(request, target.position(), rows, options.isSingleStatement());
             }
             client.recordRead(request.shard(), replicaIndex);
             if (readListener != null) {

@@ -1,10 +1,12 @@
-package io.cellgate.router.cluster;
+package io.cellgate.router.cut;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.ReplicaCall;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.SnapshotRequest;

@@ -1,8 +1,9 @@
-package io.cellgate.router.cluster;
+package io.cellgate.router.cut;
 
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.shard.Footprint.Scope;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.router.routing.RecentWrites;
 import io.cellgate.transport.protocol.Reply;

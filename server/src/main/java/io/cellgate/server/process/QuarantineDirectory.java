@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
  * damaged}. If a disk fault strikes several replicas, these are the only copies, so only a verified
  * replica's data replaces them.
  */
-final class DamagedState {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DamagedState.class);
+final class QuarantineDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QuarantineDirectory.class);
 
   private final Path stateDirectory;
   private final Path damagedDirectory;
@@ -24,7 +24,7 @@ final class DamagedState {
   private final Path rebuiltMarker;
   private boolean awaitingRebuild;
 
-  DamagedState(Path stateDirectory) {
+  QuarantineDirectory(Path stateDirectory) {
     this.stateDirectory = stateDirectory;
     this.damagedDirectory = stateDirectory.resolveSibling("damaged");
     this.discardedDirectory = stateDirectory.resolveSibling("discarded");
@@ -34,7 +34,7 @@ final class DamagedState {
   }
 
   /** Removes the state directory with one rename. */
-  void moveAside() throws IOException {
+  void quarantineContents() throws IOException {
     Path target = awaitingRebuild ? discardedDirectory : damagedDirectory;
     LOGGER.warn("Moving the corrupted data to {}", target);
     DurableFiles.deleteTree(target);

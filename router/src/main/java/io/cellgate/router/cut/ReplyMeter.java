@@ -1,4 +1,4 @@
-package io.cellgate.router.cluster;
+package io.cellgate.router.cut;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.PageMeter;

@@ -1,8 +1,9 @@
-package io.cellgate.router.cluster;
+package io.cellgate.router.cut;
 
 import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.transport.protocol.Reply;
 import java.util.List;
 import java.util.function.Consumer;

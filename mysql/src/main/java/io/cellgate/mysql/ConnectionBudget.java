@@ -5,10 +5,10 @@ import io.cellgate.core.runtime.SharedBudget;
 import java.util.function.LongSupplier;
 
 /** One connection's part of a server's budget, with the protocol's errors. Not thread-safe. */
-public final class MemoryBudget {
+public final class ConnectionBudget {
   private final BudgetReservation reservation;
 
-  MemoryBudget(SharedBudget budget, LongSupplier owner) {
+  ConnectionBudget(SharedBudget budget, LongSupplier owner) {
     this.reservation = new BudgetReservation(budget, owner);
   }
 

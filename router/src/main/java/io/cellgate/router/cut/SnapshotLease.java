@@ -1,4 +1,4 @@
-package io.cellgate.router.cluster;
+package io.cellgate.router.cut;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -10,7 +10,10 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.CutOwner;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.topology.ReplicaSpec;
-import io.cellgate.router.cluster.SnapshotRead.Holder;
+import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.ReplicaCall;
+import io.cellgate.router.cluster.ShardLinks;
+import io.cellgate.router.cut.SnapshotRead.Holder;
 import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
@@ -43,7 +46,7 @@ final class SnapshotLease implements SnapshotRead.Holders {
 
   private final ClusterClient client;
   private final long id;
-  private final RetentionOptions terms;
+  private final RetentionOptions retention;
   private final Map<Integer, List<Holder>> holdersByShard = new TreeMap<>();
   private final Map<Integer, Long> recoveryEpochsByShard = new HashMap<>();
   private Cancellable renewal;
@@ -58,7 +61,7 @@ final class SnapshotLease implements SnapshotRead.Holders {
                 kind == SnapshotKind.SCAN ? "slow scan" : "SQL snapshot",
                 owner.describe(),
                 client.getMonitor().getSite());
-    this.terms =
+    this.retention =
         new RetentionOptions(
             id,
             kind,
@@ -106,7 +109,7 @@ final class SnapshotLease implements SnapshotRead.Holders {
   }
 
   SnapshotKind getKind() {
-    return terms.kind();
+    return retention.kind();
   }
 
   boolean hasShard(int shard) {
@@ -185,7 +188,7 @@ final class SnapshotLease implements SnapshotRead.Holders {
             shard,
             target,
             excludedMask,
-            options -> new CutRequest.RetainSnapshot(options, terms, false),
+            options -> new CutRequest.RetainSnapshot(options, retention, false),
             (reply, replicaIndex) -> {
               recordHolder(shard, reply, replicaIndex);
               listener.onReply(reply, replicaIndex);
@@ -233,7 +236,7 @@ final class SnapshotLease implements SnapshotRead.Holders {
   /** Returns whether the holders are to copy the snapshot to the sites that could not retain it. */
   private boolean isReplicated(int shard) {
     List<Holder> holders = holdersByShard.getOrDefault(shard, List.of());
-    return terms.kind() == SnapshotKind.TRANSACTION
+    return retention.kind() == SnapshotKind.TRANSACTION
         && holders.stream().map(Holder::site).distinct().count() == 1;
   }
 

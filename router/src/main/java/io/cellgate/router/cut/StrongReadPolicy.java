@@ -1,10 +1,14 @@
-package io.cellgate.router.cluster;
+package io.cellgate.router.cut;
 
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.Footprint.Scope;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.ReplicaCall;
+import io.cellgate.router.cluster.StrongCut;
+import io.cellgate.router.cluster.StrongCuts;
 import io.cellgate.transport.protocol.Reply;
 import java.util.HashMap;
 import java.util.List;
