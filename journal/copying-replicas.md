@@ -17,8 +17,12 @@ Retained snapshots had a second transfer of rows, at 8 MB/s.
 
 A backup can read `Checkpoint.getFiles`. A restore or import can fill `Engine.getImportSink` with `FileSink.copyFiles`, and call `Import.loadFiles`.
 
-**The follower pulls, and the primary only approves.** A push belongs to one term. Now the primary names sources, and checks that the image's last entry is committed in its own log. That entry's checksum covers
-the whole history, so the source needs no trust: an old, forked or unverified one is rejected. A new primary repeats the check while the bytes keep flowing.
+**The follower pulls, and the primary only approves.** A push belongs to one term. Now the primary names sources, and checks that the image's last entry is in its own log. That entry's checksum covers
+the whole history, so an old or forked source is rejected. A new primary repeats the check while the bytes keep flowing.
+
+At first the primary also waited until its own commit index had reached that entry. Seed 384 showed the cycle: with three restarted replicas a commit needs all five, so it needs the copy, and a source
+had applied more than the new primary knew to be committed. Each such source cost 21 s, until it gave up its image. An applied entry is committed, so the wait was removed. Rejecting the image instead would have
+sent the copy to the primary, often across sites, and discarded the received files. `ReplicaCopyTest.imageBeyondThePrimarysCommitIndexIsInstalled` has the case.
 
 **Resuming is deduplication.** The source keeps nothing between attempts. Each attempt gets a new checkpoint, and the receiver asks for the files and tails that it lacks. So one mechanism covers a restart of either side,
 preemption, and a log that was purged under a copy: each round copies only the tables written during the last. The receiver also links tables that its engine or its checkpoints already have.

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The primary's part in a follower's copy. It sends no data: it names the sources and the shard's
- * slack, and approves an image whose last entry is committed in its own log.
+ * slack, and approves an image whose last entry is in its own log. That entry is committed, since
+ * the source has applied it. The primary's commit index can be lower, and can depend on this copy.
  */
 public final class SnapshotOffer implements ConsensusHost.SnapshotTransfer {
   /** The primary's view of its shard. */
@@ -28,8 +29,6 @@ public final class SnapshotOffer implements ConsensusHost.SnapshotTransfer {
 
     /** Returns the index after which the primary can send every entry. */
     long getRetainedIndex();
-
-    EntryId getCommitted();
 
     /** Returns a function to poll for whether the log has {@code entry}. It does not block. */
     Supplier<Lookup> startLookup(EntryId entry);
@@ -90,7 +89,7 @@ public final class SnapshotOffer implements ConsensusHost.SnapshotTransfer {
     if (result == Lookup.MISSING) {
       proposal = null;
       connection.send(new CopyMessage.Verdict(last, /* approved= */ false));
-    } else if (result == Lookup.FOUND && last.index() <= shard.getCommitted().index()) {
+    } else if (result == Lookup.FOUND) {
       connection.send(new CopyMessage.Verdict(last, /* approved= */ true));
     } else {
       environment.loop().schedule(POLL_INTERVAL_NANOS, () -> checkProposal(last, lookup));

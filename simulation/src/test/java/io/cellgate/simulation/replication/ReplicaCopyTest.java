@@ -189,6 +189,25 @@ final class ReplicaCopyTest {
     assertThat(neighbor.getCounter(SENT_BYTES)).isEqualTo(sentBytes);
   }
 
+  /** With three unverified replicas, the new primary commits nothing until the copy has ended. */
+  @Test
+  void imageBeyondThePrimarysCommitIndexIsInstalled() {
+    SimulatedReplica primary = shard.getReplica(0);
+    Cancellable partition = shard.network.partition((_, target) -> target.equals(primary.machine));
+    shard.runFor(200);
+    shard.stopWrites();
+    shard.getReplicas(0, 1, 4).forEach(SimulatedReplica::powerOff);
+    partition.cancel();
+    assertThat(neighbor.stateMachine.getState().last().index())
+        .isGreaterThan(primary.log.getStatus().committedIndex());
+
+    shard.getReplicas(0, 1, 3, 4).forEach(SimulatedReplica::start);
+    assertThat(shard.waitUntil("the copy", receiver::isVerified)).isLessThan(10_000);
+
+    assertThat(shard.getPrimaryIndex()).isZero();
+    assertThat(neighbor.getCounter(SENT_BYTES)).isGreaterThanOrEqualTo(IMAGE_BYTES);
+  }
+
   @Test
   void statusHasTheProgressAndTheRemainingTime() {
     copyHalfOfImage();
