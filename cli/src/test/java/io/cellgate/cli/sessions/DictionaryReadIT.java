@@ -52,41 +52,66 @@ class DictionaryReadIT {
       EXPLAIN SELECT 1
       """;
 
-  private static final int MAX_OBSERVATIONS = 60;
+  private static final int MAX_OBSERVATIONS_PER_STATEMENT = 10;
   private static final URI METRICS_URI =
       URI.create(
           "http://127.0.0.1:%d/metrics"
               .formatted(TestCluster.getShared().getStatus().routers().getFirst().httpPort()));
 
   private record Effects(
-      boolean consumesAccessMode, boolean opensTransaction, boolean takesSnapshot) {}
+      boolean consumesAccessMode, boolean opensTransaction, boolean takesSnapshot) {
+    /** Returns the effects if the snapshot moves past the later insert. */
+    Effects withMovedSnapshot() {
+      return new Effects(consumesAccessMode, opensTransaction, false);
+    }
+  }
+
+  private int lastRowId;
 
   @Test
   void effectsEqualThoseOfMySql() throws Exception {
-    assertThat(observeAllEffects(ComparedServer.CELLGATE))
-        .containsExactlyEntriesOf(observeAllEffects(ComparedServer.MYSQL))
+    Map<String, Effects> expected = observeAllEffects(ComparedServer.MYSQL, Map.of());
+
+    assertThat(observeAllEffects(ComparedServer.CELLGATE, expected))
+        .containsExactlyEntriesOf(expected)
         .containsEntry("SHOW TABLES", new Effects(true, true, true));
   }
 
-  private static Map<String, Effects> observeAllEffects(ComparedServer server) throws Exception {
+  private Map<String, Effects> observeAllEffects(
+      ComparedServer server, Map<String, Effects> expected) throws Exception {
     String database = server.createDatabase();
     Map<String, Effects> effects = new LinkedHashMap<>();
     try (Connection client = server.connect(database, "");
         Connection writer = server.connect(database, "")) {
       execute(client, "CREATE TABLE t (id INT PRIMARY KEY)");
-      int rowId = 0;
       for (String statement : STATEMENTS.lines().toList()) {
-        // A snapshot is fixed only if every shard answered when it was taken.
-        String incompleteRounds;
-        do {
-          assertThat(++rowId).as("observations").isLessThan(MAX_OBSERVATIONS);
-          incompleteRounds = readIncompleteRounds();
-          effects.put(statement, observeEffects(statement, rowId, client, writer));
-        } while (server == ComparedServer.CELLGATE
-            && !incompleteRounds.equals(readIncompleteRounds()));
+        Effects expectedEffects = expected.get(statement);
+        effects.put(
+            statement,
+            expectedEffects != null && expectedEffects.takesSnapshot()
+                ? observeFixedSnapshot(statement, expectedEffects, client, writer)
+                : observeEffects(statement, client, writer));
       }
     }
     return effects;
+  }
+
+  /**
+   * A snapshot can move forward if a shard missed its round (docs/consistency.md). Only that
+   * difference from {@code expected}, during such a round, repeats the observation.
+   */
+  private Effects observeFixedSnapshot(
+      String statement, Effects expected, Connection client, Connection writer) throws Exception {
+    for (int count = 1; ; count++) {
+      String incompleteRounds = readIncompleteRounds();
+      Effects effects = observeEffects(statement, client, writer);
+      if (count == MAX_OBSERVATIONS_PER_STATEMENT
+          || !effects.equals(expected.withMovedSnapshot())
+          || incompleteRounds.equals(readIncompleteRounds())) {
+        return effects;
+      }
+      TestCluster.getShared().waitUntilServing();
+    }
   }
 
   private static String readIncompleteRounds() throws IOException {
@@ -99,8 +124,9 @@ class DictionaryReadIT {
     }
   }
 
-  private static Effects observeEffects(
-      String statement, int rowId, Connection client, Connection writer) throws SQLException {
+  private Effects observeEffects(String statement, Connection client, Connection writer)
+      throws SQLException {
+    int rowId = ++lastRowId;
     execute(client, "SET autocommit = 1", "SET TRANSACTION READ ONLY");
     assertThat(Queries.executeForCode(client, statement)).as(statement).isIn(0, 1049, 1146);
     boolean consumesAccessMode =
