@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures unthrottled exports of a local cluster. Linux only. See docs/performance.md."""
+"""Measures unthrottled exports of a local cluster. Linux only. See journal/earlier-figures.md."""
 
 import argparse
 import json

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures named cuts, incremental exports and their effect on the mix. See docs/named-cuts.md."""
+"""Measures named cuts, incremental exports and their effect on the mix. See docs/export.md."""
 
 import argparse
 import csv

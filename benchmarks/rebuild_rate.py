@@ -2,7 +2,7 @@
 """Measures how fast an emptied node of a new local cluster copies its replicas under the mix.
 
 Linux only. It needs the mariadb client, and about seven times --gigabytes of disk space.
-The variable CELLGATE selects another build. See docs/performance.md.
+The variable CELLGATE selects another build. See journal/copying-replicas.md.
 """
 
 import argparse

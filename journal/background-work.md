@@ -22,7 +22,7 @@ Deleting the export's refusal at 250 ms of apply lag was a mistake, and it is ba
 
 ## Measurements
 
-One run on a quiet machine, whose figures are in [the manual](../docs/resilience.md#background-work). There was no run without the throttle, so its own gain is unmeasured, and no constant has been tuned.
+One run on a quiet machine, whose figures are in [the manual](details/resilience.md#background-work). There was no run without the throttle, so its own gain is unmeasured, and no constant has been tuned.
 **The goal of twice the normal p99 was missed in all three cases.** The causes below are guesses.
 
 | Case | Seen | Guess |

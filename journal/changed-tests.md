@@ -11,7 +11,7 @@ weakened a check, and asked whether the test still fails for the faults that it 
 | `SnapshotHolderIT` no longer checks an account's share of scans | The share rose from 48 to 768, and `SlowScanScenarioTest` checks it exactly. The test gained a check of the rows | Kept |
 | `SnapshotHolderIT` wipes one holder before it kills another | Needed, since there are three holders. The assertion on `drain` is the same | Kept |
 | `ResilienceScenarioTest` allows 45 ms instead of 10 with follower acknowledgements | Too wide: only one read, during a failover, took over 20 ms outside the wait for the election | Before and after the failover: 20 ms, and 10 ms for three reads in four. The default mode keeps 10 ms |
-| The same test lets reads wait for 1 s after a silent loss of site b, instead of at most 6 reads | **A real loss of availability**: 25 to 29 reads wait. It is the price of yielding read-your-writes only without a primary, and docs/resilience.md states it | Kept. A killed site keeps the old limit |
+| The same test lets reads wait for 1 s after a silent loss of site b, instead of at most 6 reads | **A real loss of availability**: 25 to 29 reads wait. It is the price of yielding read-your-writes only without a primary, and journal/details/resilience.md states it | Kept. A killed site keeps the old limit |
 | `RouterWritesScenarioTest` kills a primary that it used to pause | The same change. A new test requires the stronger result for the pause | Kept |
 | The simulator lets leases, proofs and strong reads be older by the undetectable part of a suspension | That part is 0 for every suspension that was simulated before, so only new faults get the exemption. It is per session, not per statement, which is slightly wider than needed | Kept |
 | Absences in locking scans at `READ COMMITTED` | Stricter: all were ignored before. Only a descending index scan beside a concurrent write is exempt from recency now | Kept |

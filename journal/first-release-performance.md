@@ -56,7 +56,7 @@ bin/cellgate cluster up --data-dir DIR
 bin/cellgate bench --data-dir DIR --read-rate 120000 --warmup 60s --duration 15s
 ```
 
-The [load generator](../docs/benchmark.md) shares the 32 cores and uses 4 to 12 of them. Writes are a sixteenth of reads. No answer
+The [load generator](details/benchmark.md) shares the 32 cores and uses 4 to 12 of them. Writes are a sixteenth of reads. No answer
 was wrong or refused, and the router's cache answered 74 to 77% of shard reads.
 
 | Reads/s | Server cores | Reads per CPU second | Point read p99 ms | Staleness p99 ms |

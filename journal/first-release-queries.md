@@ -145,4 +145,4 @@ With 1,000,000 orders, one run on 8 cores of a busy 32-core machine at commit f0
 | 40 ms more per 4,096 keys of a shard | REPLACE, IGNORE, ON DUPLICATE KEY UPDATE, explicit transactions, and INSERTs above 12,288 keys or 2 MiB per shard execute in separate round trips | Plain autocommit INSERTs of a few MiB at most |
 | CPU | All five replicas apply each row, here on the same 8 cores | A deployment spreads them over its hosts |
 | An eighth of a node's heap per 7 s, for all its shards | [Recent versions](../docs/architecture.md#storage) stay in memory, and bulk writes wait for it. By calculation, about 26,000 orders/s per GiB of a node's heap | A larger `-Xmx` for nodes |
-| Error 9002 | A saturated router thread admits 8 statements at a time, and more only within [0.5 s](../docs/resilience.md#overload) | At most 8 loading connections per router thread, or retry |
+| Error 9002 | A saturated router thread admits 8 statements at a time, and more only within [0.5 s](details/resilience.md#overload) | At most 8 loading connections per router thread, or retry |

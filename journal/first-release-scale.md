@@ -28,7 +28,7 @@ site losses at full load, no answer was wrong, no write was lost, and the surviv
 | Noise | The hypervisor withheld 16 cores at full load |
 | Keys | Each client has its own keys, so a key is normally read through one router. Behind a load balancer, fewer reads would hit the cache |
 
-On client `$i`, with its own router as its site's only one in `topology.json` ([details](../docs/benchmark.md#several-client-machines)):
+On client `$i`, with its own router as its site's only one in `topology.json` ([details](details/benchmark.md#several-client-machines)):
 
 ```sh
 CELLGATE_JAVA_OPTIONS='-XX:+UseZGC -XX:+AlwaysPreTouch -Xms2500m -Xmx2500m' cellgate bench --config topology.json \
@@ -99,7 +99,7 @@ their tunnel on 4 cores. Those shared with a client stop at about 30,000 reads/s
 
 ## A lagging replica, a site loss and its return
 
-![Requests and latency through two site losses at 256 shards and 400,000 reads/s](../docs/scale-site-loss.svg)
+![Requests and latency through two site losses at 256 shards and 400,000 reads/s](scale-site-loss.svg)
 
 The only replica of a shard in site `sa` lags by 20 s throughout. At 30 s and at 104 s of the plot, all of `sc` is silently partitioned from the other sites
 and from its clients. They notice after 2 s, and move to 16 routers of the other sites.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times loads and queries on a local cellgate cluster and one MariaDB, alternately, and compares their rows.
 
-Needs Linux and mariadb-server. docs/performance.md has the results.
+Needs Linux and mariadb-server. journal/earlier-figures.md has the results.
 """
 
 import argparse

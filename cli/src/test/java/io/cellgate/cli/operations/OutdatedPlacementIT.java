@@ -91,7 +91,7 @@ class OutdatedPlacementIT {
     Notes.assertServing(() -> cluster.connect("a"));
   }
 
-  /** Follows the steps in docs/deployment.md. */
+  /** Follows the steps in docs/site-loss-runbook.md. */
   @Test
   void backupThatPrecedesAMoveServesAfterItsRestore(@TempDir Path backupDirectory)
       throws IOException {

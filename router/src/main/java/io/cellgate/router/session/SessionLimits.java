@@ -3,7 +3,7 @@ package io.cellgate.router.session;
 import java.time.Duration;
 
 /**
- * What clients can make one router hold. docs/sessions.md lists the defaults.
+ * What clients can make one router hold. journal/details/sessions.md lists the defaults.
  *
  * @param maxPreparedStatements per connection
  * @param maxOpenTransactions read-write ones; a replica transaction holds nothing on the nodes

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The availability that docs/resilience.md describes, in simulated time. */
+/** The availability that docs/architecture.md describes, in simulated time. */
 class ResilienceScenarioTest extends Scenario {
   private static final int ROUND_MILLIS = 25;
 

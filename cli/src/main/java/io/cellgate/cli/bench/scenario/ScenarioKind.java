@@ -3,7 +3,7 @@ package io.cellgate.cli.bench.scenario;
 import java.util.Locale;
 import java.util.function.Function;
 
-/** The fault and load scenarios of {@code cellgate bench}, which docs/resilience.md describes. */
+/** The fault and load scenarios of {@code cellgate bench}. See journal/details/resilience.md. */
 public enum ScenarioKind {
   CONTROL(ControlScenario::new),
   SITE_KILL(context -> new SiteLossScenario(context, SiteLossScenario.Fault.KILL)),

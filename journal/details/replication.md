@@ -31,7 +31,7 @@ all five with at most two empty disks**. A replica becomes verified in one of tw
 | A third replica reboots while a site is down | The shard waits until that site returns |
 | Power is lost everywhere | The shard resumes when all five replicas run |
 | Three disks are empty | The shard waits for an operator |
-| After a restore of the whole shard, one or two disks are restored from later backups | A voter whose commits a candidate lacks counts as an empty disk, so three verified replicas keep their history, and the restored ones [stop](site-loss-runbook.md#a-replica-contradicts-its-primary). With fewer verified replicas the shard waits for an operator; this is not detected if over 32 elections lie between the backups |
+| After a restore of the whole shard, one or two disks are restored from later backups | A voter whose commits a candidate lacks counts as an empty disk, so three verified replicas keep their history, and the restored ones [stop](../../docs/site-loss-runbook.md#a-replica-contradicts-its-primary). With fewer verified replicas the shard waits for an operator; this is not detected if over 32 elections lie between the backups |
 | Three disks are restored from backups together | Not detected; later writes can be lost |
 | A log or table file is missing, corrupted or returns EIO, or log writes return EIO for 5 s | Reads fail over. The replica sets its data aside and rebuilds as an empty disk (for the log, every replica of the node), at most three times per process; EIO before the previous rebuild has ended does not count. A corrupted table stops only its replica, which stays stopped after three rebuilds; a node with one replica exits |
 | EIO while fewer than three other replicas of the shard run with data, as in an outage of shared storage | The replica keeps its data and opens it again every second, until that works or three others run. For the log, or a node's only replica, the whole node does, and it does not listen meanwhile. It then is primary only if no other replica can be, until three others run with data. A node waits while `stat` of `state` fails too. A reopened replica is verified if a restarted process would be |
@@ -42,7 +42,7 @@ all five with at most two empty disks**. A replica becomes verified in one of tw
 | `generation.json` is empty or corrupted | The process takes the `cluster_generation` of its topology file, and a node starts unverified |
 | Another I/O error, such as a missing permission, a descriptor limit or a quota | No data is discarded. Log writes are retried, and a query gets 9002 and fails over. Otherwise the process exits |
 | An engine belongs to another cluster or shard, or has no `OWNER` file and a last entry that the log lacks, or a node with several replicas has a log and no engine | The node refuses to start |
-| The primary lacks an entry that a replica knows to be committed, also from before a restart, and no recovery was forced | The replica [stops and keeps its data](site-loss-runbook.md#a-replica-contradicts-its-primary) |
+| The primary lacks an entry that a replica knows to be committed, also from before a restart, and no recovery was forced | The replica [stops and keeps its data](../../docs/site-loss-runbook.md#a-replica-contradicts-its-primary) |
 | The last frame of a log is torn or corrupted | The frame is dropped, and the disk is treated as old |
 | A disk is full | The replica acknowledges nothing new, and retries every 200 ms |
 
@@ -111,8 +111,8 @@ acknowledgements, lease renewals, commit indexes, proofs and votes hold only for
 | Two replicas are primary of one term | Both step down |
 | A candidate's log ends in a voter's last term, and lacks its last entry | The vote counts as that of an empty disk |
 | A replica has a branch that fewer than three replicas can have held | It discards the branch and catches up |
-| Both branches may have been committed | The shard [stops and keeps both](site-loss-runbook.md#a-shards-log-has-forked) |
-| Unreachable replicas leave that undecided for 60 s | The replica with the other branch [stops and keeps its data](site-loss-runbook.md#a-replica-contradicts-its-primary) |
+| Both branches may have been committed | The shard [stops and keeps both](../../docs/site-loss-runbook.md#a-shards-log-has-forked) |
+| Unreachable replicas leave that undecided for 60 s | The replica with the other branch [stops and keeps its data](../../docs/site-loss-runbook.md#a-replica-contradicts-its-primary) |
 
 Until they have caught up, reads on the reverted primary, and on followers that missed a write that it forgot, can miss that write. Such a primary counts as an empty disk once it has found the fork. A write that at most two other replicas still hold can be lost.
 
@@ -267,7 +267,7 @@ It installs them only if the present primary has their last entry, with the same
 | Either side restarts | Only missing bytes are copied, and the tables that the source has written since. The receiver syncs every 8 MiB. It waits up to 30 s for its source, and then starts again from another, whose files differ |
 | Damage | The receiver checks each chunk, and then every block of each table. It changes to another source, and a source that finds its own file corrupted is rebuilt |
 | Disk space | The old state stays until the new one is complete, in `received-state`. A copy starts only if it leaves 5% of the disk free, or 2 GiB if that is less. If the free space falls below that, the copy is deleted and waits. A source ends a copy once the files that it keeps only for it exceed its free space |
-| Progress | `cluster status` shows the bytes, source, rate and time left of each copy. A queued one shows the time for all of its node's copies. [Metrics](monitoring.md) have the same |
+| Progress | `cluster status` shows the bytes, source, rate and time left of each copy. A queued one shows the time for all of its node's copies. [Metrics](../../docs/monitoring.md) have the same |
 
 With a whole cluster on three cores of a busy machine, a node copied 2 GB at 207 to 234 MB/s without requests, and at 100 to 127 MB/s beside 1,000 reads/s, whose p99 tripled.
 The latter is `benchmarks/rebuild_rate.py --shards 8 --gigabytes 2 --read-rate 1000`. Larger copies and dedicated hosts are unmeasured.

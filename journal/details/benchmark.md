@@ -1,28 +1,9 @@
-# Benchmark
-
-`cellgate bench` loads a marketplace into a running cluster, sends open-loop traffic from clients in every site, and
-checks every answer. It exits with 1 if any answer was wrong. It shares no logic with the servers: the traffic comes from a small MySQL client
-of its own, with server-side prepared statements and one statement in flight per connection. Loading and reconciling use JDBC.
-
-```sh
-bin/cellgate cluster up --data-dir /tmp/cluster --shards 8
-bin/cellgate bench --data-dir /tmp/cluster --buyers 1000000 --read-rate 10000 --duration 5m --output result.json
-```
+# The load generator
 
 ## Options
 
 | Option | Default | Meaning |
 |---|---|---|
-| `--data-dir DIR`, `--config FILE` | | A local or a deployed cluster |
-| `--read-rate N` | 5000 | SELECT statements per second, over all client machines |
-| `--reads-per-write X` | 16 | The read rate divided by the write rate |
-| `--rate-file FILE` | | Take the read rate from FILE, once a second, and print progress. `--read-rate` then only sizes the connections |
-| `--duration`, `--warmup` | 60s, 15s | The warmup is checked but not measured. Its rate rises from a tenth during its first two thirds |
-| `--buyers N` | 100000 | The dataset's size. It lives in database `cellgate_bench_N`; drop that to start from new data |
-| `--load-only`, `--skip-load` | | Run one phase only. An interrupted load resumes when it is run again |
-| `--keys zipf\|uniform` | zipf | The distribution of buyers, listings and sellers |
-| `--pool shared\|per-class` | shared | Whether all classes of request share one [connection pool](#connections) per router |
-| `--strong-read-share X` | 0 | This share of point reads uses `read_mode = 'strong'`, on connections of their own |
 | `--threads N` | 1 per 16,000 to 24,000 requests/s | Client threads per site. Set it if `--rate-file` raises the rate |
 | `--no-admin` | | Send no admin request, so that the cluster can be of another release. Server CPU is then reported only if all its processes are on this machine |
 | `--timeout` | 10s | A request fails this long after its intended start |

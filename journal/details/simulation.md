@@ -1,7 +1,4 @@
-# Simulation
-
-The simulator runs the production replicated log, node, router cluster client and SQL layer on one thread, with a simulated
-clock, network and disk. One seed chooses the layout, the limits, the clients' work and the faults, so every run replays exactly.
+# The simulator
 
 ```sh
 bin/simulate --count 1000                 # seeds 1 to 1,000, on up to 12 threads

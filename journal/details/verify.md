@@ -1,17 +1,4 @@
-# Verifying the promises
-
-`cellgate verify` runs transactions over JDBC while it kills, pauses, cuts off, wipes and restores real processes. It records
-every statement and response with its times, and checks that history against [the promises](consistency.md). It shares no
-logic with the system. The exit status is 1 if there is any violation.
-
-```sh
-bin/cellgate cluster up --data-dir /tmp/test-cluster
-bin/cellgate verify --data-dir /tmp/test-cluster --duration 30m --seed 41
-bin/cellgate verify check history-41.jsonl.gz     # the same check later, with no cluster
-```
-
-With `--data-dir` it deletes and corrupts nodes' files, so use a cluster whose data you can lose. With `--config FILE` it
-injects nothing and does not watch processes: an operator causes the faults, and checks `cluster status` afterwards. The run uses a new database, and drops it only if the run passes.
+# The history checker
 
 | Option | Default | Meaning |
 |---|---|---|
@@ -71,7 +58,7 @@ runs probes with its token, and two clients keep writing rows.
 | Build global indexes, while writers on all routers compete for six unique values | At each compared cut no value has two rows, and lookups find the table's rows. A freed value can be inserted |
 | Write duplicates on several shards during an `ALTER TABLE` that adds a global unique key and a column | Either both exist and one row, or neither and all rows |
 | Write duplicates, run `ALTER TABLE`, or drop the index while a row lock delays its build | The build fails and every row stays, or the index comes first |
-| `TRUNCATE`, `DROP` and `CREATE`, a swap by `RENAME` | An open transaction gets 1412, or sees its old rows. The check accepts those at READ COMMITTED too, although cellgate [returns them](sql-schema.md) only at REPEATABLE READ |
+| `TRUNCATE`, `DROP` and `CREATE`, a swap by `RENAME` | An open transaction gets 1412, or sees its old rows. The check accepts those at READ COMMITTED too, although cellgate [returns them](../../docs/sql-schema.md) only at REPEATABLE READ |
 | Create, change and drop a database or a read-only account with a random password | The second router shows each step |
 
 Every round compares each readable index with its table at one cut, on replicas and on primaries, and the rows with the acknowledged writes. The
@@ -128,33 +115,6 @@ and run `verify check HISTORY --fault-log FILE`. It affects only `LOW_AVAILABILI
 # From the fault until `cluster start` returned, as `date +%s.%N` on the client's clock; then the sites that were down
 1799230413.1 1799230433.4 east
 1799230453.1 1799230469.3 east,west,north
-```
-
-## Results
-
-These runs are of commit 71d2cb2, on AMD EPYC virtual machines. None lost a write or gave a wrong answer ([commands and details](../journal/first-release-faults.md#runs-of-verify)).
-
-| Cluster | Faults | Available, by kind | Longest write outage |
-|---|---|---|---|
-| Local, 4 shards on 8 cores; 30 minutes each at 40 and 80 ms | 235 of all kinds; 17 to 19% of operations were excused | 94 to 99.5% | 2.7 s |
-| Three 4-core servers 40 ms apart, 3 shards, TLS; nothing excused | Power loss, of all machines and of each site | 80 to 90% | 14.4 s |
-| The same | Partitions, and wall clock steps of hours | 87 to 90% | 1.4 s |
-| The same | Full, corrupted and slow disks | 98 to 100% | 7.8 s, while two sites were full |
-
-After a power loss on all machines, a shard needs all five replicas once. If a site is lost again before that, writes wait for it, however
-long it takes. [With one slower start](../journal/power-loss.md#after-the-fixes), the same schedule stops writes for 31 s, and passes only with the time without power excused.
-
-A running node survives a full disk; a stopped one [needs 4 MiB](deployment.md#disks) to start. Damage to a table file is found when its block is
-next read or compacted.
-
-### 256 shards
-
-One query in five reads every shard, so the default rate overloads a local cluster of 256 shards, and the run reports `LOW_AVAILABILITY`. On 32 cores, commit 10ae6c53 passes this with
-four site losses and 86 to 99.9% availability. [Other runs](../journal/bugs/X-verify-default-rate-overloads-256-shards.md) failed on availability when the machine was busy.
-
-```sh
-bin/cellgate cluster up --data-dir DIR --shards 256
-bin/cellgate verify --data-dir DIR --duration 90s --faults kill-site --seed 42 --rate 100
 ```
 
 ## What it misses

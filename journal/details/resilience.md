@@ -1,13 +1,10 @@
-# Resilience
-
-What clients see when a site, a replica or a quorum is lost, or when the load exceeds the capacity. [Performance](performance.md#faults) has the measurements,
-and the [runbook](site-loss-runbook.md) what an operator does.
+# Faults, overload and scenarios
 
 ## Faults
 
 | Event | What happens |
 |---|---|
-| A site is lost | Its shards [elect primaries](replication.md#elections-and-leases) in 0.2 to 0.4 s, and write again after about 1 s. Commits on other shards wait for the elections, and replica reads [do not](consistency.md#reads-of-recent-writes). [Size pools](clients.md#pool-size) for the writes that wait |
+| A site is lost | Its shards [elect primaries](replication.md#elections-and-leases) in 0.2 to 0.4 s, and write again after about 1 s. Commits on other shards wait for the elections, and replica reads [do not](consistency.md#reads-of-recent-writes). [Size pools](../../docs/clients.md#pool-size) for the writes that wait |
 | A node or a site pauses briefly | All writes wait for it. If a whole site pauses for over 150 ms, its primaries are replaced, and transactions with locks there get 1213 |
 | The site returns | Its replicas catch up at a limited rate, and primaries move back 20 to 30 s later. Its routers take clients again once they can read every shard. Restarted JVMs are slower for a minute or two, while they compile |
 | A replica lags or pauses | Slow reads are hedged within 8 ms, or later if more than 5% are that slow. The replica is left out within about 400 ms. If it was its site's only replica, reads of that shard go to another site |
@@ -25,7 +22,7 @@ A failover makes every process compile code at once. So on Linux, a node or rout
 
 ## Overload
 
-A refusal is error 9002 ([1213 in a read-write transaction](clients.md#errors-and-retries)) and has no effect: roll back, back off and retry. It costs a router about as much as an answer from its cache, so not far above twice
+A refusal is error 9002 ([1213 in a read-write transaction](../../docs/clients.md#errors-and-retries)) and has no effect: roll back, back off and retry. It costs a router about as much as an answer from its cache, so not far above twice
 capacity refusals alone fill the core. Limit the request rate in the clients or the load balancer as well.
 
 ### Routers
@@ -72,22 +69,7 @@ A node without requests imposes no limit unless a peer is congested.
 A catch-up or copy that commits wait for does not yield. Large transactions and sorts count as foreground requests.
 The checkpoints at the start of an export are not throttled.
 
-The throttle does not keep p99 within twice its normal value. One run each of `benchmarks/background_work.py`, with 256 shards on one machine of 32 cores and one disk, over the work's first 12 to 15 s:
-
-| Reads/s, writes/s | Work | Its speed | Point read p50, p99 | Single-shard write p50, p99 |
-|---|---|---|---|---|
-| 100,000, 6,250 | None | | 2.8, 12 ms | 90, 115 ms |
-| | Index on a table that the mix uses | 23,000 rows/s | 2.9, 274 ms | 91, 524 ms |
-| | Two exports in a row | 9.3 s each | 218 ms, 1.6 s | 362 ms, 1.7 s |
-
-With a node or a site down, that machine is overloaded by 50,000 reads/s and 12,500 writes/s: point read p99 is 0.3 to 2.6 s before the nodes return, and 2.5 to 3.9 s during their catch-up, with no errors.
-At 25,000 writes/s on 200 seller rows, one node down makes nearly all requests time out.
-
 ## Running a scenario
-
-```sh
-bin/cellgate bench --data-dir /tmp/cluster --scenario site-kill --fault-site b --plot site-kill.svg
-```
 
 A scenario needs a local cluster with every process running, and restores it afterwards. The fault starts 10 s after the
 warmup and lasts `--fault-duration` (60 s); the run ends 50 s later. Clients get four times the usual connections, and a temporary account `cellgate_bench` without administrator rights. The
