@@ -256,7 +256,7 @@ archive file, grouped by shard and followed by an index. Followers do so too, so
 ## Copying a replica
 
 A replica that is new, empty or behind the retained log copies the RocksDB files of a checkpoint of another replica. Rebuilds, moves and repair all work this way.
-It installs them only if the present primary has their last entry, with the same checksum, as a committed entry. It then catches up from the log.
+It installs them only if the present primary has their last entry, with the same checksum, in its log. It then catches up from the log.
 
 | Question | Answer |
 |---|---|
