@@ -83,6 +83,7 @@ public final class ContinuousBackup {
         cursor,
         FullBackup.convertToTime(client, cursor.position()),
         0,
+        cursor.position(),
         List.of());
   }
 
@@ -167,7 +168,10 @@ public final class ContinuousBackup {
             ? head.time()
             : FullBackup.convertToTime(client, cursor.position());
     if (!changes.isEmpty()) {
-      archive.writeSegment(head, new ChangeSegment(cursor.position(), time, changes));
+      archive.writeSegment(
+          head,
+          new ChangeSegment(
+              head.segmentCount(), head.segmentPosition(), cursor.position(), time, changes));
     }
     StreamHead next =
         new StreamHead(
@@ -176,6 +180,7 @@ public final class ContinuousBackup {
             cursor,
             time,
             head.segmentCount() + (changes.isEmpty() ? 0 : 1),
+            changes.isEmpty() ? head.segmentPosition() : cursor.position(),
             head.writers());
     archive.writeHead(next);
     stream.retainLog(head.id().hashCode(), cursor, LOG_LEASE);

@@ -1,5 +1,6 @@
 package io.cellgate.backup;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.backup.archive.Archive;
@@ -9,6 +10,7 @@ import io.cellgate.backup.stream.ChangeStream;
 import io.cellgate.backup.stream.StreamLostException;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.position.PositionToken;
+import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.export.cut.DurableCut;
@@ -34,6 +36,7 @@ public final class FullBackup {
   private static final Duration CUT_LEASE = Duration.ofMinutes(2);
 
   private static final Duration STREAM_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration REPAIR_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration STOPPED_STREAM_TIMEOUT = Duration.ofSeconds(10);
 
   /**
@@ -63,10 +66,7 @@ public final class FullBackup {
     archive.requireCluster(clusterId);
     StreamHead stream = archive.findNewestStream();
     String id = archive.startBackup();
-    DurableCut cut =
-        new SnapshotRetainer(
-                client, SnapshotKind.EXPORT, "backup " + id, CUT_LEASE, options.diskBudgetBytes)
-            .retainSnapshot(0, options.timeout);
+    DurableCut cut = retainRepairedCut(id);
     Instant time = convertToTime(client, cut.position());
     String token = PositionToken.encode(clusterId, cut.position());
     output.println("Backing up the cut " + token + ".");
@@ -108,6 +108,53 @@ public final class FullBackup {
     }
   }
 
+  /**
+   * Retains a cut that includes the routers' repair after every forced recovery. Before that, the
+   * shards' catalogs and global indexes can disagree, and a restored cluster would not repair them.
+   */
+  private DurableCut retainRepairedCut(String id) throws InterruptedException {
+    SnapshotRetainer retainer =
+        new SnapshotRetainer(
+            client, SnapshotKind.EXPORT, "backup " + id, CUT_LEASE, options.diskBudgetBytes);
+    long startNanoTime = System.nanoTime();
+    while (true) {
+      DurableCut cut = retainer.retainSnapshot(0, options.timeout);
+      int shard = findUnrepairedShard(cut);
+      if (shard < 0) {
+        return cut;
+      }
+      client.releaseCut(cut.snapshotId());
+      if (System.nanoTime() - startNanoTime > options.timeout.toNanos()) {
+        throw new BackupException(
+            "no router has repaired the catalog after the forced recovery of shard %d for %d s; that needs a router, and a primary for every shard"
+                .formatted(shard, options.timeout.toSeconds()));
+      }
+      Thread.sleep(REPAIR_POLL_INTERVAL);
+    }
+  }
+
+  /** Returns -1 if there is none. */
+  private int findUnrepairedShard(DurableCut cut) throws InterruptedException {
+    for (int shard = 0; shard < cut.shards().size(); shard++) {
+      long epoch = requireNonNull(cut.shards().get(shard).recoveryEpoch());
+      if (epoch > 0) {
+        Page page =
+            createReader(cut, shard)
+                .requestPage(RestorePrograms.createRepairedEpochRequest(shard))
+                .getPage();
+        if (RestorePrograms.decodeRepairedEpoch(page.output()) < epoch) {
+          return shard;
+        }
+      }
+    }
+    return -1;
+  }
+
+  private ShardReader createReader(DurableCut cut, int shard) {
+    return new ShardReader(
+        client, cut, null, shard, new ShardReader.Policy(options.site, true, options.timeout));
+  }
+
   /** Returns the wall time of a recent {@code position}, by this machine's clock. */
   static Instant convertToTime(NodeClient client, long position) {
     return Instant.now().minusNanos(client.getPosition() - position);
@@ -117,10 +164,8 @@ public final class FullBackup {
   private int copyShard(
       String id, DurableCut cut, int shard, TransferProgress progress, LongAdder fileBytes)
       throws InterruptedException {
-    ShardReader reader =
-        new ShardReader(
-            client, cut, null, shard, new ShardReader.Policy(options.site, true, options.timeout));
-    ShardRequest request = RestorePrograms.createScanRequest(shard);
+    ShardReader reader = createReader(cut, shard);
+    ShardRequest request = RestorePrograms.createScanRequest(shard, KeyRange.ALL_KEYS);
     ByteWriter entries = new ByteWriter();
     int fileCount = 0;
     ShardReader.PendingPage pending = reader.requestPage(request);

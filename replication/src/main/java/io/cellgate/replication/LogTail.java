@@ -72,6 +72,11 @@ public final class LogTail {
     }
   }
 
+  /** Returns the position through which the last reader to report has stored changes, or 0. */
+  long getReaderPosition() {
+    return leases.isEmpty() ? 0 : leases.lastEntry().getValue().position;
+  }
+
   /** Returns the lowest index after which a reader needs entries. */
   long getNeededIndex() {
     leases.values().removeIf(lease -> lease.expiryNanoTime - loop.nanoTime() <= 0);

@@ -204,6 +204,12 @@ public final class RaftLog implements ReplicatedLog {
         .toList();
   }
 
+  /** Returns how far the change stream's reader is behind, or -1 if none has reported. */
+  long getReaderLagNanos() {
+    long position = tail.getReaderPosition();
+    return position == 0 ? -1 : environment.clock().getPosition() - position;
+  }
+
   int getShard() {
     return shard;
   }

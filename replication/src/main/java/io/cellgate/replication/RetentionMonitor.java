@@ -148,6 +148,10 @@ final class RetentionMonitor {
       remainingSeconds.put(nodeId, expiredNodeIds.contains(nodeId) ? 0 : Math.max(0, seconds));
     }
     return new RetentionStatus(
-        archive.getSizeBytes(), limitBytes, bytesPerSecond, remainingSeconds);
+        archive.getSizeBytes(),
+        limitBytes,
+        bytesPerSecond,
+        remainingSeconds,
+        raftLogs.stream().mapToLong(RaftLog::getReaderLagNanos).max().orElse(-1));
   }
 }

@@ -95,7 +95,12 @@ public final class Archive {
 
   /** Returns the ids of complete and incomplete backups, oldest first. */
   public List<String> listBackupIds() {
-    return listIds(BACKUPS);
+    // Some S3-compatible stores still list a directory after its last file is deleted.
+    return listIds(BACKUPS).stream()
+        .filter(id ->
+            store.readFile(getBackupFile(id, MANIFEST)) != null
+                || !store.listNames(BACKUPS + "/" + id).isEmpty())
+        .toList();
   }
 
   /** Returns null for an incomplete backup, and throws if a complete one has lost its manifest. */
@@ -158,11 +163,23 @@ public final class Archive {
 
   /** Writes the segment that follows {@code head}. */
   public void writeSegment(StreamHead head, ChangeSegment segment) {
-    files.writeFile(getSegmentFile(head, head.segmentCount()), segment.encode());
+    files.writeFile(getSegmentFile(head, segment.sequence()), segment.encode());
   }
 
-  public ChangeSegment readSegment(StreamHead head, long sequence) {
-    return ChangeSegment.decode(files.readFile(getSegmentFile(head, sequence)));
+  ChangeSegment readSegment(StreamHead head, long sequence) {
+    return ChangeSegment.decode(sequence, files.readFile(getSegmentFile(head, sequence)));
+  }
+
+  /**
+   * Returns the last segment through {@code maxSequence} that starts at or below {@code position}.
+   * That is an earlier one if a second writer has replaced segments by ones that end elsewhere.
+   */
+  public ChangeSegment readNextSegment(StreamHead head, long maxSequence, long position) {
+    ChangeSegment segment = readSegment(head, Math.min(maxSequence, head.segmentCount() - 1));
+    while (segment.startPosition() > position) {
+      segment = readSegment(head, segment.sequence() - 1);
+    }
+    return segment;
   }
 
   void deleteSegmentsBelow(String streamId, long sequence) {

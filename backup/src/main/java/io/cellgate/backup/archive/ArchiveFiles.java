@@ -7,6 +7,7 @@ import io.cellgate.backup.BackupException;
 import io.cellgate.backup.store.ObjectStore;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.version.ClusterVersion;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
@@ -16,15 +17,16 @@ import org.jspecify.annotations.Nullable;
  * Compresses and checks the files of an archive.
  *
  * <pre>
- * "CGBK", format version (1 byte), content length (4), zstd frame, SHA-256 (32)
+ * "CGBK", format version (1 byte), cluster version (4), content length (4), zstd frame, SHA-256 (32)
  * </pre>
  *
  * The hash covers the file's name too, so a file is valid only under the name that it was given.
+ * The cluster version is the newest in whose formats the stored entries can be.
  */
 record ArchiveFiles(ObjectStore store) {
   private static final int MAGIC = 0x4347424B;
   private static final int FORMAT_VERSION = 1;
-  private static final int HEADER_BYTES = 9;
+  private static final int HEADER_BYTES = 13;
   private static final int HASH_BYTES = 32;
   private static final int COMPRESSION_LEVEL = 1;
 
@@ -44,6 +46,7 @@ record ArchiveFiles(ObjectStore store) {
     ByteWriter file = new ByteWriter(HEADER_BYTES + frameLength + HASH_BYTES);
     file.writeInt(MAGIC)
         .writeByte(FORMAT_VERSION)
+        .writeInt(ClusterVersion.NEWEST)
         .writeInt(content.getSize())
         .writeRaw(frame, 0, frameLength);
     file.writeRaw(computeHash(name, file.getBuffer(), file.getSize()));
@@ -82,6 +85,12 @@ record ArchiveFiles(ObjectStore store) {
       throw new BackupException(
           "%s has format version %d, and this release reads %d"
               .formatted(store.getLocation(name), version, FORMAT_VERSION));
+    }
+    int clusterVersion = header.readInt();
+    if (clusterVersion > ClusterVersion.NEWEST) {
+      throw new BackupException(
+          "%s was written by a release with cluster version %d, and this release reads up to %d"
+              .formatted(store.getLocation(name), clusterVersion, ClusterVersion.NEWEST));
     }
     byte[] content = new byte[header.readInt()];
     Zstd.decompressByteArray(

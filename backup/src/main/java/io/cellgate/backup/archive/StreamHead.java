@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  *
  * @param time the wall time of the cursor's position
  * @param segmentCount the sequence number of the next segment
+ * @param segmentPosition that of the last segment, or the start of the stream
  * @param writers in ascending {@code firstSequence}. Each names its segments with its own id, so
  *     two processes never replace each other's
  */
@@ -22,6 +23,7 @@ public record StreamHead(
     StreamCursor cursor,
     Instant time,
     long segmentCount,
+    long segmentPosition,
     List<Writer> writers) {
 
   /** A process that wrote the segments from {@code firstSequence} to that of the next one. */
@@ -34,13 +36,14 @@ public record StreamHead(
         cursor,
         time,
         segmentCount,
+        segmentPosition,
         Stream.concat(
                 writers.stream().filter(writer -> writer.firstSequence < segmentCount),
                 Stream.of(new Writer(segmentCount, writerId)))
             .toList());
   }
 
-  public long getWriterId(long sequence) {
+  long getWriterId(long sequence) {
     return writers.reversed().stream()
         .filter(writer -> writer.firstSequence <= sequence)
         .findFirst()
@@ -54,6 +57,7 @@ public record StreamHead(
     return output
         .writeString(time.toString())
         .writeLong(segmentCount)
+        .writeLong(segmentPosition)
         .writeList(
             writers,
             (writer, element) -> element.writeLong(writer.firstSequence).writeLong(writer.id));
@@ -65,6 +69,7 @@ public record StreamHead(
         reader.readLong(),
         StreamCursor.readFrom(reader),
         Instant.parse(reader.readString()),
+        reader.readLong(),
         reader.readLong(),
         reader.readList(element -> new Writer(element.readLong(), element.readLong())));
   }

@@ -1,6 +1,7 @@
 package io.cellgate.backup.restore;
 
 import io.cellgate.backup.BackupException;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.schema.EntryPlacement;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.storage.Write;
@@ -13,7 +14,23 @@ import java.util.stream.IntStream;
 record EntryRouter(EntryPlacement placement, int sourceShardCount, int targetShardCount) {
   /** Passes each target shard that needs {@code write} to {@code onShard}. */
   void routeWrite(int sourceShard, Write write, IntConsumer onShard) {
-    if (!placement.hasIndex(write.key())) {
+    try {
+      findShards(sourceShard, write, onShard);
+    } catch (DatabaseException | IndexOutOfBoundsException e) {
+      throw createEntryError(sourceShard, write, e);
+    }
+  }
+
+  /** Returns the error for an entry that this release cannot decode, and so must not skip. */
+  static BackupException createEntryError(int sourceShard, Write write, RuntimeException cause) {
+    return new BackupException(
+        "cannot restore key %s of shard %d: %s"
+            .formatted(HexFormat.of().formatHex(write.key()), sourceShard, cause.getMessage()),
+        cause);
+  }
+
+  private void findShards(int sourceShard, Write write, IntConsumer onShard) {
+    if (placement.isDropped(write.key())) {
       // A cut has the entries of a dropped table or index for some seconds.
       return;
     }

@@ -30,10 +30,19 @@ public final class Restore {
   private static final long POLL_INTERVAL_MILLIS = 200;
   private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(10);
 
-  /** The target has the cut {@code position}, and later changes start in {@code sequence}. */
-  private record Progress(String streamId, long sequence, long position) {
+  /** The target has the cut {@code position}, and later changes start near {@code sequence}. */
+  private record Progress(long clusterId, String streamId, long sequence, long position) {
+    Progress advanceTo(long nextSequence, long cut) {
+      return new Progress(clusterId, streamId, nextSequence, Math.max(position, cut));
+    }
+
+    String getToken() {
+      return PositionToken.encode(clusterId, position);
+    }
+
     byte[] encode() {
       return new ByteWriter()
+          .writeLong(clusterId)
           .writeString(streamId)
           .writeLong(sequence)
           .writeLong(position)
@@ -42,7 +51,8 @@ public final class Restore {
 
     static Progress decode(byte[] value) {
       ByteReader reader = new ByteReader(value);
-      return new Progress(reader.readString(), reader.readLong(), reader.readLong());
+      return new Progress(
+          reader.readLong(), reader.readString(), reader.readLong(), reader.readLong());
     }
   }
 
@@ -62,11 +72,38 @@ public final class Restore {
     this.point = point;
     this.output = output;
     this.backup = point.chooseBackup(archive);
-    this.head = archive.findHead(backup);
+    // A backup's own cut stays restorable if its stream is damaged.
+    this.head =
+        point.compareWithCut(backup.clusterId(), backup.position(), backup.time()) == 0
+            ? null
+            : archive.findHead(backup);
     this.writer = new RestoreWriter(target, backup.fileCounts().size());
     this.progress =
         new Progress(
-            head == null ? backup.id() : head.id(), backup.firstSequence(), backup.position());
+            backup.clusterId(),
+            head == null ? backup.id() : head.id(),
+            backup.firstSequence(),
+            backup.position());
+  }
+
+  /**
+   * Ends an interrupted restore without its archive. The cluster keeps the transactions that are
+   * visible, or is emptied if none are.
+   */
+  public static void endInterruptedRestore(TargetCluster target, PrintWriter output)
+      throws InterruptedException {
+    RestoreWriter writer = new RestoreWriter(target, target.getShardCount());
+    byte[] published = writer.beginRestore(/* onlyEnds= */ true);
+    if (published == null) {
+      writer.clearEntries();
+    }
+    writer.endRestore();
+    output.println(
+        published == null
+            ? "The restore had made nothing visible. The cluster is empty again."
+            : "The restore has ended, at "
+                + Progress.decode(published).getToken()
+                + " of the source cluster.");
   }
 
   public void restoreOnce() throws InterruptedException {
@@ -88,7 +125,7 @@ public final class Restore {
         output.printf(
             Locale.ROOT,
             "Following at %s, %.1f s behind.%n",
-            getSourceToken(),
+            progress.getToken(),
             Duration.between(requireNewestStream().time(), Instant.now()).toMillis() / 1e3);
         output.flush();
       }
@@ -105,15 +142,15 @@ public final class Restore {
     StreamHead newest = archive.findNewestStream();
     if (newest == null || !newest.id().equals(progress.streamId)) {
       throw new BackupException(
-          "stream %s has ended at %s, and a later one does not continue it; restore into a new cluster"
-              .formatted(progress.streamId, getSourceToken()));
+          "stream %s has ended at %s, and a later one does not continue it; restore into a new cluster, or keep this state with 'cellgate restore --end'"
+              .formatted(progress.streamId, progress.getToken()));
     }
     return requireNonNull(head);
   }
 
   private void restorePoint() throws InterruptedException {
     archive.requireDataFiles(backup);
-    byte[] published = writer.beginRestore();
+    byte[] published = writer.beginRestore(/* onlyEnds= */ false);
     if (published == null) {
       loadInvisibly();
     } else {
@@ -147,43 +184,41 @@ public final class Restore {
   private void resumeAfter(Progress published) throws InterruptedException {
     if (!published.streamId.equals(progress.streamId) || !(point instanceof RestorePoint.Latest)) {
       throw new BackupException(
-          "the cluster is not empty: it has an interrupted restore of %s, which only a restore of that archive's latest state continues"
+          "the cluster is not empty: it has an interrupted restore of %s, which only a restore of that archive's latest state continues, and 'cellgate restore --end' ends"
               .formatted(published.streamId));
     }
     progress = published;
     isVisible = true;
-    output.println("Resuming the restore at " + getSourceToken() + ".");
+    output.println("Resuming the restore at " + progress.getToken() + ".");
     applySegments();
   }
 
   /** Passes the archive's new segments to the writer, and returns whether there were any. */
   private boolean applySegments() throws InterruptedException {
-    StreamHead previous = head;
-    if (previous == null) {
+    if (head == null) {
       return false;
     }
-    StreamHead current = archive.readHead(previous.id());
-    long firstSequence = progress.sequence;
-    if (firstSequence > 0
-        && current.getWriterId(firstSequence - 1) != previous.getWriterId(firstSequence - 1)) {
-      throw new BackupException(
-          "two 'backup --follow' processes have written stream " + current.id() + " at once");
-    }
+    StreamHead current = archive.readHead(head.id());
     head = current;
-    for (long sequence = firstSequence; sequence < current.segmentCount(); sequence++) {
-      ChangeSegment segment = archive.readSegment(current, sequence);
-      long limit = point.getLimit(backup.clusterId(), segment);
+    boolean hasSegments = progress.position < current.segmentPosition();
+    while (progress.position < current.segmentPosition()) {
+      ChangeSegment segment =
+          archive.readNextSegment(current, progress.sequence, progress.position);
+      long limit = point.computePosition(progress.clusterId, segment.position(), segment.time());
       applyChanges(segment, limit);
-      progress =
-          new Progress(
-              current.id(),
-              limit < segment.position() ? sequence : sequence + 1,
-              Math.max(progress.position, Math.min(limit, segment.position())));
+      progress = progress.advanceTo(segment.sequence() + 1, Math.min(limit, segment.position()));
       if (limit <= segment.position()) {
-        break;
+        return true;
       }
     }
-    return firstSequence < current.segmentCount();
+    long endPosition = current.cursor().position();
+    progress =
+        progress.advanceTo(
+            progress.sequence,
+            Math.min(
+                endPosition,
+                point.computePosition(progress.clusterId, endPosition, current.time())));
+    return hasSegments;
   }
 
   private void applyChanges(ChangeSegment segment, long limit) throws InterruptedException {
@@ -195,7 +230,7 @@ public final class Restore {
                     ShardChange::position, LinkedHashMap::new, Collectors.toList()));
     for (List<ShardChange> changes : changesByPosition.values()) {
       writer.addPosition(changes);
-      progress = new Progress(progress.streamId, progress.sequence, changes.getFirst().position());
+      progress = progress.advanceTo(progress.sequence, changes.getFirst().position());
       if (writer.isBufferFull() && isVisible) {
         writer.publishChanges(progress.encode());
       } else if (writer.isBufferFull()) {
@@ -208,11 +243,11 @@ public final class Restore {
 
   private void finishRestore() throws InterruptedException {
     writer.endRestore();
-    output.println("The restore is complete, at " + getSourceToken() + " of the source cluster.");
+    output.println(
+        "The restore is complete, at " + progress.getToken() + " of the source cluster.");
     output.println("Its token in this cluster is " + target.getToken() + ".");
-  }
-
-  private String getSourceToken() {
-    return PositionToken.encode(backup.clusterId(), progress.position);
+    if (point instanceof RestorePoint.Latest) {
+      output.println("It is the state of " + (head == null ? backup.time() : head.time()) + ".");
+    }
   }
 }

@@ -3,9 +3,9 @@ package io.cellgate.backup.restore;
 import io.cellgate.backup.BackupException;
 import io.cellgate.backup.archive.Archive;
 import io.cellgate.backup.archive.BackupManifest;
-import io.cellgate.backup.archive.ChangeSegment;
 import io.cellgate.backup.archive.StreamHead;
 import io.cellgate.core.position.PositionToken;
+import java.time.Duration;
 import java.time.Instant;
 
 /** The state that a restore is asked for. */
@@ -15,8 +15,8 @@ public sealed interface RestorePoint {
    */
   int compareWithCut(long clusterId, long position, Instant time);
 
-  /** Returns the highest position to restore from {@code segment}. */
-  long getLimit(long clusterId, ChangeSegment segment);
+  /** Returns this point's position, given a nearby cut {@code position} and its {@code time}. */
+  long computePosition(long clusterId, long position, Instant time);
 
   /** Returns the newest backup from which this point can be reached. */
   default BackupManifest chooseBackup(Archive archive) {
@@ -47,7 +47,7 @@ public sealed interface RestorePoint {
     }
 
     @Override
-    public long getLimit(long clusterId, ChangeSegment segment) {
+    public long computePosition(long clusterId, long position, Instant time) {
       return Long.MAX_VALUE;
     }
 
@@ -75,7 +75,7 @@ public sealed interface RestorePoint {
     }
 
     @Override
-    public long getLimit(long clusterId, ChangeSegment segment) {
+    public long computePosition(long clusterId, long position, Instant time) {
       return PositionToken.decode(clusterId, token);
     }
   }
@@ -88,8 +88,8 @@ public sealed interface RestorePoint {
     }
 
     @Override
-    public long getLimit(long clusterId, ChangeSegment segment) {
-      return segment.convertToPosition(wallTime);
+    public long computePosition(long clusterId, long position, Instant time) {
+      return position + Duration.between(time, wallTime).toNanos();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.cellgate.backup.restore;
 
+import io.cellgate.backup.BackupException;
 import io.cellgate.backup.ParallelTasks;
 import io.cellgate.backup.TransferProgress;
 import io.cellgate.backup.archive.Archive;
@@ -7,9 +8,11 @@ import io.cellgate.backup.archive.BackupManifest;
 import io.cellgate.backup.stream.ShardChange;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.catalog.RestorePrograms;
 import io.cellgate.sql.catalog.RestoredCatalog;
 import io.cellgate.sql.schema.EntryPlacement;
@@ -52,18 +55,26 @@ final class RestoreWriter {
     this.target = target;
     this.shardCount = target.getShardCount();
     this.router = new EntryRouter(placement, sourceShardCount, shardCount);
-    this.catalog = new RestoredCatalog(sourceShardCount, shardCount, placement::addTable);
+    this.catalog = new RestoredCatalog(sourceShardCount, shardCount, placement);
     IntStream.range(0, shardCount)
         .forEach(_ -> pendingWrites.add(new TreeMap<>(KeyRange.KEY_ORDER)));
   }
 
   /**
    * Excludes DDL and earlier restores. Returns the progress that one of them published, or null.
+   * With {@code onlyEnds}, there must be an earlier one.
    */
-  byte @Nullable [] beginRestore() throws InterruptedException {
+  byte @Nullable [] beginRestore(boolean onlyEnds) throws InterruptedException {
+    // The first request also tells this process the cluster version.
+    var _ = target.readCatalog();
+    if (!ClusterVersion.PROCESS.isActive(ClusterVersion.NEWEST)) {
+      throw new BackupException(
+          "the cluster may not store the formats of version %d yet; run 'cellgate cluster finalize-upgrade' first"
+              .formatted(ClusterVersion.NEWEST));
+    }
     List<Page> pages =
         target.commitRequests(
-            createRequests(shard -> RestorePrograms.createBeginRequest(shard, step)));
+            createRequests(shard -> RestorePrograms.createBeginRequest(shard, step, onlyEnds)));
     byte[] progress = new ByteReader(pages.getFirst().output()).readNullableBytes();
     catalog.setTargetCatalog(target.readCatalog(), progress != null);
     return progress;
@@ -115,9 +126,17 @@ final class RestoreWriter {
       if (!RestoredCatalog.isCatalogKey(write.key())) {
         return write;
       }
-      catalog.addEntry(sourceShard, write.key(), write.value());
+      addCatalogEntry(sourceShard, write);
     }
     return null;
+  }
+
+  private void addCatalogEntry(int sourceShard, Write write) {
+    try {
+      catalog.addEntry(sourceShard, write.key(), write.value());
+    } catch (DatabaseException e) {
+      throw EntryRouter.createEntryError(sourceShard, write, e);
+    }
   }
 
   private void loadEntries(int sourceShard, ByteReader entries) throws InterruptedException {
@@ -150,9 +169,17 @@ final class RestoreWriter {
 
   /** Buffers all {@code changes} of the next position. */
   void addPosition(List<ShardChange> changes) {
+    // A source that is itself being restored commits a table together with its rows.
+    changes.forEach(this::addCatalogEntries);
     // A unique key can pass to a row on any other shard, so all deletions precede all new values.
     changes.forEach(this::addDeletions);
     changes.forEach(this::addValues);
+  }
+
+  private void addCatalogEntries(ShardChange change) {
+    change.writes().stream()
+        .filter(write -> RestoredCatalog.isCatalogKey(write.key()))
+        .forEach(write -> addCatalogEntry(change.shard(), write));
   }
 
   private void addDeletions(ShardChange change) {
@@ -169,9 +196,7 @@ final class RestoreWriter {
 
   private void addValues(ShardChange change) {
     for (Write write : change.writes()) {
-      if (RestoredCatalog.isCatalogKey(write.key())) {
-        catalog.addEntry(change.shard(), write.key(), write.value());
-      } else if (write.value() != null) {
+      if (!RestoredCatalog.isCatalogKey(write.key()) && write.value() != null) {
         addTableWrite(change.shard(), write);
       }
     }
@@ -227,7 +252,7 @@ final class RestoreWriter {
     pendingBytes = 0;
   }
 
-  /** Allows DDL again. */
+  /** Allows DDL and writes. */
   void endRestore() throws InterruptedException {
     step = step.getNext();
     target.commitRequests(

@@ -55,6 +55,15 @@ public final class ChangeStream {
     // A RESOLVE is above its commit position, so this covers every PREPARE before a start index.
     long position =
         Stream.of(shards).mapToLong(shard -> shard.last().position()).max().orElseThrow();
+    // Each shard's last entry must follow all its writes through that position.
+    ParallelTasks.runForShards(
+        shards.length,
+        shard -> {
+          LogPage page =
+              waitForPage(
+                  client, shard, -1, timeout, candidate -> candidate.closedPosition() >= position);
+          shards[shard] = new StreamCursor.Shard(shards[shard].resumeIndex(), page.applied());
+        });
     return new StreamCursor(position, List.of(shards));
   }
 

@@ -11,21 +11,33 @@ import picocli.CommandLine.Option;
 
 /** The option that names an existing archive. */
 final class ArchiveInput {
-  @Option(
-      names = "--input",
-      required = true,
-      paramLabel = "DIR|s3://BUCKET/PREFIX",
-      description = "The --output of 'backup'.")
+  static final String LABEL = "DIR|s3://BUCKET/PREFIX";
+  static final String DESCRIPTION = "The --output of 'backup'.";
+
+  @Option(names = "--input", required = true, paramLabel = LABEL, description = DESCRIPTION)
   private String location;
+
+  /** A step of a backup or restore. */
+  interface BlockingTask {
+    void run() throws InterruptedException;
+  }
 
   void useArchive(ParallelTasks.Task<Archive> task) {
     useArchive(location, task);
   }
 
-  /** Runs {@code task}, and reports each of its failures as a {@link CommandException}. */
   static void useArchive(String location, ParallelTasks.Task<Archive> task) {
-    try (ObjectStore store = ObjectStore.open(location, System.getenv())) {
-      task.run(new Archive(store));
+    reportFailures(() -> {
+      try (ObjectStore store = ObjectStore.open(location, System.getenv())) {
+        task.run(new Archive(store));
+      }
+    });
+  }
+
+  /** Runs {@code task}, and reports each of its failures as a {@link CommandException}. */
+  static void reportFailures(BlockingTask task) {
+    try {
+      task.run();
     } catch (BackupException | ExportException | DatabaseException e) {
       throw new CommandException(String.valueOf(e.getMessage()), e);
     } catch (InterruptedException e) {

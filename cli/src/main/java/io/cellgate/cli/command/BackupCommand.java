@@ -1,5 +1,6 @@
 package io.cellgate.cli.command;
 
+import io.cellgate.backup.BackupException;
 import io.cellgate.backup.ContinuousBackup;
 import io.cellgate.backup.FullBackup;
 import io.cellgate.backup.archive.Archive;
@@ -131,23 +132,39 @@ final class BackupCommand implements Runnable {
     }
     TextTable table = new TextTable("BACKUP", "SHARDS", "BYTES", "FROM", "THROUGH", "LAST TOKEN");
     for (String id : ids) {
-      BackupManifest backup = archive.findBackup(id);
-      if (backup == null) {
-        table.addRow(id, "-", "-", "incomplete", "-", "-");
-      } else {
-        StreamHead head = archive.findHead(backup);
-        table.addRow(
-            id,
-            backup.fileCounts().size(),
-            backup.fileBytes(),
-            backup.time(),
-            head == null ? backup.time() : head.time(),
-            PositionToken.encode(
-                backup.clusterId(), head == null ? backup.position() : head.cursor().position()));
-      }
+      addBackupRow(table, archive, id);
     }
     table.print(getOutput());
     getOutput().flush();
+  }
+
+  /** A damaged manifest or head hides no other backup. {@code verify} names the file. */
+  private static void addBackupRow(TextTable table, Archive archive, String id) {
+    BackupManifest backup;
+    try {
+      backup = archive.findBackup(id);
+    } catch (BackupException _) {
+      table.addRow(id, "-", "-", "damaged", "-", "-");
+      return;
+    }
+    if (backup == null) {
+      table.addRow(id, "-", "-", "incomplete", "-", "-");
+      return;
+    }
+    StreamHead head;
+    try {
+      head = archive.findHead(backup);
+    } catch (BackupException _) {
+      head = null;
+    }
+    table.addRow(
+        id,
+        backup.fileCounts().size(),
+        backup.fileBytes(),
+        backup.time(),
+        head == null ? backup.time() : head.time(),
+        PositionToken.encode(
+            backup.clusterId(), head == null ? backup.position() : head.cursor().position()));
   }
 
   private PrintWriter getOutput() {

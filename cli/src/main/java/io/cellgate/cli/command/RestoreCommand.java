@@ -14,14 +14,17 @@ import java.time.format.DateTimeParseException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "restore",
     description = "Restores a backup into a running, empty cluster with any shard count.")
 final class RestoreCommand extends ClusterSubcommand {
-  @Mixin private ArchiveInput input;
+  @Option(
+      names = "--input",
+      paramLabel = ArchiveInput.LABEL,
+      description = ArchiveInput.DESCRIPTION)
+  private @Nullable String location;
 
   @Option(
       names = "--to-token",
@@ -42,6 +45,12 @@ final class RestoreCommand extends ClusterSubcommand {
   private boolean follow;
 
   @Option(
+      names = "--end",
+      description =
+          "End an interrupted restore without its archive, and allow writes. The cluster keeps the visible transactions.")
+  private boolean end;
+
+  @Option(
       names = "--timeout",
       paramLabel = "DURATION",
       description = "Fail when a shard accepts no write for this long (default: 2m).")
@@ -50,21 +59,33 @@ final class RestoreCommand extends ClusterSubcommand {
   @Override
   void execute(ClusterConfig config, PrintWriter output) {
     RestorePoint point = parsePoint();
-    input.useArchive(archive -> {
+    if (end == (location != null)) {
+      throw new CommandException("give either --input ARCHIVE or --end");
+    }
+    if (location == null) {
       try (TargetCluster target = new TargetCluster(config, timeout)) {
-        Restore restore = new Restore(archive, target, point, output);
-        if (follow) {
-          StopSignal.runUntilSignal(output, restore::restoreUntilStopped);
-        } else {
-          restore.restoreOnce();
-        }
+        ArchiveInput.reportFailures(() -> Restore.endInterruptedRestore(target, output));
       }
-    });
+      return;
+    }
+    ArchiveInput.useArchive(
+        location,
+        archive -> {
+          try (TargetCluster target = new TargetCluster(config, timeout)) {
+            Restore restore = new Restore(archive, target, point, output);
+            if (follow) {
+              StopSignal.runUntilSignal(output, restore::restoreUntilStopped);
+            } else {
+              restore.restoreOnce();
+            }
+          }
+        });
   }
 
   private RestorePoint parsePoint() {
-    if (Stream.of(token != null, time != null, follow).filter(isGiven -> isGiven).count() > 1) {
-      throw new CommandException("give at most one of --to-token, --to-time and --follow");
+    if (Stream.of(token != null, time != null, follow, end).filter(isGiven -> isGiven).count()
+        > 1) {
+      throw new CommandException("give at most one of --to-token, --to-time, --follow and --end");
     }
     if (token != null) {
       return new RestorePoint.AtToken(token);

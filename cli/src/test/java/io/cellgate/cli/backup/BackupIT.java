@@ -61,6 +61,7 @@ class BackupIT {
       try (Transfers transfers = new Transfers(source)) {
         try (RunningCommand backup = startBackup(source)) {
           backup.waitForOutput("is complete");
+          assertThat(backup.getOutput()).doesNotContain("Warning");
           Queries.execute(
               writer,
               "CREATE TABLE tags (name VARCHAR(20) PRIMARY KEY, n INT)",

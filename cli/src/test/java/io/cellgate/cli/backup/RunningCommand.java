@@ -8,7 +8,7 @@ import io.cellgate.cli.harness.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.stream.Stream;
 
 /** A {@code cellgate} command that runs beside the test. */
 final class RunningCommand implements AutoCloseable {
@@ -16,11 +16,16 @@ final class RunningCommand implements AutoCloseable {
   private final Process process;
 
   RunningCommand(TestCluster cluster, Path logDirectory, String... arguments) throws IOException {
+    this(
+        logDirectory,
+        Stream.concat(Stream.of(arguments), Stream.of("--data-dir=" + cluster.getDataDirectory()))
+            .toArray(String[]::new));
+  }
+
+  RunningCommand(Path logDirectory, String... arguments) throws IOException {
     logFile = Files.createTempFile(logDirectory, arguments[0], ".log");
-    List<String> command = CommandResult.createCommand(arguments);
-    command.add("--data-dir=" + cluster.getDataDirectory());
     process =
-        new ProcessBuilder(command)
+        new ProcessBuilder(CommandResult.createCommand(arguments))
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile())
             .start();
@@ -28,15 +33,23 @@ final class RunningCommand implements AutoCloseable {
 
   void waitForOutput(String text) throws IOException {
     Waiting.waitUntil(
-        "the command prints " + text,
-        () -> !process.isAlive() || Files.readString(logFile).contains(text));
-    assertThat(Files.readString(logFile)).contains(text);
+        "the command prints " + text, () -> !process.isAlive() || getOutput().contains(text));
+    assertThat(getOutput()).contains(text);
+  }
+
+  String getOutput() throws IOException {
+    return Files.readString(logFile);
   }
 
   /** Sends SIGTERM, and waits for the exit. */
   CommandResult terminateProcess() throws IOException, InterruptedException {
     process.destroy();
-    return new CommandResult(process.waitFor(), Files.readString(logFile));
+    return waitForExit();
+  }
+
+  CommandResult waitForExit() throws IOException, InterruptedException {
+    Waiting.waitUntil("the command exits", () -> !process.isAlive());
+    return new CommandResult(process.waitFor(), getOutput());
   }
 
   /** Sends SIGKILL. */

@@ -413,6 +413,9 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     }
     columns = compiled.columns();
     Plan.Access access = compiled.plan().getAccess();
+    if (access == Plan.Access.WRITE) {
+      catalog.requireWritable();
+    }
     ShardSession session =
         access == Plan.Access.ROUTER ? null : transaction.beginStatement(compiled.plan(), catalog);
     usesShards = session != null;

@@ -75,6 +75,9 @@ final class MetricsPage {
   private void addRetentionSamples(RetentionStatus retention) {
     addSample("cellgate_node_log_archive_bytes", retention.archiveBytes());
     addSample("cellgate_node_log_archive_limit_bytes", retention.archiveLimitBytes());
+    if (retention.backupLagNanos() > 0) {
+      addSample("cellgate_node_backup_lag_seconds", toSeconds(retention.backupLagNanos()));
+    }
     addSample("cellgate_node_log_bytes_per_second", retention.logBytesPerSecond());
     retention
         .remainingDowntimeSeconds()

@@ -192,6 +192,13 @@ public final class Catalog {
     return objects.statistics.get(tableId);
   }
 
+  /** Throws error 1290 while a restore applies another cluster's changes to the tables. */
+  public void requireWritable() {
+    if (objects.isReadOnly) {
+      throw RestorePrograms.createReadOnlyError();
+    }
+  }
+
   public boolean hasLocks() {
     return !objects.locks.isEmpty();
   }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * 00 'o' 'w' view id          view
  * 00 'o' 'l' table id         table lock
  * 00 'o' 's' table id         table statistics
+ * 00 'o' 'r'                  present while a restore has made the tables read-only
  * 00 'v' table id             the table's version, which programs guard
  * 00 'a' table id             the highest reserved AUTO_INCREMENT value, on one shard
  * 00 'r' table id             the last reset of that counter
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * 00 'x', 00 'y'              the marker and progress of a running restore; see {@link RestorePrograms}
  * </pre>
  *
- * Every value starts with a format version byte.
+ * Every value starts with a format version byte. {@link RestoredCatalog} must know every key.
  */
 final class CatalogKeys {
   static final int NEXT_TABLE_ID = 'n';
@@ -38,6 +39,7 @@ final class CatalogKeys {
   static final int VIEW = 'w';
   static final int STATISTICS = 's';
   static final int TABLE_LOCK = 'l';
+  static final int READ_ONLY = 'r';
 
   private static final int OBJECT = 'o';
   private static final int FORMAT_VERSION = 1;
@@ -45,6 +47,9 @@ final class CatalogKeys {
   static final byte[] GENERATION_KEY = startKey('g').toByteArray();
   static final byte[] REPAIRED_EPOCH_KEY = startKey('e').toByteArray();
   static final byte[] RESTORE_KEY = startKey('x').toByteArray();
+  static final byte[] READ_ONLY_KEY = startObjectKey(READ_ONLY).toByteArray();
+  static final KeyRange CHECKPOINT_RANGE = KeyRange.ofPrefix(startKey('b').toByteArray());
+  static final KeyRange NAMED_LOCK_RANGE = KeyRange.ofPrefix(startKey('l').toByteArray());
   static final KeyRange OBJECT_RANGE = KeyRange.ofPrefix(startKey(OBJECT).toByteArray());
 
   private CatalogKeys() {}

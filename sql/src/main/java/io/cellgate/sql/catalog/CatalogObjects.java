@@ -21,6 +21,9 @@ final class CatalogObjects {
   final NavigableMap<Long, TableStatistics> statistics = new TreeMap<>();
   long nextTableId = 1;
 
+  /** Only {@link RestorePrograms} write this, and no DDL commits while it is set. */
+  boolean isReadOnly;
+
   CatalogObjects copy() {
     CatalogObjects copy = new CatalogObjects();
     copy.databases.putAll(databases);
@@ -30,6 +33,7 @@ final class CatalogObjects {
     copy.locks.putAll(locks);
     copy.statistics.putAll(statistics);
     copy.nextTableId = nextTableId;
+    copy.isReadOnly = isReadOnly;
     return copy;
   }
 
@@ -44,6 +48,7 @@ final class CatalogObjects {
       case CatalogKeys.ACCOUNT -> putAccount(Account.readFrom(reader));
       case CatalogKeys.TABLE_LOCK -> putLock(TableLock.readFrom(reader));
       case CatalogKeys.STATISTICS -> putStatistics(TableStatistics.readFrom(reader));
+      case CatalogKeys.READ_ONLY -> isReadOnly = true;
       default ->
           throw ClusterError.INTERNAL.toException(
               "Unknown catalog key " + HexFormat.of().formatHex(key));

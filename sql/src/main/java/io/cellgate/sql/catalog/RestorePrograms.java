@@ -1,15 +1,18 @@
 package io.cellgate.sql.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
-import java.util.Arrays;
+import io.cellgate.sql.SqlError;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * entry is encoded as its key and its nullable value.
  *
  * <p>Every shard has a marker while a restore runs. It refuses DDL and schema jobs, and it holds
- * the {@link Step} of the last write, so that a delayed request cannot undo a later one.
+ * the {@link Step} of the last write, so that a delayed request cannot undo a later one. Routers
+ * refuse other writes, because the restored catalog is read-only until the last step.
  */
 public final class RestorePrograms {
   private static final int SCAN_PAGE_BYTES = 1 << 20;
@@ -34,26 +38,70 @@ public final class RestorePrograms {
       return new ByteWriter().writeLong(restoreId).writeLong(number);
     }
 
-    private byte[] encodeMarker() {
-      return CatalogKeys.startValue().writeLong(restoreId).writeLong(number).toByteArray();
-    }
-
     private static Step readFrom(ByteReader reader) {
       return new Step(reader.readLong(), reader.readLong());
     }
   }
 
-  private RestorePrograms() {}
+  /** {@code recoveryEpoch} is that of the shard when the restore began. */
+  private record Marker(Step step, long recoveryEpoch) {
+    static @Nullable Marker decode(byte @Nullable [] value) {
+      if (value == null) {
+        return null;
+      }
+      ByteReader reader = CatalogKeys.openValue(value);
+      return new Marker(Step.readFrom(reader), reader.readLong());
+    }
 
-  /** Returns a request whose pages have all entries of {@code shard}, in key order. */
-  public static ShardRequest createScanRequest(int shard) {
-    return CatalogPrograms.Kind.SCAN_ENTRIES.createRequest(shard, new byte[0]);
+    static void storeStep(ShardView view, Step step) {
+      view.put(
+          CatalogKeys.RESTORE_KEY,
+          CatalogKeys.startValue()
+              .writeLong(step.restoreId)
+              .writeLong(step.number)
+              .writeLong(view.getRecoveryEpoch())
+              .toByteArray());
+    }
+
+    void requireNoDataLoss(ShardView view) {
+      if (recoveryEpoch != view.getRecoveryEpoch()) {
+        throw ClusterError.INTERRUPTED.toException(
+            "a forced recovery of this cluster may have discarded restored entries; restore into a new cluster");
+      }
+    }
   }
 
-  /** Returns a request that sets the marker, and fails unless the shard never had a table. */
-  public static ShardRequest createBeginRequest(int shard, Step step) {
+  private RestorePrograms() {}
+
+  /** Returns a request whose pages have the entries of {@code range}, in key order. */
+  public static ShardRequest createScanRequest(int shard, KeyRange range) {
+    ByteWriter arguments = new ByteWriter();
+    range.writeTo(arguments);
+    return CatalogPrograms.Kind.SCAN_ENTRIES.createRequest(shard, arguments.toByteArray());
+  }
+
+  /** Returns a request whose output {@link #decodeRepairedEpoch} takes. */
+  public static ShardRequest createRepairedEpochRequest(int shard) {
+    return createScanRequest(shard, KeyRange.ofKey(CatalogKeys.REPAIRED_EPOCH_KEY));
+  }
+
+  /** Returns the shard's last recovery epoch that {@link CatalogRepair} has handled. */
+  public static long decodeRepairedEpoch(byte[] output) {
+    if (output.length == 0) {
+      return 0;
+    }
+    ByteReader reader = new ByteReader(output);
+    reader.skip(reader.readVarInt());
+    return CatalogKeys.decodeNumber(reader.readNullableBytes());
+  }
+
+  /**
+   * Returns a request that sets the marker. It fails unless the shard has an interrupted restore,
+   * or never had a table. With {@code onlyEnds}, it fails unless the shard has such a restore.
+   */
+  public static ShardRequest createBeginRequest(int shard, Step step, boolean onlyEnds) {
     return CatalogPrograms.Kind.BEGIN_RESTORE.createRequest(
-        shard, step.startArguments().toByteArray());
+        shard, step.startArguments().writeBoolean(onlyEnds).toByteArray());
   }
 
   /**
@@ -82,11 +130,15 @@ public final class RestorePrograms {
             .toByteArray());
   }
 
+  static DatabaseException createReadOnlyError() {
+    return SqlError.READ_ONLY_SERVER.toException(
+        "The cluster is read-only until 'cellgate restore' has ended; if that was killed, run it again, or run 'cellgate restore --end'");
+  }
+
   static ShardProgram refuseDuringRestore(ShardProgram program) {
     return (view, arguments, continuation, output) -> {
       if (view.get(CatalogKeys.RESTORE_KEY) != null) {
-        throw ClusterError.UNSUPPORTED.toException(
-            "The schema and accounts cannot change until 'cellgate restore' has ended; if it was killed, run it again");
+        throw createReadOnlyError();
       }
       return program.execute(view, arguments, continuation, output);
     };
@@ -94,10 +146,8 @@ public final class RestorePrograms {
 
   static byte @Nullable [] scanEntries(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
-    KeyRange range =
-        continuation == null
-            ? KeyRange.ALL_KEYS
-            : new KeyRange(continuation, KeyRange.ALL_KEYS.end());
+    KeyRange whole = KeyRange.readFrom(new ByteReader(arguments));
+    KeyRange range = continuation == null ? whole : new KeyRange(continuation, whole.end());
     try (Cursor cursor = view.scan(range, false)) {
       while (cursor.advance()) {
         if (output.getSize() >= SCAN_PAGE_BYTES) {
@@ -119,11 +169,20 @@ public final class RestorePrograms {
     byte[] progress = view.getForUpdate(RestoredCatalog.PROGRESS_KEY);
     byte[] nextTableId =
         view.get(CatalogKeys.startObjectKey(CatalogKeys.NEXT_TABLE_ID).toByteArray());
-    if (progress == null && (CatalogKeys.decodeNumber(nextTableId) > 1 || hasAccounts(view))) {
+    ByteReader reader = new ByteReader(arguments);
+    Step step = Step.readFrom(reader);
+    Marker marker = Marker.decode(view.getForUpdate(CatalogKeys.RESTORE_KEY));
+    if (reader.readBoolean()) {
+      if (marker == null) {
+        throw ClusterError.UNSUPPORTED.toException("the cluster has no interrupted restore");
+      }
+    } else if (progress != null) {
+      requireNonNull(marker).requireNoDataLoss(view);
+    } else if (CatalogKeys.decodeNumber(nextTableId) > 1 || hasAccounts(view)) {
       throw ClusterError.UNSUPPORTED.toException(
           "the cluster is not empty: a restore needs one that has no accounts and has never had a table");
     }
-    view.put(CatalogKeys.RESTORE_KEY, Step.readFrom(new ByteReader(arguments)).encodeMarker());
+    Marker.storeStep(view, step);
     output.writeNullableBytes(progress);
     return null;
   }
@@ -173,31 +232,50 @@ public final class RestorePrograms {
 
   static byte @Nullable [] endStep(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
-    ByteReader reader = enterStep(view, arguments);
-    reader.readList(KeyRange::readFrom).forEach(view::discardRange);
-    if (reader.readBoolean()) {
+    ByteReader reader = new ByteReader(arguments);
+    Step.readFrom(reader);
+    List<KeyRange> ranges = reader.readList(KeyRange::readFrom);
+    boolean isLast = reader.readBoolean();
+    if (isLast && view.getForUpdate(CatalogKeys.RESTORE_KEY) == null) {
+      // An earlier attempt with an unknown outcome has committed.
+      return null;
+    }
+    enterStep(view, arguments);
+    ranges.forEach(view::discardRange);
+    if (isLast) {
       view.delete(CatalogKeys.RESTORE_KEY);
       view.delete(RestoredCatalog.PROGRESS_KEY);
+      allowWrites(view);
     }
     return null;
+  }
+
+  private static void allowWrites(ShardView view) {
+    if (view.getForUpdate(CatalogKeys.READ_ONLY_KEY) != null) {
+      view.delete(CatalogKeys.READ_ONLY_KEY);
+      long generation = CatalogKeys.decodeNumber(view.getForUpdate(CatalogKeys.GENERATION_KEY));
+      view.put(CatalogKeys.GENERATION_KEY, CatalogKeys.encodeNumber(generation + 1));
+    }
   }
 
   /** Raises the marker to the step that starts {@code arguments}, and returns their remainder. */
   private static ByteReader enterStep(ShardView view, byte[] arguments) {
     ByteReader reader = new ByteReader(arguments);
     Step step = Step.readFrom(reader);
-    byte[] marker = view.get(CatalogKeys.RESTORE_KEY);
-    if (Arrays.equals(marker, step.encodeMarker())) {
+    Marker marker = Marker.decode(view.get(CatalogKeys.RESTORE_KEY));
+    if (marker != null && marker.step.equals(step)) {
       // The transactions of one step run concurrently, and all end before the next step starts.
-      marker = view.getLockingReader().get(CatalogKeys.RESTORE_KEY, Locking.SHARED);
+      marker = Marker.decode(view.getLockingReader().get(CatalogKeys.RESTORE_KEY, Locking.SHARED));
     }
-    Step stored = marker == null ? null : Step.readFrom(CatalogKeys.openValue(marker));
-    if (stored == null || stored.restoreId != step.restoreId || stored.number > step.number) {
+    if (marker == null
+        || marker.step.restoreId != step.restoreId
+        || marker.step.number > step.number) {
       throw ClusterError.INTERRUPTED.toException(
           "another restore has taken over the cluster, or this one has ended");
     }
-    if (!stored.equals(step)) {
-      view.put(CatalogKeys.RESTORE_KEY, step.encodeMarker());
+    marker.requireNoDataLoss(view);
+    if (!marker.step.equals(step)) {
+      Marker.storeStep(view, step);
     }
     return reader;
   }

@@ -1,16 +1,17 @@
 package io.cellgate.sql.catalog;
 
 import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.KeyRange;
-import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.schema.EntryPlacement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,7 @@ public final class RestoredCatalog {
 
   private final int sourceShardCount;
   private final int targetShardCount;
-  private final Consumer<TableDefinition> onTable;
+  private final EntryPlacement placement;
   private final NavigableMap<byte[], byte @Nullable []> unpublished =
       new TreeMap<>(KeyRange.KEY_ORDER);
 
@@ -41,19 +42,20 @@ public final class RestoredCatalog {
 
   private long targetGeneration;
 
-  /** {@code onTable} receives every version of every table. */
-  public RestoredCatalog(
-      int sourceShardCount, int targetShardCount, Consumer<TableDefinition> onTable) {
+  /** {@code placement} receives every version of every table. */
+  public RestoredCatalog(int sourceShardCount, int targetShardCount, EntryPlacement placement) {
     this.sourceShardCount = sourceShardCount;
     this.targetShardCount = targetShardCount;
-    this.onTable = onTable;
+    this.placement = placement;
   }
 
   /** Starts from {@code target}, which is an earlier catalog of the source if {@code isResumed}. */
   public void setTargetCatalog(Catalog target, boolean isResumed) {
     targetGeneration = target.getGeneration();
     if (isResumed) {
-      target.copyObjects().tables.values().forEach(table -> onTable.accept(table.definition()));
+      CatalogObjects objects = target.copyObjects();
+      objects.tables.values().forEach(this::addTable);
+      placement.setNextTableId(objects.nextTableId);
     } else {
       replacedKeys.addAll(target.copyObjects().toEntries().keySet());
     }
@@ -72,18 +74,39 @@ public final class RestoredCatalog {
     return isCatalogKey(key) && isKeyOf(key, CatalogKeys::getCounterResetKey);
   }
 
-  /** Takes a write of {@code sourceShard} to a key for which {@link #isCatalogKey} holds. */
+  /**
+   * Takes a write of {@code sourceShard} to a key for which {@link #isCatalogKey} holds. Throws if
+   * this release does not know the key or the format of an object.
+   */
   public void addEntry(int sourceShard, byte[] key, byte @Nullable [] value) {
+    if (isClusterStateKey(key)) {
+      return;
+    }
     if (isCounterKey(key)) {
       if (sourceShard == IdCounter.getShard(readTableId(key), sourceShardCount)) {
         unpublished.put(key, value);
       }
-    } else if (sourceShard == 0 && isReplicatedKey(key)) {
-      unpublished.put(key, value);
-      if (value != null && isObjectKey(key, CatalogKeys.TABLE)) {
-        onTable.accept(CatalogTable.readFrom(CatalogKeys.openValue(value)).definition());
+    } else if (!isReplicatedKey(key)) {
+      throw ClusterError.INTERNAL.toException("unknown catalog key");
+    } else if (sourceShard == 0) {
+      if (value != null && CatalogKeys.OBJECT_RANGE.contains(key)) {
+        addObject(key, value);
       }
+      unpublished.put(key, value);
     }
+  }
+
+  private void addObject(byte[] key, byte[] value) {
+    CatalogObjects objects = new CatalogObjects();
+    objects.addEntry(key, value, Catalog.createInitial());
+    objects.tables.values().forEach(this::addTable);
+    if (isObjectKey(key, CatalogKeys.NEXT_TABLE_ID)) {
+      placement.setNextTableId(objects.nextTableId);
+    }
+  }
+
+  private void addTable(CatalogTable table) {
+    placement.addTable(table.definition(), table.nextIndexId());
   }
 
   /** Passes the writes since the last call, and {@code progress}, to {@code sink}. */
@@ -94,6 +117,7 @@ public final class RestoredCatalog {
       // Routers ignore a catalog whose generation is not above that of their cached one.
       targetGeneration = Math.max(targetGeneration + 1, sourceGeneration);
       unpublished.put(CatalogKeys.GENERATION_KEY, CatalogKeys.encodeNumber(targetGeneration));
+      unpublished.put(CatalogKeys.READ_ONLY_KEY, CatalogKeys.startValue().toByteArray());
       replacedKeys.forEach(key -> unpublished.putIfAbsent(key, null));
       replacedKeys.clear();
     }
@@ -111,7 +135,20 @@ public final class RestoredCatalog {
   private static boolean isReplicatedKey(byte[] key) {
     return Arrays.equals(key, CatalogKeys.GENERATION_KEY)
         || isKeyOf(key, CatalogKeys::getVersionKey)
-        || (CatalogKeys.OBJECT_RANGE.contains(key) && !isObjectKey(key, CatalogKeys.TABLE_LOCK));
+        || CatalogKeys.OBJECT_RANGE.contains(key);
+  }
+
+  /** Returns whether the entry has a meaning only in the cluster that stored it. */
+  private static boolean isClusterStateKey(byte[] key) {
+    return isObjectKey(key, CatalogKeys.TABLE_LOCK)
+        || CatalogKeys.NAMED_LOCK_RANGE.contains(key)
+        || CatalogKeys.CHECKPOINT_RANGE.contains(key)
+        || Stream.of(
+                CatalogKeys.REPAIRED_EPOCH_KEY,
+                CatalogKeys.RESTORE_KEY,
+                CatalogKeys.READ_ONLY_KEY,
+                PROGRESS_KEY)
+            .anyMatch(stateKey -> Arrays.equals(key, stateKey));
   }
 
   private static boolean isObjectKey(byte[] key, int objectType) {

@@ -3,6 +3,7 @@ package io.cellgate.sql.schema;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
 import java.util.List;
@@ -29,8 +30,19 @@ public final class EntryPlacement {
   /** Dropped indexes stay, since a write can commit above the DDL that it preceded. */
   private final Map<IndexId, Layout> layouts = new ConcurrentHashMap<>();
 
+  /** By table id, a number above the id of every index that the table ever had. */
+  private final Map<Long, Integer> nextIndexIds = new ConcurrentHashMap<>();
+
+  private volatile long nextTableId = 1;
+
+  /** Sets the number that is above the id of every table that the cluster ever had. */
+  public void setNextTableId(long id) {
+    nextTableId = id;
+  }
+
   /** Adds or updates the key layouts of {@code table}. */
-  public void addTable(TableDefinition table) {
+  public void addTable(TableDefinition table, int nextIndexId) {
+    nextIndexIds.put(table.id(), nextIndexId);
     List<Integer> keyColumns = table.getPrimaryKey().columns();
     List<SqlType> rowTypes =
         keyColumns.subList(0, keyColumns.indexOf(table.shardKeyColumn()) + 1).stream()
@@ -53,7 +65,7 @@ public final class EntryPlacement {
       layouts.putIfAbsent(
           new IndexId(table.id(), pending.jobId()), new Layout(false, false, rowTypes));
       if (pending.target().id() != table.id()) {
-        addTable(pending.target());
+        addTable(pending.target(), nextIndexId);
       }
     }
   }
@@ -67,8 +79,7 @@ public final class EntryPlacement {
     }
     Layout layout = layouts.get(index);
     if (layout == null) {
-      throw ClusterError.INTERNAL.toException(
-          "The catalog has no " + index + " for a stored entry");
+      throw createUnknownIndexError(index);
     }
     if (layout.isInValue) {
       reader = new ByteReader(value);
@@ -86,9 +97,27 @@ public final class EntryPlacement {
     return layout != null && layout.canChangeHash;
   }
 
-  /** Returns false for an entry whose index was dropped before the first {@link #addTable}. */
-  public boolean hasIndex(byte[] key) {
-    return layouts.containsKey(readIndexId(new ByteReader(key)));
+  /**
+   * Returns whether the entry's index was dropped before the first {@link #addTable}. Throws if the
+   * catalog never had that index.
+   */
+  public boolean isDropped(byte[] key) {
+    IndexId index = readIndexId(new ByteReader(key));
+    if (layouts.containsKey(index)) {
+      return false;
+    }
+    Integer nextIndexId = nextIndexIds.get(index.tableId);
+    if (nextIndexId == null
+        ? index.tableId >= nextTableId
+        : Math.abs(index.indexId) >= nextIndexId) {
+      throw createUnknownIndexError(index);
+    }
+    return true;
+  }
+
+  private static DatabaseException createUnknownIndexError(IndexId index) {
+    return ClusterError.INTERNAL.toException(
+        "the catalog has no index %d of table %d".formatted(index.indexId, index.tableId));
   }
 
   private static long hashKeyValue(ByteReader reader, SqlType type) {
@@ -105,7 +134,10 @@ public final class EntryPlacement {
   }
 
   private static IndexId readIndexId(ByteReader reader) {
-    reader.skip(1);
+    int version = reader.readByte();
+    if (version != Keys.VERSION) {
+      throw ClusterError.INTERNAL.toException("unknown key format " + version);
+    }
     return new IndexId(Keys.readLong(reader), Keys.readLong(reader));
   }
 }

@@ -32,7 +32,7 @@ public final class Keys {
   static final int STRING_MARKER = 0x01;
 
   /** The first byte of every table key. The catalog owns 0x00, and the node 0xFF. */
-  private static final int VERSION = 0x01;
+  static final int VERSION = 0x01;
 
   private static final int ZERO_MARKER = 0x80;
 

@@ -1,0 +1,111 @@
+package io.cellgate.backup.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellgate.backup.store.ObjectStore;
+import io.cellgate.backup.stream.StreamCursor;
+import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.version.ClusterVersion;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchiveTest {
+  @TempDir private Path directory;
+  private ObjectStore store;
+  private Archive archive;
+
+  @BeforeEach
+  void openArchive() {
+    store = ObjectStore.open(directory.toString(), Map.of());
+    archive = new Archive(store);
+  }
+
+  @Test
+  void skipsNoChangeAfterASecondWriterHasReplacedASegment() {
+    StreamHead common = appendSegment(createHead().withWriter(1), 100);
+    StreamHead replaced = appendSegment(common, 200);
+    StreamHead shorter = appendSegment(common.withWriter(2), 250);
+    StreamHead longer = appendSegment(shorter, 300);
+
+    assertThat(archive.readNextSegment(shorter, replaced.segmentCount(), 200).position())
+        .isEqualTo(250);
+    assertThat(archive.readNextSegment(longer, replaced.segmentCount(), 200).position())
+        .isEqualTo(250);
+    assertThat(archive.readNextSegment(longer, shorter.segmentCount(), 250).position())
+        .isEqualTo(300);
+  }
+
+  @Test
+  void refusesAFileOfANewerRelease() throws Exception {
+    ArchiveFiles files = new ArchiveFiles(store);
+    files.writeFile("file", new ByteWriter().writeLong(1));
+    ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(directory.resolve("file")));
+    file.put(5, new ByteWriter().writeInt(ClusterVersion.NEWEST + 1).toByteArray());
+    MessageDigest digest = MessageDigest.getInstance("SHA-256");
+    int hashOffset = file.limit() - digest.getDigestLength();
+    digest.update("file".getBytes(UTF_8));
+    digest.update(file.array(), 0, hashOffset);
+    store.writeFile("file", file.put(hashOffset, digest.digest()).array());
+
+    assertThatThrownBy(() -> files.readFile("file"))
+        .hasMessageContaining("cluster version " + (ClusterVersion.NEWEST + 1));
+  }
+
+  @Test
+  void pruningKeepsTheBackupAndSegmentsThatTheStreamNeeds() throws Exception {
+    StreamHead head = appendSegment(createHead().withWriter(1), 100);
+    String oldest = createBackup(head.id(), 0);
+    String continued = createBackup(head.id(), 1);
+    archive.writeHead(appendSegment(head, 200));
+    String newest = createBackup("", 0);
+
+    assertThat(ArchiveMaintenance.pruneBackups(archive, 1, Instant.MAX)).containsExactly(oldest);
+    assertThat(archive.listBackupIds()).containsExactly(continued, newest);
+    assertThat(ArchiveMaintenance.findProblems(archive)).isEmpty();
+    assertThatThrownBy(() -> archive.readSegment(head, 0)).hasMessageContaining("is missing");
+  }
+
+  private StreamHead createHead() {
+    return new StreamHead(
+        archive.createStreamId(),
+        1,
+        new StreamCursor(0, List.of()),
+        Instant.EPOCH,
+        0,
+        0,
+        List.of());
+  }
+
+  private StreamHead appendSegment(StreamHead head, long position) {
+    archive.writeSegment(
+        head,
+        new ChangeSegment(
+            head.segmentCount(), head.segmentPosition(), position, Instant.EPOCH, List.of()));
+    return new StreamHead(
+        head.id(),
+        1,
+        new StreamCursor(position, List.of()),
+        Instant.EPOCH,
+        head.segmentCount() + 1,
+        position,
+        head.writers());
+  }
+
+  private String createBackup(String streamId, long firstSequence) {
+    String id = archive.startBackup();
+    archive.writeData(id, new BackupManifest.DataFile(0, 0), new ByteWriter());
+    archive.completeBackup(
+        new BackupManifest(id, 1, 0, Instant.EPOCH, List.of(1), 0, 0, streamId, firstSequence));
+    return id;
+  }
+}

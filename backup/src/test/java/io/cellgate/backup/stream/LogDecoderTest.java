@@ -1,0 +1,83 @@
+package io.cellgate.backup.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cellgate.node.read.LogPage;
+import io.cellgate.node.state.Command;
+import io.cellgate.node.state.Fragments;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogEntry;
+import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.TransactionId;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LogDecoderTest {
+  private static final Command.WriteSet WRITES =
+      new Command.WriteSet(List.of(new Write(new byte[] {1}, new byte[40])), List.of());
+
+  private final List<LogEntry> log = new ArrayList<>();
+  private final LogDecoder decoder =
+      new LogDecoder(0, new StreamCursor(0, List.of(new StreamCursor.Shard(0, EntryId.NONE))));
+
+  @Test
+  void resumesBeforeAFragmentedPrepareThatCommitsAboveTheCursor() {
+    TransactionId id = new TransactionId(1, 1);
+    appendCommand(100, new Command.Prepare(id, WRITES, List.of(), List.of(), List.of(0, 1)));
+    appendCommit(200);
+    assertThat(readLog(decoder).getResolvedPosition()).isLessThan(200);
+    appendCommand(400, new Command.Resolve(id, 300));
+    assertThat(readLog(decoder).takeChanges(250)).hasSize(1);
+    assertThat(readLog(resumeAt(250)).takeChanges(400))
+        .extracting(ShardChange::position)
+        .containsExactly(300L);
+  }
+
+  @Test
+  void detectsAnotherEntryAtItsLastIndex() {
+    appendCommit(100);
+    readLog(decoder).takeChanges(100);
+    log.clear();
+    appendCommit(500);
+    assertThatThrownBy(() -> readLog(resumeAt(100))).isInstanceOf(StreamLostException.class);
+  }
+
+  @Test
+  void detectsAWriteBelowAPositionThatWasClosed() {
+    appendCommit(100);
+    readLog(decoder).takeChanges(150);
+    appendCommit(120);
+    assertThatThrownBy(() -> readLog(resumeAt(150))).isInstanceOf(StreamLostException.class);
+  }
+
+  private LogDecoder resumeAt(long position) {
+    return new LogDecoder(0, new StreamCursor(position, List.of(decoder.getCursor())));
+  }
+
+  private void appendCommit(long position) {
+    appendCommand(
+        position, new Command.Commit(new TransactionId(position, 0), WRITES, new byte[0]));
+  }
+
+  private void appendCommand(long firstPosition, Command command) {
+    long position = firstPosition;
+    for (byte[] payload : Fragments.split(command, 32)) {
+      log.add(LogEntry.createNext(getId(log.size()), "primary", 1, position++, payload));
+    }
+  }
+
+  private EntryId getId(int index) {
+    return index == 0 ? EntryId.NONE : log.get(index - 1).getId();
+  }
+
+  private LogDecoder readLog(LogDecoder reader) {
+    int index = (int) reader.getReadIndex();
+    EntryId last = getId(log.size());
+    reader.addPage(
+        new LogPage(
+            false, last, last.position() + 50, 0, 0, getId(index), log.subList(index, log.size())));
+    return reader;
+  }
+}
