@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.Waiting;
+import io.cellgate.core.runtime.DurationHistogram;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.node.NodeStatus;
@@ -163,7 +164,8 @@ class StatusPageIT {
             new RouterStatus.Shard(true, 90_000_000, Map.of("overloaded", 0L)),
             new RouterStatus.Shard(true, 120_000_000, Map.of("no_primary", 7L))),
         Map.of("node-c-1", new RouterStatus.Node(80_000_000, 0.25, "its disk is overloaded")),
-        new RouterStatus.Staleness(List.of(), 0),
+        new DurationHistogram.Snapshot(List.of(), 0),
+        Map.of(),
         "9003 Refused: shard 1 has no reachable primary");
   }
 

@@ -3,14 +3,13 @@ package io.cellgate.router.routing;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.core.runtime.DurationHistogram;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** How stale a router's reads are, and why shards refused them. Thread-safe. */
@@ -32,9 +31,7 @@ public final class ReadMetrics {
     NO_PRIMARY
   }
 
-  private final AtomicLongArray stalenessCounts =
-      new AtomicLongArray(STALENESS_BOUNDS_NANOS.size() + 1);
-  private final AtomicLong stalenessSumMicros = new AtomicLong();
+  private final DurationHistogram staleness = new DurationHistogram(STALENESS_BOUNDS_NANOS);
   private final Map<RefusalCause, AtomicLongArray> refusalCounts =
       new EnumMap<>(RefusalCause.class);
 
@@ -46,23 +43,15 @@ public final class ReadMetrics {
 
   /** Records that a read's cut was {@code ageNanos} behind the router's position clock. */
   public void recordStaleness(long ageNanos) {
-    int bucket = 0;
-    while (bucket < STALENESS_BOUNDS_NANOS.size()
-        && ageNanos > STALENESS_BOUNDS_NANOS.get(bucket)) {
-      bucket++;
-    }
-    stalenessCounts.incrementAndGet(bucket);
-    stalenessSumMicros.addAndGet(Math.max(0, ageNanos) / 1000);
+    staleness.recordDuration(ageNanos);
   }
 
   public void recordRefusal(int shard, RefusalCause cause) {
     requireNonNull(refusalCounts.get(cause)).incrementAndGet(shard);
   }
 
-  RouterStatus.Staleness getStaleness() {
-    return new RouterStatus.Staleness(
-        IntStream.range(0, stalenessCounts.length()).mapToObj(stalenessCounts::get).toList(),
-        stalenessSumMicros.get());
+  DurationHistogram.Snapshot getStaleness() {
+    return staleness.takeSnapshot();
   }
 
   /** Returns the refusals of {@code shard} by the lower-case name of their cause. */

@@ -1,5 +1,6 @@
 package io.cellgate.router.routing;
 
+import io.cellgate.core.runtime.DurationHistogram;
 import java.util.List;
 import java.util.Map;
 
@@ -10,6 +11,8 @@ import java.util.Map;
  * @param siteCutAgeNanos how far {@code siteCut} is behind this process's position clock
  * @param avoidedReplicaIds the replicas in this site that lag, are unresponsive or cannot serve
  *     reads
+ * @param staleness the age of a sample of reads' cuts, by {@link
+ *     ReadMetrics#STALENESS_BOUNDS_NANOS}
  */
 public record RouterStatus(
     long siteCut,
@@ -17,7 +20,7 @@ public record RouterStatus(
     List<Shard> shards,
     List<String> avoidedReplicaIds,
     Map<String, Node> nodesById,
-    Staleness staleness) {
+    DurationHistogram.Snapshot staleness) {
   /**
    * One shard, in shard order.
    *
@@ -35,11 +38,4 @@ public record RouterStatus(
    * @param refusal the message with which it refused a read in the last seconds, or an empty string
    */
   public record Node(long readLatencyNanos, double readShare, String refusal) {}
-
-  /**
-   * A histogram of the age of a sample of reads' cuts.
-   *
-   * @param counts by bucket of {@link ReadMetrics#STALENESS_BOUNDS_NANOS}, not cumulative
-   */
-  public record Staleness(List<Long> counts, long sumMicros) {}
 }

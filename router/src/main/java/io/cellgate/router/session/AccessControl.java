@@ -137,6 +137,7 @@ public final class AccessControl {
       case Statement.Insert _, Statement.Update _, Statement.Delete _ -> AccessLevel.READ_WRITE;
       case SessionStatement.Begin begin when begin.consistentSnapshot() -> AccessLevel.READ_ONLY;
       case SessionStatement.ShowCut _, Statement.Explain _ -> AccessLevel.READ_ONLY;
+      case SessionStatement.ShowDigests _ -> AccessLevel.ADMIN;
       case SessionStatement _ -> null;
       case ShowStatement show when show.subject() == ShowStatement.Subject.GRANTS ->
           getAccountLevel(show.name(), user);

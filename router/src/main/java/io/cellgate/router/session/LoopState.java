@@ -8,6 +8,8 @@ import io.cellgate.core.shard.Cluster;
 import io.cellgate.mysql.ClientBatch;
 import io.cellgate.mysql.StateChange;
 import io.cellgate.router.admission.AdmissionControl;
+import io.cellgate.router.statistics.DigestTable;
+import io.cellgate.router.statistics.SlowLog;
 import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** What the sessions of one event loop share. Only that loop uses its mutable members. */
 final class LoopState {
@@ -34,6 +37,8 @@ final class LoopState {
   final AdmissionControl admission;
   final Normalizer normalizer = new Normalizer();
   final Map<Integer, Session> sessions = new HashMap<>();
+  final DigestTable digests = new DigestTable();
+  final SlowLog slowLog = new SlowLog(LoggerFactory.getLogger(SlowLog.class)::info);
   final PendingLogins pendingLogins;
   private final AccountFreshness currentAccounts;
   private final AccountFreshness replicaReadAccounts;

@@ -85,10 +85,10 @@ public final class Responder {
     dumpErrors.checkNoFailure();
   }
 
-  /**
-   * Notes that {@code statement}, which is {@code text} from {@code start} to {@code end}, runs.
-   */
-  void beginStatement(Statement statement, byte[] text, int start, int end) {
+  /** Notes that {@code template}, which is {@code text} from {@code start} to {@code end}, runs. */
+  void beginStatement(StatementTemplate template, byte[] text, int start, int end) {
+    Statement statement = template.getStatement();
+    state.timer.beginStatement(statement, template.getDigest(text, start, end));
     state.beginStatement();
     keepsFoundRows = statement instanceof ShowStatement show && show.subject().keepsFoundRows();
     state.transaction.applyEvent(Step.START_STATEMENT);
@@ -144,6 +144,7 @@ public final class Responder {
     if (hasBegunResultSet || isStatementInterrupted) {
       state.transaction.applyEvent(Step.DISCARD_ERROR);
     }
+    state.timer.recordFailure();
     boolean isDump = state.connection.isDumpProgram();
     if (isDump) {
       dumpErrors.recordFailure(cause, runningStatement);
@@ -186,6 +187,7 @@ public final class Responder {
   private void writeResponse(Runnable writeLastPacket, @Nullable Runnable next) {
     state.transaction.whenLocksReleased(() -> {
       if (!state.connection.isClosed()) {
+        state.timer.finishStatement();
         writeLastPacket.run();
         scheduleStatement(next);
       }

@@ -7,6 +7,7 @@ import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.mysql.DescriptorBudget;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.ProtocolError;
+import io.cellgate.router.statistics.StatementDurations;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.sql.ast.AccessLevel;
@@ -34,6 +35,7 @@ final class ServerState {
   final AutoIncrementAllocator allocator = new AutoIncrementAllocator(catalogs);
   final QueryResources queryResources = QueryResources.createDefault();
   final StatementCache statements = new StatementCache();
+  final StatementDurations statementDurations = new StatementDurations();
   final SessionSettings defaultSettings;
   final SharedBudget memoryBudget;
   final ConnectionIds connectionIds;

@@ -1,12 +1,8 @@
 package io.cellgate.router.session;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.Callback;
-import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.mysql.ClientCharacterSet;
 import io.cellgate.mysql.CommandHandler;
 import io.cellgate.mysql.MysqlConnection;
@@ -14,15 +10,11 @@ import io.cellgate.mysql.PreparedStatement;
 import io.cellgate.mysql.StateChange;
 import io.cellgate.mysql.StatementDescription;
 import io.cellgate.mysql.StatusFlags;
-import io.cellgate.router.variables.AccountDefaults;
-import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.SqlError;
-import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
-import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.sql.expression.ParameterHistory;
@@ -42,7 +34,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,25 +45,14 @@ final class Session implements CommandHandler {
   private final SessionState state;
   private final TransactionState transaction;
   private final Responder responder;
+  private final LoginHandler logins;
   private final StatementDispatcher dispatcher;
 
   /** The syntax tree and plan of the running statement. */
   private final QueryMemory parseMemory;
 
-  /** Holds one permit if the account had no rights at login. */
-  private final BudgetReservation restrictedPermit;
-
-  /** The owner whose {@link ConnectionShares} count includes this connection. */
-  private @Nullable Long shareOwner;
-
-  /** The account of the last password check, which {@link #logIn} follows. */
-  private @Nullable Account verifiedAccount;
-
   private long commandStartNanoTime;
   private Runnable closeListener = () -> {};
-
-  /** Whether a password check waits for the cluster, and is not an administrator's. */
-  private boolean hasRefusableLogin;
 
   Session(ServerState server, LoopState loop, MysqlConnection connection) {
     this.server = server;
@@ -82,90 +62,19 @@ final class Session implements CommandHandler {
     this.transaction = state.transaction;
     this.responder = new Responder(state);
     this.dispatcher = new StatementDispatcher(state, responder);
-    this.restrictedPermit =
-        new BudgetReservation(
-            server.restrictedConnectionPermits, () -> SharedBudget.RESTRICTED_OWNER);
+    this.logins = new LoginHandler(state, responder, this::useDatabase);
     this.parseMemory = server.queryResources.createParseMemory(state::getBudgetOwner);
   }
 
   @Override
   public void verifyPassword(
       String user, Predicate<PasswordHash> isMatch, Callback<Boolean> callback) {
-    verifyPassword(user, isMatch, /* hasFreshAccounts= */ false, callback);
-  }
-
-  private void verifyPassword(
-      String user,
-      Predicate<PasswordHash> isMatch,
-      boolean hasFreshAccounts,
-      Callback<Boolean> callback) {
-    Function<Catalog, @Nullable Account> findMatch =
-        catalog -> {
-          Account account = server.findAccount(catalog, user);
-          return account != null && isMatch.test(account.passwordHash()) ? account : null;
-        };
-    Consumer<@Nullable Account> respond =
-        account -> {
-          hasRefusableLogin = false;
-          verifiedAccount = account;
-          server.counters.failedLogins.add(account == null ? 1 : 0);
-          callback.onSuccess(account != null);
-        };
-    Account cached = findMatch.apply(state.getCatalog());
-    boolean isAdministrator = cached != null && cached.level() == AccessLevel.ADMIN;
-    DatabaseException refusal = server.gate.findLoginRefusal(isAdministrator);
-    if (refusal != null) {
-      server.counters.failedLogins.add(cached == null ? 1 : 0);
-      connection.closeWithError(refusal);
-      return;
-    }
-    hasRefusableLogin = !isAdministrator;
-    boolean isRoot = user.equals(Account.ROOT_USER);
-    if (!isRoot && cached != null && !hasFreshAccounts) {
-      state.accountChecks.awaitLoginAccount(
-          user,
-          responder.continueWith(
-              _ -> verifyPassword(user, isMatch, /* hasFreshAccounts= */ true, callback)));
-    } else if (isRoot || (cached != null && cached.level() != AccessLevel.NONE)) {
-      responder.runGuarded(() -> respond.accept(cached));
-    } else {
-      // An account without rights may have been cached between its CREATE USER and its GRANT.
-      state.loop.accounts.checkLogin(
-          catalog -> findMatch.apply(catalog) != null,
-          responder.continueWith(isAccepted ->
-              respond.accept(isAccepted ? findMatch.apply(state.getCatalog()) : null)));
-    }
+    logins.verifyPassword(user, isMatch, callback);
   }
 
   @Override
   public void logIn(String user, String database, int collationId) {
-    state.loop.admission.recordLogin();
-    Account account = requireNonNull(verifiedAccount);
-    try {
-      resetState(
-          new Principal(user, account.id()),
-          server.defaultSettings.withClientCollation(collationId));
-      state.accountChecks.confirmLogin(account);
-      limitRestrictedConnections();
-    } catch (DatabaseException e) {
-      responder.sendError(e);
-      return;
-    }
-    if (!tryAcquireShare()) {
-      server.refuseClient(connection, "the remaining ones are reserved for other accounts");
-    } else if (database.isEmpty()) {
-      state.setDatabase(null);
-      responder.sendOk();
-    } else {
-      useDatabase(database);
-    }
-  }
-
-  private void resetState(Principal principal, SessionSettings settings) {
-    Account account = server.findAccount(state.getCatalog(), principal.user());
-    transaction.readCut.setBinding(null);
-    state.reset(
-        principal, account == null ? settings : AccountDefaults.applyDefaults(settings, account));
+    logins.logIn(user, database, collationId);
   }
 
   @Override
@@ -246,7 +155,7 @@ final class Session implements CommandHandler {
     // A pool may lend another connection as soon as it has this answer.
     Callback<Long> reset =
         responder.continueWith(_ -> {
-          resetState(state.getPrincipal(), server.defaultSettings);
+          logins.resetState(state.getPrincipal(), server.defaultSettings);
           responder.sendOk();
         });
     state.namedLocks.releaseAll(reset::onSuccess);
@@ -298,9 +207,9 @@ final class Session implements CommandHandler {
   @Override
   public void close() {
     state.loop.sessions.remove(connection.getId());
-    releaseShare();
-    server.connectionPermits.release();
-    restrictedPermit.releaseAll();
+    state.timer.recordFailure();
+    state.timer.finishStatement();
+    logins.close();
     state.accountChecks.close();
     dispatcher.interruptQuery();
     transaction.reset();
@@ -333,7 +242,7 @@ final class Session implements CommandHandler {
   }
 
   boolean hasRefusableLogin() {
-    return hasRefusableLogin;
+    return logins.hasRefusableLogin();
   }
 
   SessionState getState() {
@@ -374,34 +283,6 @@ final class Session implements CommandHandler {
   /** Adds a small payload, and its copy in parameters or text. */
   private void setParseBytes(long byteCount) {
     parseMemory.setBytes(byteCount + 2L * connection.getUnreservedPayloadBytes());
-  }
-
-  /** A change of user to the same account keeps its share, even on a full router. */
-  private boolean tryAcquireShare() {
-    long owner = getBudgetOwner();
-    if (shareOwner == null || shareOwner != owner) {
-      releaseShare();
-      if (server.connectionShares.tryAcquire(owner, state.hasAccess(AccessLevel.ADMIN))) {
-        shareOwner = owner;
-      }
-    }
-    return shareOwner != null;
-  }
-
-  private void releaseShare() {
-    if (shareOwner != null) {
-      server.connectionShares.release(shareOwner);
-      shareOwner = null;
-    }
-  }
-
-  private void limitRestrictedConnections() {
-    restrictedPermit.releaseAll();
-    if (getBudgetOwner() == SharedBudget.RESTRICTED_OWNER && !restrictedPermit.tryReserve(1)) {
-      throw SqlError.LIMIT_REACHED.toException(
-          "Accounts without rights already have %d connections to this router"
-              .formatted(server.restrictedConnectionPermits.getUsedBytes()));
-    }
   }
 
   private boolean needsConversion(byte[] text, int start, int end) {
@@ -478,7 +359,7 @@ final class Session implements CommandHandler {
     for (int index = 0; index < parameters.length; index++) {
       parameters[index] = Literals.toValue(literals.get(index));
     }
-    responder.beginStatement(template.getStatement(), text, offset, normalized.getNextOffset());
+    responder.beginStatement(template, text, offset, normalized.getNextOffset());
     dispatcher.execute(template, parameters, normalized.getPositionToken());
   }
 
@@ -591,7 +472,7 @@ final class Session implements CommandHandler {
           cachedTemplate = new WeakReference<>(template);
         }
         setParseBytes(cost.getRetainedBytes());
-        responder.beginStatement(template.getStatement(), text, 0, text.length);
+        responder.beginStatement(template, text, 0, text.length);
         dispatcher.execute(
             template, template.getParameters(parameters), template.getPositionToken(parameters));
       } catch (RuntimeException e) {

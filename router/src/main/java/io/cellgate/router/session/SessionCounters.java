@@ -18,6 +18,7 @@ final class SessionCounters {
   final LongAdder replicaStatements;
   final LongAdder primaryStatements;
   final LongAdder statementRetries;
+  final LongAdder slowStatements;
   final LongAdder createdPlans;
   final LongAdder droppedReadLogRecords;
   private final Counters counters;
@@ -33,6 +34,7 @@ final class SessionCounters {
     replicaStatements = counters.getCounter("sql_replica_statements_total");
     primaryStatements = counters.getCounter("sql_primary_statements_total");
     statementRetries = counters.getCounter("sql_statement_retries_total");
+    slowStatements = counters.getCounter("sql_slow_statements_total");
     createdPlans = counters.getCounter("sql_created_plans_total");
     droppedReadLogRecords = counters.getCounter("sql_dropped_read_log_records_total");
     // A monitor cannot see the first increase of a series that was absent before it.

@@ -11,6 +11,7 @@ import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.mysql.MysqlConnection;
 import io.cellgate.mysql.StateChange;
+import io.cellgate.router.statistics.StatementDurations.Kind;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.router.variables.UserVariables;
@@ -52,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 /** What a connection remembers between statements. */
 public final class SessionState implements StatementEnvironment, VariableReader {
   final ServerState server;
+  final StatementTimer timer = new StatementTimer(this);
   final LoopState loop;
   final MysqlConnection connection;
   final Diagnostics diagnostics;
@@ -134,6 +136,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   }
 
   void countStatement(boolean isOnPrimaries) {
+    timer.setKind(isOnPrimaries ? Kind.PRIMARY : Kind.REPLICA);
     if (isOnPrimaries) {
       primaryStatementCount++;
       server.counters.primaryStatements.increment();

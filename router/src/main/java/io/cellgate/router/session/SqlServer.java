@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Counters;
+import io.cellgate.core.runtime.DurationHistogram;
 import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.mysql.CursorStorage;
 import io.cellgate.mysql.MysqlConnection;
@@ -86,6 +87,10 @@ public final class SqlServer implements AutoCloseable {
   /** Returns the last refusal that a client got, or an empty string. */
   public String describeLastRefusal() {
     return server.counters.describeLastRefusal();
+  }
+
+  public Map<String, DurationHistogram.Snapshot> getStatementDurations() {
+    return server.statementDurations.takeSnapshots();
   }
 
   public ClientGate getGate() {

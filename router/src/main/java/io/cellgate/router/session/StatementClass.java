@@ -37,6 +37,7 @@ enum StatementClass {
           SessionStatement.ShowVariables _,
           SessionStatement.ShowStatus _,
           SessionStatement.ShowProcessList _,
+          SessionStatement.ShowDigests _,
           SessionStatement.ShowCut _,
           SessionStatement.Use _ ->
           AUXILIARY;

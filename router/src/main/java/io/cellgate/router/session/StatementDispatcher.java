@@ -328,6 +328,12 @@ final class StatementDispatcher {
       }
       case SessionStatement.ShowProcessList(boolean isFull) ->
           runWithConnectionRights(rights -> showProcessList(rights, isFull, parameters));
+      case SessionStatement.ShowDigests show ->
+          state.server.visitLoops(
+              loop -> loop.digests.listRows(),
+              state.loop,
+              responder.continueWith(
+                  rows -> queries.run(StatusQueries.showDigests(show, rows), parameters)));
       case SessionStatement.ShowCut _ -> showCut(parameters);
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.mysql.ResultColumns;
 import io.cellgate.mysql.StatementDescription;
+import io.cellgate.router.statistics.Digest;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
@@ -15,6 +16,7 @@ import io.cellgate.sql.expression.ParameterInference;
 import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.metadata.MetadataQueries;
+import io.cellgate.sql.parser.DigestText;
 import io.cellgate.sql.parser.ParsedStatement;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.plan.PlanContext;
@@ -87,6 +89,8 @@ final class StatementTemplate {
    */
   private volatile SoftReference<List<CompiledPlan>> plans = new SoftReference<>(List.of());
 
+  private volatile @Nullable Digest digest;
+
   StatementTemplate(ParsedStatement parsed, @Nullable String database) {
     this(parsed, database, false);
   }
@@ -114,6 +118,16 @@ final class StatementTemplate {
 
   Statement getStatement() {
     return parsed.statement();
+  }
+
+  /** {@code text} from {@code start} to {@code end} is any statement that has this template. */
+  Digest getDigest(byte[] text, int start, int end) {
+    Digest result = digest;
+    if (result == null) {
+      result = new Digest(database, DigestText.formatStatement(text, start, end));
+      digest = result;
+    }
+    return result;
   }
 
   List<Expression> getLockExpressions() {

@@ -1,5 +1,8 @@
 package io.cellgate.router.session;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.cellgate.router.statistics.DigestTable;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.router.variables.SystemVariables;
 import io.cellgate.sql.Warning;
@@ -115,6 +118,28 @@ final class StatusQueries {
               text == null ? null : text.substring(0, Math.min(text.length(), maxTextLength))));
     }
     return selectRows(columns, rows, null);
+  }
+
+  static Select showDigests(SessionStatement.ShowDigests show, List<DigestTable.Row> loopRows) {
+    List<InlineColumn> columns =
+        Stream.concat(
+                Stream.of("db", "Digest_text").map(StatusQueries::createTextColumn),
+                Stream.of("Executions", "Errors", "Total_micros", "Average_micros", "Max_micros")
+                    .map(StatusQueries::createIntegerColumn))
+            .toList();
+    List<List<Literal>> rows =
+        DigestTable.mergeRows(loopRows).stream()
+            .map(row ->
+                createRow(
+                    row.digest().database(),
+                    row.digest().text(),
+                    row.count(),
+                    row.errorCount(),
+                    NANOSECONDS.toMicros(row.totalNanos()),
+                    NANOSECONDS.toMicros(row.totalNanos() / row.count()),
+                    NANOSECONDS.toMicros(row.maxNanos())))
+            .toList();
+    return selectRows(columns, rows, show.where());
   }
 
   static Select showCut(long position, String token, List<Long> logIndexes) {

@@ -44,6 +44,7 @@ public final class SessionSettings {
   public final long lockWaitTimeoutNanos;
   public final long selectTimeoutNanos;
   public final long statementTimeoutNanos;
+  public final long slowStatementNanos;
   public final long selectLimit;
   public final Collation connectionCollation;
 
@@ -86,6 +87,8 @@ public final class SessionSettings {
     selectTimeoutNanos = MILLISECONDS.toNanos(getLong(SystemVariables.MAX_EXECUTION_TIME));
     statementTimeoutNanos =
         VariableValues.parseDurationNanos(getText(SystemVariables.MAX_STATEMENT_TIME) + "s");
+    slowStatementNanos =
+        VariableValues.parseDurationNanos(getText(SystemVariables.LONG_QUERY_TIME) + "s");
     selectLimit =
         getValue(SystemVariables.SELECT_LIMIT) instanceof Long limit ? limit : Long.MAX_VALUE;
     connectionCollation = CharacterSets.getCollation(getText(SystemVariables.COLLATION_CONNECTION));

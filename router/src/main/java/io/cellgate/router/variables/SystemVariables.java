@@ -27,6 +27,7 @@ public final class SystemVariables {
   static final String COLLATION_CONNECTION = "collation_connection";
   static final String FOREIGN_KEY_CHECKS = "foreign_key_checks";
   static final String LOCK_WAIT_TIMEOUT = "innodb_lock_wait_timeout";
+  static final String LONG_QUERY_TIME = "long_query_time";
   static final String MAX_EXECUTION_TIME = "max_execution_time";
   static final String MAX_STALENESS = "max_staleness";
   static final String MAX_STATEMENT_TIME = "max_statement_time";
@@ -106,6 +107,7 @@ public final class SystemVariables {
     defineInteger(LOCK_WAIT_TIMEOUT, 50, 1, SECONDS_PER_YEAR);
     defineInteger(MAX_EXECUTION_TIME, 0, 0, 1000 * SECONDS_PER_YEAR);
     defineVariable(MAX_STATEMENT_TIME, "0", VariableValues::convertSeconds);
+    defineVariable(LONG_QUERY_TIME, "1", VariableValues::convertSeconds);
     defineVariable(SELECT_LIMIT, VariableValues.NO_ROW_LIMIT, VariableValues::convertRowLimit);
     defineInteger("group_concat_max_len", 1024, 4, Long.MAX_VALUE);
     defineInteger("cte_max_recursion_depth", 1000, 0, 0xFFFF_FFFFL);

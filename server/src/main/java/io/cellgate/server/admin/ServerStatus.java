@@ -1,6 +1,7 @@
 package io.cellgate.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.cellgate.core.runtime.DurationHistogram;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.replication.RetentionStatus;
 import io.cellgate.router.routing.RouterStatus;
@@ -75,6 +76,7 @@ public record ServerStatus(
       @JsonProperty("avoided_copy_ids") List<String> avoidedReplicaIds,
       List<RouterStatus.Shard> shards,
       Map<String, RouterStatus.Node> nodes,
-      RouterStatus.Staleness staleness,
+      DurationHistogram.Snapshot staleness,
+      Map<String, DurationHistogram.Snapshot> statementDurations,
       String lastRefusal) {}
 }

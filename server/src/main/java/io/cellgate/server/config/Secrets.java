@@ -13,7 +13,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import javax.net.ssl.SSLException;
@@ -75,6 +80,21 @@ public record Secrets(Path directory) {
           .protocols("TLSv1.3", "TLSv1.2")
           .build();
     } catch (SSLException | IllegalArgumentException e) {
+      throw createTlsError(host, e);
+    }
+  }
+
+  /** Returns when the first certificate of {@code host} or of the authority expires. */
+  public Instant readCertificateExpiry(String host) {
+    try {
+      List<X509Certificate> certificates =
+          new ArrayList<>(TlsIdentity.readCertificates(getCertificateFile(host)));
+      certificates.addAll(TlsIdentity.readCertificates(getCertificateFile(AUTHORITY_NAME)));
+      return certificates.stream()
+          .map(certificate -> certificate.getNotAfter().toInstant())
+          .min(Comparator.naturalOrder())
+          .orElseThrow();
+    } catch (IOException | GeneralSecurityException e) {
       throw createTlsError(host, e);
     }
   }

@@ -3,18 +3,22 @@ package io.cellgate.server.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.runtime.DurationHistogram;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.replication.RetentionStatus;
 import io.cellgate.replication.copy.CopyStatus;
 import io.cellgate.router.routing.ReadMetrics;
 import io.cellgate.router.routing.RouterStatus;
+import io.cellgate.router.statistics.StatementDurations;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.admin.ServerStatus;
 import io.cellgate.server.config.ProcessConfig;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A process's status in the Prometheus text format. */
 final class MetricsPage {
@@ -26,7 +30,10 @@ final class MetricsPage {
   private MetricsPage() {}
 
   static HttpPage createPage(
-      ProcessConfig process, List<ReplicaSpec> replicas, ProcessStatus status) {
+      ProcessConfig process,
+      List<ReplicaSpec> replicas,
+      ProcessStatus status,
+      @Nullable Instant certificateExpiry) {
     MetricsPage page = new MetricsPage();
     // A node that is named after its only replica has the shard label on cellgate_info instead.
     boolean isOwnNode = replicas.size() == 1 && replicas.getFirst().id().equals(process.id());
@@ -38,6 +45,10 @@ final class MetricsPage {
     page.addSample("process_cpu_seconds_total", status.cpuNanos() / NANOS_PER_SECOND);
     page.addSample("process_resident_memory_bytes", status.residentBytes());
     page.addSample("cellgate_heap_after_gc_bytes", status.heapAfterGcBytes());
+    if (certificateExpiry != null) {
+      page.addSample(
+          "cellgate_certificate_expiry_timestamp_seconds", certificateExpiry.getEpochSecond());
+    }
     page.addSample("cellgate_draining", status.draining() ? 1 : 0);
     page.addSample("cellgate_serving", status.server().problem().isEmpty() ? 1 : 0);
     for (ReplicaSpec replica : replicas) {
@@ -114,22 +125,36 @@ final class MetricsPage {
               toSeconds(node.readLatencyNanos()));
           addSample("cellgate_router_node_read_share", labels, node.readShare());
         });
-    addStalenessHistogram(router.staleness());
+    addHistogram(
+        "cellgate_router_read_staleness_seconds",
+        "",
+        ReadMetrics.STALENESS_BOUNDS_NANOS,
+        router.staleness());
+    router
+        .statementDurations()
+        .forEach((kind, durations) ->
+            addHistogram(
+                "cellgate_sql_statement_duration_seconds",
+                "kind=\"" + kind + "\"",
+                StatementDurations.BOUNDS_NANOS,
+                durations));
   }
 
-  private void addStalenessHistogram(RouterStatus.Staleness staleness) {
-    String name = "cellgate_router_read_staleness_seconds";
-    samplesByName.put(name, new StringBuilder("# TYPE " + name + " histogram\n"));
-    List<Long> bounds = ReadMetrics.STALENESS_BOUNDS_NANOS;
+  /** {@code label} is one name and value, or empty. */
+  private void addHistogram(
+      String name, String label, List<Long> boundsNanos, DurationHistogram.Snapshot histogram) {
+    samplesByName.putIfAbsent(name, new StringBuilder("# TYPE " + name + " histogram\n"));
+    String bucketPrefix = "_bucket{" + (label.isEmpty() ? "" : label + ",");
     long count = 0;
-    for (int bucket = 0; bucket <= bounds.size(); bucket++) {
-      count += staleness.counts().get(bucket);
+    for (int bucket = 0; bucket <= boundsNanos.size(); bucket++) {
+      count += histogram.counts().get(bucket);
       String bound =
-          bucket < bounds.size() ? String.valueOf(toSeconds(bounds.get(bucket))) : "+Inf";
-      addSample(name, "_bucket{le=\"" + bound + "\"}", count);
+          bucket < boundsNanos.size() ? String.valueOf(toSeconds(boundsNanos.get(bucket))) : "+Inf";
+      addSample(name, bucketPrefix + "le=\"" + bound + "\"}", count);
     }
-    addSample(name, "_sum", staleness.sumMicros() / 1e6);
-    addSample(name, "_count", count);
+    String labels = label.isEmpty() ? "" : "{" + label + "}";
+    addSample(name, "_sum" + labels, histogram.sumMicros() / 1e6);
+    addSample(name, "_count" + labels, count);
   }
 
   private void addReplicaSamples(NodeStatus node, String labels) {

@@ -35,6 +35,7 @@ record RouterServer(ClusterMonitor monitor, PrimaryProbe probe, SqlServer sqlSer
             status.shards(),
             status.nodesById(),
             status.staleness(),
+            sqlServer.getStatementDurations(),
             sqlServer.describeLastRefusal()));
   }
 

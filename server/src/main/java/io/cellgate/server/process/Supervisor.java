@@ -10,6 +10,7 @@ import io.cellgate.transport.netty.NettyNetwork;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -56,7 +57,11 @@ final class Supervisor {
             connection -> new AdminConnectionHandler(connection, loop, worker, controller)));
     ProcessConfig process = context.process();
     if (process.httpPort() > 0) {
-
+      // The process keeps the certificates of its start, even if the files are renewed.
+      Instant certificateExpiry =
+          context.config().getSettings().tls()
+              ? context.config().getSecrets().readCertificateExpiry(process.host())
+              : null;
       Map<String, Function<HttpHeaders, HttpPage>> pages = new HashMap<>(extraPages);
       pages.put(
           "/metrics",
@@ -64,7 +69,8 @@ final class Supervisor {
               MetricsPage.createPage(
                   process,
                   context.getCurrentConfig().getTopology().getHostedReplicas(process.id()),
-                  controller.getStatus()));
+                  controller.getStatus(),
+                  certificateExpiry));
       pages.put("/health", _ -> checkHealth(loop));
       pages.put("/ready", _ -> checkReadiness());
       new HttpEndpoint(pages, context.loadClientFacingTls())

@@ -45,6 +45,9 @@ public sealed interface SessionStatement extends Statement {
 
   record ShowProcessList(boolean full) implements SessionStatement {}
 
+  /** SHOW STATEMENT DIGESTS. */
+  record ShowDigests(@Nullable Expression where) implements SessionStatement {}
+
   /** DO, which evaluates {@code expressions} and returns no row. */
   record Do(List<Expression> expressions) implements SessionStatement {}
 

@@ -32,13 +32,15 @@ final class ShowParser {
     full = tokens.accept("FULL");
     boolean global = !tokens.acceptAny("SESSION", "LOCAL") && tokens.accept("GLOBAL");
     if (tokens.accept("VARIABLES")) {
-      return new SessionStatement.ShowVariables(global, parseVariableFilter());
+      return new SessionStatement.ShowVariables(global, parseColumnFilter("Variable_name"));
     } else if (tokens.accept("STATUS")) {
-      return new SessionStatement.ShowStatus(global, parseVariableFilter());
+      return new SessionStatement.ShowStatus(global, parseColumnFilter("Variable_name"));
     } else if (tokens.isAt("WARNINGS") || tokens.isAt("ERRORS") || tokens.isAt("COUNT")) {
       return parseShowWarnings();
     } else if (tokens.accept("PROCESSLIST")) {
       return new SessionStatement.ShowProcessList(full);
+    } else if (tokens.accept("STATEMENT", "DIGESTS")) {
+      return new SessionStatement.ShowDigests(parseColumnFilter("Digest_text"));
     } else if (tokens.accept("CUT")) {
       return new SessionStatement.ShowCut();
     } else if (tokens.accept("CREATE")) {
@@ -136,10 +138,10 @@ final class ShowParser {
         subject, full, database, name, like, like == null ? parseWhere() : null);
   }
 
-  private @Nullable Expression parseVariableFilter() {
+  private @Nullable Expression parseColumnFilter(String likeColumn) {
     return tokens.accept("LIKE")
         ? new Expression.Like(
-            new Expression.Column(null, "Variable_name"), expressions.parseUnary(), null)
+            new Expression.Column(null, likeColumn), expressions.parseUnary(), null)
         : parseWhere();
   }
 

@@ -1,0 +1,46 @@
+package io.cellgate.router.statistics;
+
+import static java.util.stream.Collectors.toMap;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/** The totals of the digests that one event loop has run most recently. Not thread-safe. */
+public final class DigestTable {
+  static final int MAX_DIGESTS = 1000;
+
+  /** The totals of one digest. */
+  public record Row(Digest digest, long count, long errorCount, long totalNanos, long maxNanos) {
+    private Row addRow(Row other) {
+      return new Row(
+          digest,
+          count + other.count,
+          errorCount + other.errorCount,
+          totalNanos + other.totalNanos,
+          Math.max(maxNanos, other.maxNanos));
+    }
+  }
+
+  /** In access order. */
+  private final SequencedMap<Digest, Row> rows = new LinkedHashMap<>(16, 0.75f, true);
+
+  public void recordStatement(Digest digest, long nanos, boolean hasFailed) {
+    rows.merge(digest, new Row(digest, 1, hasFailed ? 1 : 0, nanos, nanos), Row::addRow);
+    if (rows.size() > MAX_DIGESTS) {
+      rows.pollFirstEntry();
+    }
+  }
+
+  public List<Row> listRows() {
+    return List.copyOf(rows.values());
+  }
+
+  /** Sums the rows of several tables by digest, and puts the highest total time first. */
+  public static List<Row> mergeRows(List<Row> rows) {
+    return rows.stream().collect(toMap(Row::digest, row -> row, Row::addRow)).values().stream()
+        .sorted(Comparator.comparingLong(Row::totalNanos).reversed())
+        .toList();
+  }
+}
