@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,15 @@ class CertificateIssuerTest {
 
     assertThat(issuer.issueCertificates(VALIDITY, false)).containsExactly(NAME);
     assertThat(issuer.issueCertificates(VALIDITY, false)).isEmpty();
+  }
+
+  @Test
+  void expiryIsThatOfTheFirstCertificateToExpire() {
+    Instant start = Instant.now();
+    issuer.issueCertificates(Duration.ofDays(3), true);
+
+    assertThat(secrets.readCertificateExpiry(NAME))
+        .isBetween(start.plus(Duration.ofDays(2)), start.plus(Duration.ofDays(4)));
   }
 
   @Test
