@@ -23,6 +23,10 @@ enum ExternalProgram {
   MYSQL_DUMP_84("../.tools/mysql84/bin/mysqldump", "--version"),
   NODE_MYSQL2("node", "-e", "require('mysql2')"),
   PYMYSQL("/usr/bin/python3", "-c", "import pymysql"),
+  ACTIVE_RECORD("/usr/bin/ruby", "-ractive_record", "-rmysql2", "-e", "0"),
+  NODE_FRAMEWORKS(
+      "node", "-e", "['knex', 'sequelize', 'typeorm'].forEach(name => require.resolve(name))"),
+  PYTHON_FRAMEWORKS("../.tools/python/bin/python", "--version"),
   SYSBENCH("sysbench", "--version");
 
   private static final long TIMEOUT_SECONDS = 300;

@@ -30,6 +30,7 @@ class ScriptComparisonIT {
         "global_indexes",
         "shard_keys",
         "key_parts",
+        "temporary_tables",
         "key_changes",
         "checks",
         "foreign_keys",

@@ -144,6 +144,7 @@ public final class AccessControl {
       case ShowStatement _ -> AccessLevel.READ_ONLY;
       case DdlStatement.SetUserDefault set -> getAccountLevel(set.user(), user);
       case DdlStatement.AlterUser alter -> getAccountLevel(alter.user(), user);
+      case DdlStatement.Temporary _ -> AccessLevel.READ_WRITE;
       case DdlStatement _ -> AccessLevel.ADMIN;
     };
   }

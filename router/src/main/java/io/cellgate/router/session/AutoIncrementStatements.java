@@ -72,7 +72,8 @@ record AutoIncrementStatements(SessionState state, Responder responder) {
     }
     return isReset
         ? state
-            .getCatalog()
+            .temporaryTables
+            .extendCatalog(state.getCatalog())
             .findTable(Catalog.resolveDatabaseName(name.database(), database), name.name())
         : null;
   }

@@ -232,7 +232,15 @@ final class CatalogChecks {
     deferredPosition = Math.max(deferredPosition, position);
   }
 
+  /** Lets {@code name} stand for another table, once a temporary one is created or dropped. */
+  void removeUsedTable(TableName name) {
+    if (usedTables != null) {
+      usedTables.remove(name);
+    }
+  }
+
   void endTransaction() {
+    state.temporaryTables.releaseDroppedTables();
     usedTables = null;
     state.raisePosition(deferredPosition);
     deferredPosition = 0;

@@ -30,11 +30,14 @@ final class CatalogRefresher {
   private final UniqueIndexRebuilder rebuilder;
   private final AtomicBoolean isReadingOnRequest = new AtomicBoolean();
   private final SchemaJobMonitor jobs;
+  private final PrivateTables privateTables;
   private boolean isRepairNeeded;
   private boolean isRepairing;
   private volatile boolean isStopped;
 
-  CatalogRefresher(EventLoop loop, Cluster cluster, CatalogCache catalogs) {
+  CatalogRefresher(
+      EventLoop loop, Cluster cluster, CatalogCache catalogs, PrivateTables privateTables) {
+    this.privateTables = privateTables;
     this.loop = loop;
     this.cluster = cluster;
     this.catalogs = catalogs;
@@ -76,6 +79,7 @@ final class CatalogRefresher {
     repairCatalog();
     rebuilder.startOverdueRebuilds();
     jobs.checkJobs();
+    privateTables.dropReleasedTables(cluster, loop, catalogs);
     catalogs.refreshFromReplicas(
         cluster,
         loop,

@@ -23,7 +23,11 @@ final class DdlTimeZone {
 
   /** Is for a session whose {@code time_zone} is not UTC. */
   static void checkStatement(DdlStatement statement, @Nullable String database, Catalog catalog) {
-    if (statement instanceof DdlStatement.CreateTable create) {
+    if (statement instanceof DdlStatement.Temporary temporary) {
+      checkStatement(temporary.statement(), database, catalog);
+    } else if (statement instanceof DdlStatement.CreateTableSelect select) {
+      checkStatement(select.definition(), database, catalog);
+    } else if (statement instanceof DdlStatement.CreateTable create) {
       create
           .columns()
           .forEach(column -> checkDefault(isTimestamp(column), column.defaultValue(), false));

@@ -81,6 +81,10 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   private @Nullable Select lastRowQuery;
 
   private boolean isRunningLastRowQuery;
+
+  /** Takes the outcome of a write that is only a step of the client's statement, else null. */
+  private @Nullable Callback<StatementResult> writeCallback;
+
   private Cancellable timer = Cancellable.NONE;
 
   /** The part of its timeout that the statement has used before it runs. */
@@ -114,6 +118,13 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     }
   }
 
+  /** Runs a write, and passes its outcome to {@code callback} instead of the client. */
+  void runWrite(
+      StatementTemplate statement, @Nullable Object[] values, Callback<StatementResult> callback) {
+    writeCallback = callback;
+    run(statement, values);
+  }
+
   /** Runs a metadata query as a SELECT from constant rows that have each table's next id. */
   void runWithCounters(StatementTemplate statement, @Nullable Object[] values) {
     beginStatement(statement, values);
@@ -123,7 +134,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
               StatementTemplate.of(
                   MetadataQueries.rewrite(
                       statement.getStatement(),
-                      catalog,
+                      state.temporaryTables.extendCatalog(catalog),
                       statement.getDatabase(),
                       state.getUser(),
                       state.getSettings().planOptions.timeZone()),
@@ -133,7 +144,10 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     AutoIncrementStatements counters = new AutoIncrementStatements(state, responder);
     catalogChecks.readNewestCatalog(
         continueWithCatalog(catalog ->
-            counters.readCounters(statement, catalog, continueWithCatalog(runRewritten))));
+            counters.readCounters(
+                statement,
+                state.temporaryTables.extendCatalog(catalog),
+                continueWithCatalog(runRewritten))));
   }
 
   private void beginStatement(StatementTemplate statement, @Nullable Object[] values) {
@@ -248,7 +262,12 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     }
     Statement statement = requireNonNull(template).getStatement();
     boolean setsFoundRows = !state.diagnostics.isKeepingConditions() && !responder.keepsFoundRows();
+    Callback<StatementResult> callback = writeCallback;
     clearStatement();
+    if (callback != null) {
+      callback.onSuccess(result);
+      return;
+    }
     if (columns.getCount() > 0) {
       if (setsFoundRows) {
         state.diagnostics.setFoundRows(result.matchedRows());
@@ -257,6 +276,10 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
       responder.endResultSet();
       return;
     }
+    sendWriteResult(statement, result);
+  }
+
+  void sendWriteResult(Statement statement, StatementResult result) {
     if (result.idGenerated()) {
       state.setLastInsertId(result.lastInsertId());
     }
@@ -511,8 +534,13 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     if (CatalogChecks.isStatementError(error) && hasFailedDeferredCheck()) {
       restartStatement();
     } else {
+      Callback<StatementResult> callback = writeCallback;
       clearStatement();
-      responder.sendError(error);
+      if (callback == null) {
+        responder.sendError(error);
+      } else {
+        callback.onFailure(error);
+      }
     }
   }
 
@@ -520,6 +548,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     template = null;
     deferredCheck = null;
     lastRowQuery = null;
+    writeCallback = null;
     isRunningLastRowQuery = false;
     awaitedCatalogRead = null;
     plan = null;

@@ -40,6 +40,7 @@ final class ServerState {
   final SharedBudget memoryBudget;
   final ConnectionIds connectionIds;
   final KillService kills;
+  final PrivateTables privateTables;
   final DescriptorBudget descriptors = DescriptorBudget.createForProcess();
   final Semaphore connectionPermits;
   final ConnectionShares connectionShares;
@@ -82,6 +83,7 @@ final class ServerState {
     readLog = readLogFile == null ? null : new ReadLog(readLogFile, counters.droppedReadLogRecords);
     connectionIds = new ConnectionIds(links.routerIds(), options.routerId());
     kills = new KillService(this, links);
+    privateTables = new PrivateTables(options.clusterId(), options.routerId());
     startNanos = loops.getFirst().loop.nanoTime();
   }
 

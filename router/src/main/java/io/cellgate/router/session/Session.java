@@ -214,6 +214,7 @@ final class Session implements CommandHandler {
     dispatcher.interruptQuery();
     transaction.reset();
     state.tableLocks.releaseInBackground();
+    state.temporaryTables.releaseAllTables();
     state.namedLocks.releaseAll(_ -> {});
     state.userVariables.clear();
     parseMemory.releaseAll();

@@ -63,6 +63,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   public final TransactionState transaction;
   final HeldTableLocks tableLocks = new HeldTableLocks(this);
   final NamedLocks namedLocks;
+  final TemporaryTables temporaryTables;
 
   /** The calls on named locks of the running statement, if it has any. */
   @Nullable LockCalls lockCalls;
@@ -99,6 +100,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
 
   SessionState(ServerState server, LoopState loop, MysqlConnection connection) {
     this.server = server;
+    this.temporaryTables = new TemporaryTables(server.privateTables);
     this.loop = loop;
     this.connection = connection;
     this.diagnostics = new Diagnostics(connection.getMemoryBudget());
@@ -114,6 +116,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   void reset(Principal newPrincipal, SessionSettings newSettings) {
     transaction.reset();
     tableLocks.releaseInBackground();
+    temporaryTables.releaseAllTables();
     namedLocks.releaseAll(_ -> {});
     principal = newPrincipal;
     settings = newSettings;

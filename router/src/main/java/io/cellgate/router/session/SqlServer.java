@@ -49,7 +49,11 @@ public final class SqlServer implements AutoCloseable {
       SqlServerOptions options, List<SqlLoop> loops, RouterLinks links, Counters counters) {
     server = new ServerState(options, loops, links, counters);
     catalogRefresher =
-        new CatalogRefresher(loops.getFirst().loop(), loops.getFirst().cluster(), server.catalogs);
+        new CatalogRefresher(
+            loops.getFirst().loop(),
+            loops.getFirst().cluster(),
+            server.catalogs,
+            server.privateTables);
     SessionLimits limits = options.limits();
     settings =
         new ServerSettings(

@@ -30,6 +30,7 @@ enum StatementClass {
       case SessionStatement.Begin _ -> BEGIN;
       case SessionStatement.Commit commit -> commit.chain() ? COMMIT_AND_CHAIN : COMMIT;
       case SessionStatement.SetVariables _ -> hasRequestedCommit ? COMMIT : OTHER;
+      case DdlStatement.Temporary _ -> ROWS;
       case SessionStatement.LockTables _, SessionStatement.UnlockTables _, DdlStatement _ -> COMMIT;
       case SessionStatement.RollbackToSavepoint _, SessionStatement.ReleaseSavepoint _ ->
           SAVEPOINT_CLEANUP;

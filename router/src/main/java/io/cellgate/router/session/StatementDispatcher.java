@@ -201,6 +201,15 @@ final class StatementDispatcher {
             AccountDefaults.normalizeStatement(set, state.getSettings().getVariables());
         commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
       }
+      case DdlStatement.Temporary(DdlStatement.DropTables drop) ->
+          runAndSendOk(() ->
+              new TemporaryTableDdl(state, template.getDatabase()).dropOnlyTemporaryTables(drop));
+      case DdlStatement.Temporary ddl ->
+          authorizeDdl(ddl, template.getDatabase(), () -> createStagedTable(template, parameters));
+      case DdlStatement.CreateTableSelect ddl ->
+          commitAndRun(() ->
+              authorizeDdl(
+                  ddl, template.getDatabase(), () -> createStagedTable(template, parameters)));
       case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
       case Statement query when MetadataQueries.showsCounters(query, template.getDatabase()) ->
           queries.runWithCounters(template, parameters);
@@ -384,21 +393,37 @@ final class StatementDispatcher {
         position, Callback.of(respond, _ -> responder.runGuarded(next)));
   }
 
-  /** Uses the newest accounts, so that an account that was just dropped cannot restore itself. */
+  private void createStagedTable(StatementTemplate template, @Nullable Object[] parameters) {
+    runningDdl = new StagedTableCreation(state, responder, queries, template).start(parameters);
+  }
+
   private void authorizeDdl(DdlStatement statement, @Nullable String database) {
+    authorizeDdl(statement, database, () -> executeDdl(statement, database));
+  }
+
+  /** Uses the newest accounts, so that an account that was just dropped cannot restore itself. */
+  private void authorizeDdl(DdlStatement statement, @Nullable String database, Runnable next) {
+    Runnable checkAndRun =
+        () -> {
+          if (!state.getSettings().planOptions.timeZone().isUtc()) {
+            DdlTimeZone.checkStatement(
+                statement, database, state.temporaryTables.extendCatalog(state.getCatalog()));
+          }
+          next.run();
+        };
     if (transaction.isReadOnly()) {
       throw TransactionState.createReadOnlyError();
     }
     AccessControl.checkStatement(statement, state);
     if (state.getUser().equals(Account.ROOT_USER)) {
-      executeDdl(statement, database);
+      checkAndRun.run();
       return;
     }
     state.refreshCatalog(
         _ -> false,
         responder.continueWith(_ -> {
           AccessControl.checkStatement(statement, state);
-          executeDdl(statement, database);
+          checkAndRun.run();
         }));
   }
 
@@ -409,6 +434,7 @@ final class StatementDispatcher {
               .start(analyze.tables(), database);
       return;
     }
+    TemporaryTableDdl temporaryDdl = new TemporaryTableDdl(state, database);
     Consumer<DdlResult> respond =
         result -> {
           state.raisePosition(result.position());
@@ -417,16 +443,18 @@ final class StatementDispatcher {
               && drop.name().equals(state.getDatabase())) {
             state.setDatabase(null);
           }
+          if (statement instanceof DdlStatement.DropTables drop) {
+            temporaryDdl.dropTables(drop.tables());
+          }
           new AutoIncrementStatements(state, responder)
               .completeReset(statement, database, () -> acknowledgeDdl(statement, result));
         };
-    if (!state.getSettings().planOptions.timeZone().isUtc()) {
-      DdlTimeZone.checkStatement(statement, database, state.getCatalog());
-    }
+
     DdlStatement resolved =
-        statement instanceof DdlStatement.CreateView create
-            ? create.withCollation(state.getStatementCollation())
-            : statement;
+        temporaryDdl.resolveNames(
+            statement instanceof DdlStatement.CreateView create
+                ? create.withCollation(state.getStatementCollation())
+                : statement);
     // A dump file turns the key checks off, and can have the larger tables of an earlier release.
     DdlChecks checks =
         new DdlChecks(

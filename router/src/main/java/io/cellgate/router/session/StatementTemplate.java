@@ -49,6 +49,7 @@ final class StatementTemplate {
       List<BoundExpression> parameters) {
     boolean isValidFor(Catalog catalog, SessionState state) {
       return catalogGeneration == catalog.getGeneration()
+          && !catalog.hasTemporaryTables()
           && connectionCollation == state.getStatementCollation()
           && options.equals(state.getSettings().planOptions);
     }
@@ -185,7 +186,8 @@ final class StatementTemplate {
       ParameterSignature signature =
           parameterCount == 0
               ? new ParameterInference(0).createSignature()
-              : getSignature(catalog, parameterCount, state).signature();
+              : getSignature(state.temporaryTables.extendCatalog(catalog), parameterCount, state)
+                  .signature();
       return new StatementDescription(describeArguments(signature), columns);
     } finally {
       state.isDescribing = false;
@@ -205,7 +207,9 @@ final class StatementTemplate {
     return WireColumns.describeParameters(signature, parsed.tokenParameterIndex());
   }
 
-  BoundPlan bindPlan(Catalog catalog, @Nullable Object[] parameters, SessionState state) {
+  BoundPlan bindPlan(Catalog sharedCatalog, @Nullable Object[] parameters, SessionState state) {
+    // Temporary tables can hide others, so their connection shares no plan or signature.
+    Catalog catalog = state.temporaryTables.extendCatalog(sharedCatalog);
     ParameterSignature.Binding binding =
         isNormalized || parameters.length == 0
             ? null
@@ -238,7 +242,7 @@ final class StatementTemplate {
             binding == null ? ParameterSlot.ofValues(values) : binding.expressions(),
             state.getStatementCollation(),
             state);
-    if (compiled.plan().isCacheable() && !isMetadataQuery) {
+    if (compiled.plan().isCacheable() && !isMetadataQuery && !catalog.hasTemporaryTables()) {
       // The plan of a long snapshot's older catalog must not evict those of other connections.
       plans =
           new SoftReference<>(
@@ -263,7 +267,7 @@ final class StatementTemplate {
   private CachedSignature getSignature(Catalog catalog, int parameterCount, SessionState state) {
     long generation = catalog.getGeneration();
     Collation collation = state.getStatementCollation();
-    List<CachedSignature> cachedSignatures = signatures;
+    List<CachedSignature> cachedSignatures = catalog.hasTemporaryTables() ? List.of() : signatures;
     for (CachedSignature cached : cachedSignatures) {
       if (cached.catalogGeneration() == generation && cached.connectionCollation() == collation) {
         return cached;
@@ -278,7 +282,7 @@ final class StatementTemplate {
     CachedSignature signature =
         new CachedSignature(inference.createSignature(), guards, generation, collation);
     // A parameter can take its type from a variable of this connection.
-    if (plan.isCacheable()) {
+    if (plan.isCacheable() && !catalog.hasTemporaryTables()) {
       signatures =
           Stream.concat(
                   Stream.of(signature),

@@ -35,7 +35,11 @@ final class TableAnalysis {
     state.transaction.catalogChecks.readNewestCatalog(
         responder.continueUnlessAbandoned(catalog ->
             scanNextTable(
-                catalog, names.stream().map(name -> catalog.getTable(name, database)).toList())));
+                catalog,
+                names.stream()
+                    .map(name ->
+                        state.temporaryTables.extendCatalog(catalog).getTable(name, database))
+                    .toList())));
     return () -> runningStep.cancel();
   }
 

@@ -26,9 +26,37 @@ public sealed interface DdlStatement extends Statement {
       List<Alteration> constraints,
       Options options,
       @Nullable String shardColumn)
-      implements DdlStatement {}
+      implements TableCreation {}
 
   record CreateTableLike(TableName table, boolean ifNotExists, TableName source)
+      implements TableCreation {}
+
+  /** CREATE TABLE ... SELECT. {@code definition} lacks the columns that only {@code query} has. */
+  record CreateTableSelect(CreateTable definition, Statement.Insert.Mode mode, Select query)
+      implements TableCreation {
+    @Override
+    public TableName table() {
+      return definition.table();
+    }
+
+    @Override
+    public boolean ifNotExists() {
+      return definition.ifNotExists();
+    }
+  }
+
+  /** Any form of CREATE TABLE. */
+  sealed interface TableCreation extends DdlStatement {
+    TableName table();
+
+    boolean ifNotExists();
+  }
+
+  /** A {@link TableCreation} or {@link DropTables} with TEMPORARY. */
+  record Temporary(DdlStatement statement) implements DdlStatement {}
+
+  /** Creates a table, and moves it to {@code privateDatabase}. Only a router issues this. */
+  record CreatePrivateTable(TableCreation creation, String privateDatabase)
       implements DdlStatement {}
 
   record DropTables(List<TableName> tables, boolean ifExists) implements DdlStatement {}

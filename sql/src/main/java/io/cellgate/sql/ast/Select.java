@@ -3,6 +3,7 @@ package io.cellgate.sql.ast;
 import io.cellgate.core.shard.Locking;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,6 +136,20 @@ public record Select(
   /** For a whole statement, returns whether any of its queries has a FROM clause. */
   public boolean hasTables() {
     return from != null || !extensions.nested.tables.isEmpty();
+  }
+
+  /** For a whole statement, returns the tables that it names at any depth, possibly repeated. */
+  public List<TableName> listTableNames() {
+    return Stream.concat(listTableNames(from), extensions.nested.tables.stream()).toList();
+  }
+
+  private static Stream<TableName> listTableNames(@Nullable TableSource source) {
+    return switch (source) {
+      case TableSource.Table table -> Stream.of(table.name());
+      case TableSource.Join join ->
+          Stream.concat(listTableNames(join.left()), listTableNames(join.right()));
+      case null, default -> Stream.empty();
+    };
   }
 
   /** For a whole statement, returns the locking clauses of all its queries. */

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,19 +28,27 @@ public final class Catalog {
    */
   public static final Database SYSTEM_DATABASE = new Database("mysql", Collation.DEFAULT);
 
+  /** Starts the name of the unlisted database of one temporary table. No identifier has this. */
+  public static final String PRIVATE_DATABASE_PREFIX = "\0";
+
+  /** The temporary tables of one connection, under the names that it uses. */
+  private final Map<TableName, Optional<TableDefinition>> temporaryTables;
+
   private final long generation;
   private final long position;
   private final CatalogObjects objects;
   private final ForeignKeyGraph foreignKeys;
-  private final Map<SchemaJob, Long> doneRowCounts = new HashMap<>();
-  private final Map<String, NavigableMap<String, TableDefinition>> tablesByDatabase =
-      new HashMap<>();
+  private final Map<SchemaJob, Long> doneRowCounts;
+  private final Map<String, NavigableMap<String, TableDefinition>> tablesByDatabase;
 
   /** Takes ownership of {@code objects}. */
   Catalog(long generation, long position, CatalogObjects objects) {
     this.generation = generation;
     this.position = position;
     this.objects = objects;
+    temporaryTables = Map.of();
+    doneRowCounts = new HashMap<>();
+    tablesByDatabase = new HashMap<>();
     objects.locks.keySet().retainAll(objects.tables.keySet());
     objects.statistics.keySet().retainAll(objects.tables.keySet());
     for (CatalogTable table : objects.tables.values()) {
@@ -49,6 +58,63 @@ public final class Catalog {
           .put(definition.name(), definition);
     }
     foreignKeys = new ForeignKeyGraph(this, objects.tables.values());
+  }
+
+  private Catalog(Catalog base, Map<TableName, Optional<TableDefinition>> temporaryTables) {
+    this.temporaryTables = temporaryTables;
+    generation = base.generation;
+    position = base.position;
+    objects = base.objects;
+    foreignKeys = base.foreignKeys;
+    doneRowCounts = base.doneRowCounts;
+    tablesByDatabase = base.tablesByDatabase;
+  }
+
+  /**
+   * Returns this catalog for a connection in which each key of {@code storedNames} names a private
+   * table.
+   */
+  public Catalog withTemporaryTables(Map<TableName, TableName> storedNames) {
+    Map<TableName, Optional<TableDefinition>> tables = new HashMap<>();
+    storedNames.forEach((name, stored) -> {
+      // It must hide a permanent table even if it is missing, as in an older snapshot.
+      TableDefinition table =
+          tablesByDatabase
+              .getOrDefault(stored.database(), Collections.emptyNavigableMap())
+              .get(stored.name());
+      tables.put(
+          name,
+          Optional.ofNullable(table)
+              .map(found -> found.withIdentity(found.id(), requireNonNull(name.database()))));
+    });
+    return new Catalog(this, tables);
+  }
+
+  public Catalog withoutTemporaryTables() {
+    return hasTemporaryTables() ? new Catalog(this, Map.of()) : this;
+  }
+
+  public boolean hasTemporaryTables() {
+    return !temporaryTables.isEmpty();
+  }
+
+  public static boolean isPrivateDatabase(String database) {
+    return database.startsWith(PRIVATE_DATABASE_PREFIX);
+  }
+
+  /** Returns whether {@code tableId} is that of any connection's temporary table. */
+  public boolean isTemporary(long tableId) {
+    CatalogTable table = findTableById(tableId);
+    return table != null && isPrivateDatabase(table.definition().database());
+  }
+
+  /** Returns the stored names of all connections' temporary tables. */
+  public List<TableName> listPrivateTables() {
+    return objects.tables.values().stream()
+        .map(CatalogTable::definition)
+        .filter(table -> isPrivateDatabase(table.database()))
+        .map(table -> new TableName(table.database(), table.name()))
+        .toList();
   }
 
   /** Returns the catalog of a new cluster, which the first DDL transaction stores. */
@@ -113,12 +179,18 @@ public final class Catalog {
   }
 
   public @Nullable TableDefinition findTable(String database, String name) {
+    Optional<TableDefinition> temporary = temporaryTables.get(new TableName(database, name));
+    if (temporary != null) {
+      return temporary.orElse(null);
+    }
     Map<String, TableDefinition> tables = tablesByDatabase.get(database);
-    return tables == null ? null : tables.get(name);
+    return tables == null || isPrivateDatabase(database) ? null : tables.get(name);
   }
 
   public @Nullable View findView(String database, String name) {
-    return objects.findView(database, name);
+    return temporaryTables.containsKey(new TableName(database, name))
+        ? null
+        : objects.findView(database, name);
   }
 
   /** Returns the views of {@code database} in name order. */

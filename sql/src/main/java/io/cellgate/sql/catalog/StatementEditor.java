@@ -67,16 +67,16 @@ final class StatementEditor {
         affectedRows = 1;
       }
       case DdlStatement.DropDatabase drop -> checkDrops(() -> dropDatabase(drop));
-      case DdlStatement.CreateTable create -> createTable(create);
-      case DdlStatement.CreateTableLike create -> {
-        CatalogTable source = getTable(create.source());
+      case DdlStatement.TableCreation create -> {
+        if (create instanceof DdlStatement.CreateTableLike like) {
+          getTable(like.source()); // A missing source is an error even with IF NOT EXISTS.
+        }
         if (isCreatable(create.table(), create.ifNotExists())) {
-          TableBuilder copy = TableBuilder.createEmptyCopy(source, editor.allocateTableId());
-          copy.rename(resolveDatabase(create.table().database()), create.table().name());
-          copy.getConstraints().detachCopy(create.table().name());
-          putCheckedTable(copy);
+          putCheckedTable(defineTable(create));
         }
       }
+      case DdlStatement.CreatePrivateTable create -> createPrivateTable(create);
+      case DdlStatement.Temporary _ -> throw SqlError.unsupported("TEMPORARY without a connection");
       case DdlStatement.DropTables drop ->
           checkDrops(() -> dropObjects(drop.tables(), drop.ifExists(), this::dropTable));
       case DdlStatement.CreateView create -> {
@@ -145,13 +145,34 @@ final class StatementEditor {
     affectedRows = (long) tableCount - objects.tables.size() - objects.views.size();
   }
 
-  private void createTable(DdlStatement.CreateTable create) {
-    if (isCreatable(create.table(), create.ifNotExists())) {
-      Database database = editor.getDatabase(resolveDatabase(create.table().database()));
-      TableBuilder builder = TableBuilder.createTable(editor.allocateTableId(), database, create);
-      builder.setChecksSizes(checks.tableSizes());
-      putCheckedTable(builder);
+  private TableBuilder defineTable(DdlStatement.TableCreation creation) {
+    Database database = editor.getDatabase(resolveDatabase(creation.table().database()));
+    return switch (creation) {
+      case DdlStatement.CreateTable create -> {
+        TableBuilder builder = TableBuilder.createTable(editor.allocateTableId(), database, create);
+        builder.setChecksSizes(checks.tableSizes());
+        yield builder;
+      }
+      case DdlStatement.CreateTableLike create -> {
+        TableBuilder copy =
+            TableBuilder.createEmptyCopy(getTable(create.source()), editor.allocateTableId());
+        copy.rename(database.name(), create.table().name());
+        copy.getConstraints().detachCopy(create.table().name());
+        yield copy;
+      }
+      case DdlStatement.CreateTableSelect _ ->
+          throw SqlError.unsupported("CREATE TABLE ... SELECT without a connection");
+    };
+  }
+
+  private void createPrivateTable(DdlStatement.CreatePrivateTable create) {
+    CatalogEditor.checkObjectCount(objects.tables, "tables");
+    TableBuilder builder = defineTable(create.creation());
+    if (!builder.getAddedForeignKeys().isEmpty()) {
+      throw SqlError.INVALID_FOREIGN_KEY.toException("Cannot add foreign key constraint");
     }
+    builder.rename(create.privateDatabase(), create.creation().table().name());
+    putCheckedTable(builder);
   }
 
   private void putCheckedTable(TableBuilder builder) {

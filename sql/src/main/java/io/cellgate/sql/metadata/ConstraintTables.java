@@ -115,7 +115,8 @@ final class ConstraintTables {
             """);
     for (TableDefinition table : InformationSchema.getAllTables(catalog)) {
       for (ForeignKey key : table.constraints().foreignKeys()) {
-        TableDefinition parent = catalog.findTable(key.parentDatabase(), key.parentTable());
+        TableDefinition parent =
+            catalog.withoutTemporaryTables().findTable(key.parentDatabase(), key.parentTable());
         IndexDefinition index = parent == null ? null : ForeignKeyLink.findParentIndex(key, parent);
         result.addRow(
             CATALOG_NAME,

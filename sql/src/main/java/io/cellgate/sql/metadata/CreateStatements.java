@@ -44,7 +44,10 @@ final class CreateStatements {
   }
 
   static String formatTable(
-      TableDefinition table, long autoIncrementStart, SessionTimeZone timeZone) {
+      TableDefinition table,
+      boolean isTemporary,
+      long autoIncrementStart,
+      SessionTimeZone timeZone) {
     String elements =
         Stream.of(
                 RowIdColumn.getVisibleColumns(table).stream()
@@ -59,8 +62,12 @@ final class CreateStatements {
             .collect(Collectors.joining(",\n  "));
     StringBuilder text =
         new StringBuilder(
-            "CREATE TABLE %s (\n  %s\n) ENGINE=%s"
-                .formatted(quoteIdentifier(table.name()), elements, SchemaTables.ENGINE));
+            "CREATE %sTABLE %s (\n  %s\n) ENGINE=%s"
+                .formatted(
+                    isTemporary ? "TEMPORARY " : "",
+                    quoteIdentifier(table.name()),
+                    elements,
+                    SchemaTables.ENGINE));
     if (autoIncrementStart > 1
         && table.findAutoIncrementColumn() >= RowIdColumn.getFirstVisibleColumn(table)) {
       text.append(" AUTO_INCREMENT=").append(autoIncrementStart);
@@ -128,7 +135,7 @@ final class CreateStatements {
     return Names.quoteIdentifier(name);
   }
 
-  private static String formatColumn(
+  static String formatColumn(
       ColumnDefinition column, Collation tableCollation, SessionTimeZone timeZone) {
     SqlType type = column.type();
     StringBuilder text =

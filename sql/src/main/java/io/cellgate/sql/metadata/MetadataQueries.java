@@ -20,9 +20,8 @@ public final class MetadataQueries {
   public static boolean isMetadataQuery(Statement statement, @Nullable String currentDatabase) {
     return statement instanceof ShowStatement
         || (statement instanceof Select select
-            && (readsInformationSchema(select.from(), currentDatabase)
-                || select.extensions().nested().tables().stream()
-                    .anyMatch(name -> isInInformationSchema(name, currentDatabase))));
+            && select.listTableNames().stream()
+                .anyMatch(name -> isInInformationSchema(name, currentDatabase)));
   }
 
   /**
@@ -50,9 +49,12 @@ public final class MetadataQueries {
     if (!(statement instanceof ShowStatement show)) {
       return InformationSchema.getAllTables(catalog);
     }
-    return catalog.getTables(Catalog.resolveDatabaseName(show.database(), currentDatabase)).stream()
-        .filter(table -> show.name() == null || table.name().equals(show.name()))
-        .toList();
+    String database = Catalog.resolveDatabaseName(show.database(), currentDatabase);
+    if (show.name() == null) {
+      return catalog.getTables(database);
+    }
+    TableDefinition table = catalog.findTable(database, show.name());
+    return table == null ? List.of() : List.of(table);
   }
 
   /** Rewrites a statement for which {@link #isMetadataQuery} holds. Its parameters stay. */
@@ -106,23 +108,12 @@ public final class MetadataQueries {
         0);
   }
 
-  private static boolean readsInformationSchema(
-      @Nullable TableSource source, @Nullable String currentDatabase) {
-    return switch (source) {
-      case TableSource.Table table -> isInInformationSchema(table.name(), currentDatabase);
-      case TableSource.Join join ->
-          readsInformationSchema(join.left(), currentDatabase)
-              || readsInformationSchema(join.right(), currentDatabase);
-      case null, default -> false;
-    };
-  }
-
   private static boolean readsTable(
       String name, @Nullable TableSource source, @Nullable String currentDatabase) {
     return switch (source) {
       case TableSource.Table table ->
           table.name().name().equalsIgnoreCase(name)
-              && readsInformationSchema(table, currentDatabase);
+              && isInInformationSchema(table.name(), currentDatabase);
       case TableSource.Join join ->
           readsTable(name, join.left(), currentDatabase)
               || readsTable(name, join.right(), currentDatabase);
@@ -133,7 +124,7 @@ public final class MetadataQueries {
   private static TableSource replaceTables(
       TableSource source, Catalog catalog, @Nullable String currentDatabase) {
     return switch (source) {
-      case TableSource.Table table when readsInformationSchema(table, currentDatabase) ->
+      case TableSource.Table table when isInInformationSchema(table.name(), currentDatabase) ->
           readTable(
               table.name().name(),
               Objects.requireNonNullElse(table.alias(), table.name().name()),

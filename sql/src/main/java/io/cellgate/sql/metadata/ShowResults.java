@@ -78,7 +78,11 @@ record ShowResults(
         yield MetadataTable.ofRow(
             List.of("Table", "Create Table"),
             table.name(),
-            CreateStatements.formatTable(table, catalog.getAutoIncrementStart(table), timeZone));
+            CreateStatements.formatTable(
+                table,
+                catalog.isTemporary(table.id()),
+                catalog.getAutoIncrementStart(table),
+                timeZone));
       }
       case TRIGGERS ->
           new MetadataTable("Trigger Event Table Statement Timing Created sql_mode Definer");

@@ -6,6 +6,8 @@ import io.cellgate.sql.ast.DdlStatement.Alteration;
 import io.cellgate.sql.ast.DdlStatement.ColumnSpec;
 import io.cellgate.sql.ast.DdlStatement.KeyKind;
 import io.cellgate.sql.ast.DdlStatement.KeySpec;
+import io.cellgate.sql.ast.Select;
+import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.schema.IndexDefinition;
 import java.util.ArrayList;
@@ -58,6 +60,9 @@ final class DdlParser {
     if (tokens.accept("TABLE")) {
       return parseCreateTable();
     }
+    if (tokens.accept("TEMPORARY", "TABLE")) {
+      return new DdlStatement.Temporary(parseCreateTable());
+    }
     KeyKind kind = tokens.accept("UNIQUE") ? KeyKind.UNIQUE : KeyKind.NON_UNIQUE;
     if (!tokens.accept("INDEX")) {
       throw tokens.createError("DATABASE, TABLE, INDEX or USER");
@@ -79,35 +84,62 @@ final class DdlParser {
     if (tokens.accept("LIKE")) {
       return new DdlStatement.CreateTableLike(table, ifNotExists, tokens.readTableName());
     }
-    refuseSelect();
     List<ColumnSpec> columns = new ArrayList<>();
     List<Alteration> clauses = new ArrayList<>();
-    tokens.expect("(");
-    do {
-      if (elements.isAtKey()) {
-        elements.parseKeyOrConstraint(clauses::add);
-      } else {
-        columns.add(elements.parseColumn(clauses::add));
-      }
-    } while (tokens.accept(","));
-    tokens.expect(")");
+    if (tokens.isAt("(") && !isAtQuery()) {
+      tokens.expect("(");
+      do {
+        if (elements.isAtKey()) {
+          elements.parseKeyOrConstraint(clauses::add);
+        } else {
+          columns.add(elements.parseColumn(clauses::add));
+        }
+      } while (tokens.accept(","));
+      tokens.expect(")");
+    }
     DdlStatement.Options options = elements.parseOptions();
     String shardColumn = tokens.accept("PARTITION", "BY") ? parseShardColumn() : null;
-    refuseSelect();
     List<KeySpec> keys =
         clauses.stream()
             .filter(DdlStatement.AddKey.class::isInstance)
             .map(clause -> ((DdlStatement.AddKey) clause).key())
             .toList();
     clauses.removeIf(DdlStatement.AddKey.class::isInstance);
-    return new DdlStatement.CreateTable(
-        table, ifNotExists, List.copyOf(columns), keys, List.copyOf(clauses), options, shardColumn);
+    DdlStatement.CreateTable definition =
+        new DdlStatement.CreateTable(
+            table,
+            ifNotExists,
+            List.copyOf(columns),
+            keys,
+            List.copyOf(clauses),
+            options,
+            shardColumn);
+    Statement.Insert.Mode mode =
+        tokens.isAt("IGNORE") || tokens.isAt("REPLACE")
+            ? Statement.Insert.Mode.valueOf(tokens.advance())
+            : Statement.Insert.Mode.INSERT;
+    boolean needsQuery =
+        tokens.accept("AS")
+            || mode != Statement.Insert.Mode.INSERT
+            || (columns.isEmpty() && keys.isEmpty());
+    if (isAtQuery() && new QueryParser(tokens).parseStatement() instanceof Select query) {
+      return new DdlStatement.CreateTableSelect(definition, mode, query);
+    }
+    if (tokens.isAt("TABLE") || tokens.isAt("VALUES")) {
+      throw SqlError.unsupported("CREATE TABLE ... " + tokens.advance() + "; use SELECT");
+    }
+    if (needsQuery) {
+      throw tokens.createSyntaxError("expected a query, or column definitions");
+    }
+    return definition;
   }
 
-  private void refuseSelect() {
-    if (tokens.isAt("AS") || tokens.isAt("SELECT") || tokens.isAt("(", "SELECT")) {
-      throw SqlError.unsupported("CREATE TABLE ... SELECT");
-    }
+  private boolean isAtQuery() {
+    return tokens.isAt("SELECT")
+        || tokens.isAt("WITH")
+        || tokens.isAt("(", "SELECT")
+        || tokens.isAt("(", "WITH")
+        || tokens.isAt("(", "(");
   }
 
   /** Returns null for {@code KEY ()}. The partition count is ignored: the topology fixes it. */
@@ -132,6 +164,10 @@ final class DdlParser {
   }
 
   private DdlStatement parseDrop() {
+    if (tokens.isAt("TEMPORARY", "TABLE") || tokens.isAt("TEMPORARY", "TABLES")) {
+      tokens.advance();
+      return new DdlStatement.Temporary(parseDrop());
+    }
     if (tokens.acceptAny("DATABASE", "SCHEMA")) {
       boolean ifExists = acceptIfExists();
       return new DdlStatement.DropDatabase(tokens.readIdentifier(), ifExists);

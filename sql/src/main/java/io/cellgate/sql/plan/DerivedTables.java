@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Describes the result of a query as a table, so that names resolve as for a stored one. */
-final class DerivedTables {
+public final class DerivedTables {
   private static final long NO_TABLE_ID = -1;
 
   private static final int MAX_INT_LENGTH = 9;
@@ -19,7 +19,7 @@ final class DerivedTables {
   private DerivedTables() {}
 
   /** Returns {@code column} as MySQL's temporary table has it, which narrows short integers. */
-  static ResultColumn describeMaterialized(ResultColumn column) {
+  public static ResultColumn describeMaterialized(ResultColumn column) {
     SqlType type = column.type();
     return type.kind() == TypeKind.BIGINT && type.length() > 0 && type.length() <= MAX_INT_LENGTH
         ? new ResultColumn(

@@ -9,6 +9,7 @@ import io.cellgate.sql.ast.LockFunction;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.ast.TableSource;
+import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.catalog.TableGuard;
 import io.cellgate.sql.catalog.TableStatistics;
@@ -117,8 +118,13 @@ final class StatementBinder {
     return context.options();
   }
 
+  /** A view never reads a temporary table. */
+  private Catalog getVisibleCatalog() {
+    return resolvedNames == null ? context.catalog() : context.catalog().withoutTemporaryTables();
+  }
+
   GuardedTable getTable(TableName name) {
-    TableDefinition table = context.catalog().getTable(name, context.database());
+    TableDefinition table = getVisibleCatalog().getTable(name, context.database());
     GuardedTable guarded = new GuardedTable(table, context.catalog().getGuard(table));
     tables.add(guarded);
     return guarded;
@@ -142,7 +148,7 @@ final class StatementBinder {
   }
 
   @Nullable View findView(String database, String name) {
-    View view = context.catalog().findView(database, name);
+    View view = getVisibleCatalog().findView(database, name);
     if (view != null) {
       tables.add(new GuardedTable(view.shape(), view.getGuard()));
       readsViews = true;

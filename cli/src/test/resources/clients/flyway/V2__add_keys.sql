@@ -1,0 +1,3 @@
+ALTER TABLE Payment CHANGE amount total INT NOT NULL;
+ALTER TABLE CardPayment ADD PRIMARY KEY (id);
+ALTER TABLE CardPayment ADD FOREIGN KEY (id) REFERENCES Payment (id);

@@ -1,0 +1,178 @@
+package io.cellgate.router.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.Statement;
+import io.cellgate.sql.ast.TableName;
+import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.metadata.SelectedColumns;
+import io.cellgate.sql.parser.ParsedStatement;
+import io.cellgate.sql.plan.ResultColumn;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One CREATE TEMPORARY TABLE or CREATE TABLE ... SELECT. It creates one of the {@link
+ * PrivateTables}, fills it, and only then gives it its name, so a failure or crash leaves no table.
+ * See journal/temporary-tables.md.
+ */
+final class StagedTableCreation {
+  private final SessionState state;
+  private final Responder responder;
+  private final QueryRunner queries;
+  private final StatementTemplate template;
+  private final TemporaryTableDdl names;
+  private final DdlStatement.TableCreation creation;
+  private final boolean isTemporary;
+  private final TableName name;
+  private Cancellable runningDdl = Cancellable.NONE;
+
+  StagedTableCreation(
+      SessionState state, Responder responder, QueryRunner queries, StatementTemplate template) {
+    this.state = state;
+    this.responder = responder;
+    this.queries = queries;
+    this.template = template;
+    Statement statement = template.getStatement();
+    isTemporary = statement instanceof DdlStatement.Temporary;
+    creation =
+        (DdlStatement.TableCreation)
+            (statement instanceof DdlStatement.Temporary temporary
+                ? temporary.statement()
+                : statement);
+    names = new TemporaryTableDdl(state, template.getDatabase());
+    name = names.qualifyName(creation.table());
+  }
+
+  Cancellable start(@Nullable Object[] parameters) {
+    state.transaction.catalogChecks.readNewestCatalog(
+        responder.continueUnlessAbandoned(catalog -> createTable(catalog, parameters)));
+    return () -> runningDdl.cancel();
+  }
+
+  private void createTable(Catalog catalog, @Nullable Object[] parameters) {
+    if (isNameUsed(catalog)) {
+      sendErrorOrNote(
+          SqlError.TABLE_EXISTS.toException("Table '" + name.name() + "' already exists"));
+    } else if (creation instanceof DdlStatement.CreateTableSelect select) {
+      if (!isTemporary
+          && select.definition().constraints().stream()
+              .anyMatch(DdlStatement.AddForeignKey.class::isInstance)) {
+        throw SqlError.unsupported(
+            "a foreign key in CREATE TABLE ... SELECT; add it with ALTER TABLE");
+      }
+      List<ResultColumn> columns =
+          createTemplate(select.query())
+              .bindPlan(catalog, parameters, state)
+              .compiled()
+              .plan()
+              .getColumns();
+      createPrivateTable(
+          SelectedColumns.completeDefinition(select.definition(), columns),
+          storedName -> {
+            Statement insert =
+                new Statement.Insert(
+                    storedName,
+                    select.mode(),
+                    columns.stream().map(ResultColumn::name).toList(),
+                    List.of(),
+                    select.query(),
+                    List.of());
+            queries.runWrite(
+                createTemplate(insert),
+                parameters,
+                continueOrDrop(
+                    storedName,
+                    result ->
+                        publishTable(storedName, () -> queries.sendWriteResult(insert, result))));
+          });
+    } else {
+      createPrivateTable(
+          (DdlStatement.TableCreation) names.resolveNames(creation),
+          storedName -> publishTable(storedName, responder::sendOk));
+    }
+  }
+
+  private boolean isNameUsed(Catalog catalog) {
+    String database = requireNonNull(name.database());
+    return isTemporary
+        ? names.isTemporary(name)
+        : catalog.findTable(database, name.name()) != null
+            || catalog.findView(database, name.name()) != null;
+  }
+
+  private void createPrivateTable(DdlStatement.TableCreation definition, Consumer<TableName> next) {
+    TableName storedName = state.temporaryTables.addTable(name.name());
+    executeDdl(
+        new DdlStatement.CreatePrivateTable(definition, requireNonNull(storedName.database())),
+        storedName,
+        () -> next.accept(storedName));
+  }
+
+  private void publishTable(TableName storedName, Runnable respond) {
+    if (isTemporary) {
+      state.temporaryTables.renameTable(storedName, name);
+      state.transaction.catalogChecks.removeUsedTable(name);
+      respond.run();
+      return;
+    }
+    DdlStatement rename =
+        new DdlStatement.RenameTables(List.of(new DdlStatement.Rename(storedName, name)));
+    Runnable finish =
+        () -> {
+          names.dropTables(List.of(storedName));
+          respond.run();
+        };
+    // Without autocommit, the insert has opened a transaction.
+    state.transaction.commit(
+        continueOrDrop(storedName, _ -> executeDdl(rename, storedName, finish)));
+  }
+
+  private void executeDdl(DdlStatement statement, TableName storedName, Runnable next) {
+    runningDdl =
+        new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
+            .execute(
+                statement,
+                template.getDatabase(),
+                state.getUser(),
+                continueOrDrop(
+                    storedName,
+                    result -> {
+                      state.transaction.coverPosition(result.position());
+                      next.run();
+                    }));
+  }
+
+  private <T> Callback<T> continueOrDrop(TableName storedName, Consumer<T> next) {
+    return Callback.of(
+        responder.continueWith(next)::onSuccess,
+        error -> {
+          names.dropTables(List.of(storedName));
+          sendErrorOrNote(error);
+        });
+  }
+
+  private void sendErrorOrNote(DatabaseException error) {
+    if (creation.ifNotExists() && error.hasCode(SqlError.TABLE_EXISTS)) {
+      state
+          .getWarnings()
+          .runCollecting(() -> Warnings.raiseNote(SqlError.TABLE_EXISTS, error.getMessage()));
+      responder.sendOk();
+    } else {
+      responder.sendError(error);
+    }
+  }
+
+  private StatementTemplate createTemplate(Statement statement) {
+    return new StatementTemplate(
+        new ParsedStatement(statement, template.getParameterCount(), null), template.getDatabase());
+  }
+}
