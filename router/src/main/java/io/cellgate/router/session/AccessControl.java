@@ -19,11 +19,27 @@ import org.jspecify.annotations.Nullable;
 public final class AccessControl {
   private AccessControl() {}
 
-  static void checkStatement(Statement statement, SessionState state) {
-    AccessLevel required = getRequiredLevel(statement, state.getUser());
-    if (required != null && !state.hasAccess(required)) {
-      throw createError(getErrorCode(statement), required, state);
+  static void checkStatement(StatementTemplate template, SessionState state) {
+    DatabaseException denial = findDenial(template, state);
+    if (denial != null) {
+      throw denial;
     }
+  }
+
+  private static @Nullable DatabaseException findDenial(
+      StatementTemplate template, SessionState state) {
+    Statement statement = template.getStatement();
+    AccessLevel required = getRequiredLevel(statement, state.getUser());
+    if (required == null) {
+      return null;
+    }
+    if (!state.hasAccess(
+        ScopedAccess.changesDatabase(template) ? AccessLevel.READ_WRITE : required)) {
+      return createError(getErrorCode(statement), required, state);
+    }
+    return state.getGrants().getGlobalLevel().includes(required)
+        ? null
+        : ScopedAccess.findDenial(template, required, state);
   }
 
   /** As in MySQL, this error precedes those of planning, and starts no transaction. */
@@ -41,13 +57,14 @@ public final class AccessControl {
    * Returns whether the client's token may cover a change of rights that the cached accounts lack.
    * A permitted read is exempt, since the check would double its cost and involve another shard.
    */
-  static boolean needsAccountsAtToken(Statement statement, SessionState state) {
+  static boolean needsAccountsAtToken(StatementTemplate template, SessionState state) {
     if (!state.transaction.catalogChecks.hasUncheckedToken()
         || state.getUser().equals(Account.ROOT_USER)) {
       return false;
     }
-    AccessLevel required = getRequiredLevel(statement, state.getUser());
-    return required != null && (required != AccessLevel.READ_ONLY || !state.hasAccess(required));
+    AccessLevel required = getRequiredLevel(template.getStatement(), state.getUser());
+    return required != null
+        && (required != AccessLevel.READ_ONLY || findDenial(template, state) != null);
   }
 
   /** Returns false for DDL too, which reads the newest accounts itself. */
@@ -137,6 +154,7 @@ public final class AccessControl {
       case Statement.Insert _, Statement.Update _, Statement.Delete _ -> AccessLevel.READ_WRITE;
       case SessionStatement.Begin begin when begin.consistentSnapshot() -> AccessLevel.READ_ONLY;
       case SessionStatement.ShowCut _, Statement.Explain _ -> AccessLevel.READ_ONLY;
+      case SessionStatement.LockTables lock when lock.write() -> AccessLevel.READ_WRITE;
       case SessionStatement.ShowDigests _ -> AccessLevel.ADMIN;
       case SessionStatement _ -> null;
       case ShowStatement show when show.subject() == ShowStatement.Subject.GRANTS ->

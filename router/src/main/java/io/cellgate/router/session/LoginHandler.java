@@ -73,7 +73,8 @@ final class LoginHandler {
           callback.onSuccess(account != null);
         };
     Account cached = findMatch.apply(state.getCatalog());
-    boolean isAdministrator = cached != null && cached.level() == AccessLevel.ADMIN;
+    boolean isAdministrator =
+        cached != null && cached.grants().getSessionLevel() == AccessLevel.ADMIN;
     DatabaseException refusal = server.gate.findLoginRefusal(isAdministrator);
     if (refusal != null) {
       server.counters.failedLogins.add(cached == null ? 1 : 0);
@@ -87,7 +88,8 @@ final class LoginHandler {
           user,
           responder.continueWith(
               _ -> verifyPassword(user, isMatch, /* hasFreshAccounts= */ true, callback)));
-    } else if (isRoot || (cached != null && cached.level() != AccessLevel.NONE)) {
+    } else if (isRoot
+        || (cached != null && cached.grants().getSessionLevel() != AccessLevel.NONE)) {
       responder.runGuarded(() -> respond.accept(cached));
     } else {
       // An account without rights may have been cached between its CREATE USER and its GRANT.

@@ -146,7 +146,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
         continueWithCatalog(catalog ->
             counters.readCounters(
                 statement,
-                state.temporaryTables.extendCatalog(catalog),
+                statement.getVisibleCatalog(catalog, state),
                 continueWithCatalog(runRewritten))));
   }
 
@@ -425,6 +425,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
         requireNonNull(template).bindPlan(catalog, parameters, state);
     CompiledPlan compiled = bound.compiled();
     plan = compiled.plan();
+    ScopedAccess.checkPlan(plan, state);
     catalogChecks.checkUsedTables(plan);
     state.tableLocks.checkPlan(plan, catalog);
     if (state.isStatementConverted && hasBinaryColumn(plan)) {

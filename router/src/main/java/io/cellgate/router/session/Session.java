@@ -381,12 +381,12 @@ final class Session implements CommandHandler {
   private void authorizeAndDescribe(
       StatementTemplate template, Consumer<StatementDescription> respond) {
     Statement statement = template.getStatement();
-    if (AccessControl.needsAccountsAtToken(statement, state)) {
+    if (AccessControl.needsAccountsAtToken(template, state)) {
       transaction.catalogChecks.readAccountsAtToken(
           responder.continueUnlessAbandoned(_ -> authorizeAndDescribe(template, respond)));
       return;
     }
-    AccessControl.checkStatement(statement, state);
+    AccessControl.checkStatement(template, state);
     AccessControl.checkAccessMode(statement, state);
     if (statement instanceof SessionStatement || statement instanceof DdlStatement) {
       respond.accept(template.describeWithoutPlan(state));
@@ -402,7 +402,7 @@ final class Session implements CommandHandler {
         statement,
         responder.continueUnlessAbandoned(catalog -> {
           // That read has renewed accounts whose age a suspension may have hidden.
-          AccessControl.checkStatement(statement, state);
+          AccessControl.checkStatement(template, state);
           planColumns(template, catalog, respond);
         }));
   }

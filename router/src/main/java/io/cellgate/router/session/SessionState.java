@@ -23,6 +23,7 @@ import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.Database;
+import io.cellgate.sql.catalog.Grants;
 import io.cellgate.sql.execution.QueryResources;
 import io.cellgate.sql.execution.StatementEnvironment;
 import io.cellgate.sql.expression.BoundExpression;
@@ -171,13 +172,27 @@ public final class SessionState implements StatementEnvironment, VariableReader 
             .formatted(context));
   }
 
-  /** Looks the account up each time, so that REVOKE and DROP USER affect open connections. */
+  /**
+   * Looks the account up each time, so that REVOKE and DROP USER affect open connections. See
+   * {@link Grants#getSessionLevel}. {@link ScopedAccess} checks each table.
+   */
   boolean hasAccess(AccessLevel required) {
+    Account account = findValidAccount();
+    return account != null && account.grants().getSessionLevel().includes(required);
+  }
+
+  Grants getGrants() {
+    Account account = findValidAccount();
+    return account == null ? Grants.ofGlobalLevel(AccessLevel.NONE) : account.grants();
+  }
+
+  private @Nullable Account findValidAccount() {
     Account account = server.findAccount(getCatalog(), principal.user());
     return account != null
-        && account.id() == principal.accountId()
-        && accountChecks.isLoginValid(account)
-        && account.level().compareTo(required) >= 0;
+            && account.id() == principal.accountId()
+            && accountChecks.isLoginValid(account)
+        ? account
+        : null;
   }
 
   BudgetReservation createValueMemory() {

@@ -160,7 +160,7 @@ public final class SqlServer implements AutoCloseable {
   private boolean isCachedReader(String user, String password) {
     Account account = server.findAccount(server.catalogs.getCatalog(), user);
     return account != null
-        && account.level() != AccessLevel.NONE
+        && account.grants().getGlobalLevel() != AccessLevel.NONE
         && account.passwordHash().verifyPassword(password);
   }
 

@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.parser.NormalizedStatement;
-import io.cellgate.sql.parser.ParsedStatement;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.parser.StatementShape;
 import java.nio.ByteBuffer;
@@ -38,9 +37,7 @@ final class StatementCache {
     if (entry != null) {
       return entry.template();
     }
-    ParsedStatement parsed =
-        new ParsedStatement(normalized.parse(), normalized.getParameters().size(), null);
-    StatementTemplate template = StatementTemplate.ofNormalized(parsed, database);
+    StatementTemplate template = StatementTemplate.ofNormalized(normalized.parse(), database);
     if (shape != null) {
       entries.put(new Key(shape, database), new Entry(template, shape.getLength()));
     }

@@ -139,7 +139,7 @@ final class StatementDispatcher {
   private void executeAtToken(StatementTemplate template, @Nullable Object[] parameters) {
     if (state.tableLocks.isRenewalDue() && !(template.getStatement() instanceof SessionStatement)) {
       state.tableLocks.renew(responder.continueWith(_ -> execute(template, parameters, null)));
-    } else if (AccessControl.needsAccountsAtToken(template.getStatement(), state)) {
+    } else if (AccessControl.needsAccountsAtToken(template, state)) {
       transaction.catalogChecks.readAccountsAtToken(
           responder.continueUnlessAbandoned(_ -> authorizeAndExecute(template, parameters)));
     } else {
@@ -151,7 +151,7 @@ final class StatementDispatcher {
     Statement statement = template.getStatement();
     state.setStatementDatabase(template.getDatabase());
     if (!(statement instanceof DdlStatement)) {
-      AccessControl.checkStatement(statement, state);
+      AccessControl.checkStatement(template, state);
     }
     AccessControl.checkAccessMode(statement, state);
     if (state.exceedsUtf8mb3
@@ -199,18 +199,17 @@ final class StatementDispatcher {
       case DdlStatement.SetUserDefault set -> {
         DdlStatement ddl =
             AccountDefaults.normalizeStatement(set, state.getSettings().getVariables());
-        commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
+        commitAndRun(() -> authorizeDdl(template, ddl));
       }
       case DdlStatement.Temporary(DdlStatement.DropTables drop) ->
           runAndSendOk(() ->
               new TemporaryTableDdl(state, template.getDatabase()).dropOnlyTemporaryTables(drop));
       case DdlStatement.Temporary ddl ->
-          authorizeDdl(ddl, template.getDatabase(), () -> createStagedTable(template, parameters));
+          authorizeDdl(template, ddl, () -> createStagedTable(template, parameters));
       case DdlStatement.CreateTableSelect ddl ->
-          commitAndRun(() ->
-              authorizeDdl(
-                  ddl, template.getDatabase(), () -> createStagedTable(template, parameters)));
-      case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(ddl, template.getDatabase()));
+          commitAndRun(
+              () -> authorizeDdl(template, ddl, () -> createStagedTable(template, parameters)));
+      case DdlStatement ddl -> commitAndRun(() -> authorizeDdl(template, ddl));
       case Statement query when MetadataQueries.showsCounters(query, template.getDatabase()) ->
           queries.runWithCounters(template, parameters);
       case ShowStatement show when show.subject() == ShowStatement.Subject.DATABASES ->
@@ -259,6 +258,9 @@ final class StatementDispatcher {
     }
     Consumer<Catalog> select =
         catalog -> {
+          if (!state.getGrants().showsDatabase(name) && !catalog.isVirtual(name)) {
+            throw ScopedAccess.createDatabaseError(name, state);
+          }
           if (!catalog.hasDatabase(name)) {
             throw SqlError.UNKNOWN_DATABASE.toException("Unknown database '" + name + "'");
           }
@@ -397,12 +399,13 @@ final class StatementDispatcher {
     runningDdl = new StagedTableCreation(state, responder, queries, template).start(parameters);
   }
 
-  private void authorizeDdl(DdlStatement statement, @Nullable String database) {
-    authorizeDdl(statement, database, () -> executeDdl(statement, database));
+  private void authorizeDdl(StatementTemplate template, DdlStatement statement) {
+    authorizeDdl(template, statement, () -> executeDdl(statement, template.getDatabase()));
   }
 
   /** Uses the newest accounts, so that an account that was just dropped cannot restore itself. */
-  private void authorizeDdl(DdlStatement statement, @Nullable String database, Runnable next) {
+  private void authorizeDdl(StatementTemplate template, DdlStatement statement, Runnable next) {
+    String database = template.getDatabase();
     Runnable checkAndRun =
         () -> {
           if (!state.getSettings().planOptions.timeZone().isUtc()) {
@@ -414,7 +417,7 @@ final class StatementDispatcher {
     if (transaction.isReadOnly()) {
       throw TransactionState.createReadOnlyError();
     }
-    AccessControl.checkStatement(statement, state);
+    AccessControl.checkStatement(template, state);
     if (state.getUser().equals(Account.ROOT_USER)) {
       checkAndRun.run();
       return;
@@ -422,7 +425,7 @@ final class StatementDispatcher {
     state.refreshCatalog(
         _ -> false,
         responder.continueWith(_ -> {
-          AccessControl.checkStatement(statement, state);
+          AccessControl.checkStatement(template, state);
           checkAndRun.run();
         }));
   }
@@ -493,7 +496,6 @@ final class StatementDispatcher {
       throw SqlError.unsupported(
           "LOCK TABLES; use SELECT ... FOR UPDATE, or START TRANSACTION WITH CONSISTENT SNAPSHOT");
     }
-    AccessControl.checkAccess(AccessLevel.READ_WRITE, state);
     Runnable acquire =
         () ->
             state.tableLocks.acquire(

@@ -18,6 +18,7 @@ import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.DigestText;
 import io.cellgate.sql.parser.ParsedStatement;
+import io.cellgate.sql.parser.TableUse;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.plan.PlanContext;
 import io.cellgate.sql.plan.PlanOptions;
@@ -131,6 +132,10 @@ final class StatementTemplate {
     return result;
   }
 
+  List<TableUse> getTableUses() {
+    return parsed.tableUses();
+  }
+
   List<Expression> getLockExpressions() {
     return lockExpressions;
   }
@@ -186,8 +191,7 @@ final class StatementTemplate {
       ParameterSignature signature =
           parameterCount == 0
               ? new ParameterInference(0).createSignature()
-              : getSignature(state.temporaryTables.extendCatalog(catalog), parameterCount, state)
-                  .signature();
+              : getSignature(getVisibleCatalog(catalog, state), parameterCount, state).signature();
       return new StatementDescription(describeArguments(signature), columns);
     } finally {
       state.isDescribing = false;
@@ -209,7 +213,7 @@ final class StatementTemplate {
 
   BoundPlan bindPlan(Catalog sharedCatalog, @Nullable Object[] parameters, SessionState state) {
     // Temporary tables can hide others, so their connection shares no plan or signature.
-    Catalog catalog = state.temporaryTables.extendCatalog(sharedCatalog);
+    Catalog catalog = getVisibleCatalog(sharedCatalog, state);
     ParameterSignature.Binding binding =
         isNormalized || parameters.length == 0
             ? null
@@ -252,6 +256,11 @@ final class StatementTemplate {
                   .toList());
     }
     return new BoundPlan(compiled, values);
+  }
+
+  Catalog getVisibleCatalog(Catalog catalog, SessionState state) {
+    return state.temporaryTables.extendCatalog(
+        isMetadataQuery ? ScopedAccess.restrictCatalog(catalog, state) : catalog);
   }
 
   private static ParameterSignature.Binding bindValues(

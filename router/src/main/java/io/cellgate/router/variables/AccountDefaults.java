@@ -55,7 +55,7 @@ public final class AccountDefaults {
         .defaults()
         .forEach(
             (name, value) -> values.put(name, convertValue(settings.getVariables(), name, value)));
-    if (account.level().compareTo(AccessLevel.READ_WRITE) < 0) {
+    if (!account.grants().getSessionLevel().includes(AccessLevel.READ_WRITE)) {
       values.remove(SystemVariables.READ_MODE, "primary");
     }
     return settings.withValues(values);

@@ -99,7 +99,8 @@ public final class SqlTable {
             Collation.DEFAULT,
             PlanOptions.DEFAULT,
             _ -> Constant.of(null));
-    return new PlannedStatement(Planner.createPlan(normalized.parse(), context), parameters);
+    return new PlannedStatement(
+        Planner.createPlan(normalized.parse().statement(), context), parameters);
   }
 
   static int getAddress(Row row) {

@@ -127,10 +127,11 @@ public sealed interface DdlStatement extends Statement {
   record DropUsers(List<String> users, boolean ifExists) implements DdlStatement {}
 
   /** Raises the account to at least {@code level}. */
-  record Grant(String user, AccessLevel level) implements DdlStatement {}
+  record Grant(String user, GrantScope scope, AccessLevel level) implements DdlStatement {}
 
-  /** Lowers the account to at most {@code remainingLevel}. */
-  record Revoke(String user, AccessLevel remainingLevel) implements DdlStatement {}
+  /** Lowers the account to at most {@code remainingLevel}. A null {@code scope} means all. */
+  record Revoke(String user, @Nullable GrantScope scope, AccessLevel remainingLevel)
+      implements DdlStatement {}
 
   /** FLUSH PRIVILEGES, which only reloads the catalog. */
   record FlushPrivileges() implements DdlStatement {}

@@ -19,25 +19,33 @@ public record Account(
     String user,
     long id,
     PasswordHash passwordHash,
-    AccessLevel level,
+    Grants grants,
     SortedMap<String, String> defaults) {
   public static final String ROOT_USER = "root";
 
   /**
    * Version 1 ends after the level, without a version byte. Its accounts have id 0. Version 2 has
-   * no defaults.
+   * no defaults, and version 3 no grants on databases or tables.
    */
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   public Account(String user, long id, PasswordHash passwordHash, AccessLevel level) {
-    this(user, id, passwordHash, level, Collections.emptySortedMap());
+    this(user, id, passwordHash, Grants.ofGlobalLevel(level), Collections.emptySortedMap());
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeString(user).writeString(passwordHash.encode()).writeByte(level.getStoredCode());
-    writer.writeByte(FORMAT_VERSION).writeVarLong(id);
+    writer
+        .writeString(user)
+        .writeString(passwordHash.encode())
+        .writeByte(grants.getGlobalLevel().getStoredCode());
+    // An account that version 3 can describe keeps its bytes.
+    boolean hasScopes = !grants.getScopedLevels().isEmpty();
+    writer.writeByte(hasScopes ? FORMAT_VERSION : 3).writeVarLong(id);
     writer.writeVarInt(defaults.size());
     defaults.forEach((name, value) -> writer.writeString(name).writeString(value));
+    if (hasScopes) {
+      grants.writeScopedLevels(writer);
+    }
   }
 
   static Account readFrom(ByteReader reader) {
@@ -57,6 +65,8 @@ public record Account(
     for (int count = version == 2 ? 0 : reader.readVarInt(); count > 0; count--) {
       defaults.put(reader.readString(), reader.readString());
     }
-    return new Account(user, id, passwordHash, level, defaults);
+    Grants grants =
+        version < 4 ? Grants.ofGlobalLevel(level) : Grants.readScopedLevels(reader, level);
+    return new Account(user, id, passwordHash, grants, defaults);
   }
 }

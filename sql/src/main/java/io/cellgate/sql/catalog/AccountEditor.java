@@ -8,6 +8,7 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.GrantScope;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies the statements that manage accounts. */
 final class AccountEditor {
   private static final int MAX_USER_LENGTH = 32;
+  private static final int MAX_SCOPES = 4096;
 
   private final CatalogObjects objects;
   private final String currentUser;
@@ -54,7 +56,7 @@ final class AccountEditor {
               user,
               account.id(),
               computeHash(alter.password()),
-              account.level(),
+              account.grants(),
               account.defaults()));
     }
   }
@@ -66,7 +68,7 @@ final class AccountEditor {
       SortedMap<String, String> defaults = new TreeMap<>(account.defaults());
       defaults.compute(set.variable(), (_, _) -> set.value());
       objects.putAccount(
-          new Account(user, account.id(), account.passwordHash(), account.level(), defaults));
+          new Account(user, account.id(), account.passwordHash(), account.grants(), defaults));
     }
   }
 
@@ -80,12 +82,42 @@ final class AccountEditor {
 
   void grantLevel(DdlStatement.Grant grant) {
     Account account = getAccount(grant.user());
-    setLevel(account, Collections.max(List.of(account.level(), grant.level())));
+    GrantScope scope = grant.scope();
+    Names.checkLength(scope.database());
+    Names.checkLength(scope.table());
+    if (!scope.table().isEmpty() && !hasTableOrView(scope)) {
+      throw Catalog.createUnknownTableError(scope.database(), scope.table());
+    }
+    if (!account.grants().getGrantedLevel(scope).includes(grant.level())) {
+      setGrants(account, account.grants().withLevel(scope, grant.level()));
+    }
   }
 
   void revokeLevel(DdlStatement.Revoke revoke) {
     Account account = getAccount(revoke.user());
-    setLevel(account, Collections.min(List.of(account.level(), revoke.remainingLevel())));
+    GrantScope scope = revoke.scope();
+    if (scope == null) {
+      setGrants(account, Grants.ofGlobalLevel(AccessLevel.NONE));
+      return;
+    }
+    AccessLevel granted = account.grants().getGrantedLevel(scope);
+    // Success would suggest that the account has lost a right that a wider grant still gives.
+    if (granted == AccessLevel.NONE && !scope.equals(GrantScope.GLOBAL)) {
+      throw SqlError.UNKNOWN_GRANT.toException(
+          "There is no such grant defined for user '" + account.user() + "'; see SHOW GRANTS");
+    }
+    setGrants(
+        account,
+        account
+            .grants()
+            .withLevel(scope, Collections.min(List.of(granted, revoke.remainingLevel()))));
+  }
+
+  private boolean hasTableOrView(GrantScope scope) {
+    return objects.findView(scope.database(), scope.table()) != null
+        || objects.tables.values().stream()
+            .map(CatalogTable::definition)
+            .anyMatch(table -> scope.equals(new GrantScope(table.database(), table.name())));
   }
 
   private boolean skipsMissingAccount(String user, boolean ifExists) {
@@ -97,10 +129,15 @@ final class AccountEditor {
     return isSkipped;
   }
 
-  private void setLevel(Account account, AccessLevel level) {
+  private void setGrants(Account account, Grants grants) {
+    if (grants.getScopedLevels().size() > MAX_SCOPES) {
+      throw createError(
+          account.user(),
+          "an account has grants on at most " + MAX_SCOPES + " databases and tables");
+    }
     objects.putAccount(
         new Account(
-            account.user(), account.id(), account.passwordHash(), level, account.defaults()));
+            account.user(), account.id(), account.passwordHash(), grants, account.defaults()));
   }
 
   private @Nullable Account findAccount(String user) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.AccessLevel;
+import io.cellgate.sql.ast.GrantScope;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -253,6 +256,24 @@ public final class Catalog {
   Catalog withDoneRowCounts(Map<SchemaJob, Long> rowCounts) {
     Catalog copy = new Catalog(generation, position, copyObjects());
     copy.doneRowCounts.putAll(rowCounts);
+    return copy;
+  }
+
+  /**
+   * Returns a copy, only for display, without the objects on which {@code grants} give no right.
+   */
+  public Catalog restrictTo(Grants grants) {
+    Predicate<TableDefinition> isHidden =
+        table ->
+            !grants.allowsAccess(
+                    new GrantScope(table.database(), table.name()), AccessLevel.READ_ONLY)
+                && !isPrivateDatabase(table.database());
+    CatalogObjects visible = copyObjects();
+    visible.databases.keySet().removeIf(name -> !grants.showsDatabase(name));
+    visible.tables.values().removeIf(table -> isHidden.test(table.definition()));
+    visible.views.values().removeIf(view -> isHidden.test(view.shape()));
+    Catalog copy = new Catalog(generation, position, visible);
+    copy.doneRowCounts.putAll(doneRowCounts);
     return copy;
   }
 

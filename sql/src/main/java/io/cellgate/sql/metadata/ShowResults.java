@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
+import io.cellgate.sql.ast.GrantScope;
 import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.ShowStatement.Subject;
 import io.cellgate.sql.ast.TableName;
@@ -11,12 +12,15 @@ import io.cellgate.sql.ast.TableSource.InlineColumn;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.Database;
+import io.cellgate.sql.catalog.Grants;
 import io.cellgate.sql.catalog.View;
 import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The unfiltered result of one SHOW statement. */
@@ -133,31 +137,38 @@ record ShowResults(
 
   private MetadataTable listGrants() {
     String user = Objects.requireNonNullElse(show.name(), currentUser);
-    if (!user.equals(currentUser) && getLevel(currentUser) != AccessLevel.ADMIN) {
+    if (!user.equals(currentUser) && getGrants(currentUser).getGlobalLevel() != AccessLevel.ADMIN) {
       throw SqlError.DATABASE_ACCESS_DENIED.toException(
           "Only an admin account can show the grants of another");
     }
-    String privileges =
-        switch (getLevel(user)) {
-          case NONE -> "USAGE";
-          case READ_ONLY -> "SELECT";
-          case READ_WRITE -> "SELECT, INSERT, UPDATE, DELETE";
-          case ADMIN -> "ALL PRIVILEGES";
-        };
-    return MetadataTable.ofRow(
-        List.of("Grants for " + user + "@%"),
-        "GRANT " + privileges + " ON *.* TO " + CreateStatements.quoteIdentifier(user) + "@`%`");
+    Map<GrantScope, AccessLevel> levels = new TreeMap<>(getGrants(user).getScopedLevels());
+    levels.put(GrantScope.GLOBAL, getGrants(user).getGlobalLevel());
+    MetadataTable result =
+        new MetadataTable(List.of(new InlineColumn("Grants for " + user + "@%", false)));
+    levels.forEach((scope, level) ->
+        result.addRow(
+            "GRANT %s ON %s.%s TO %s@`%%`"
+                .formatted(
+                    level.getPrivileges(),
+                    formatScopePart(scope.database()),
+                    formatScopePart(scope.table()),
+                    CreateStatements.quoteIdentifier(user))));
+    return result;
   }
 
-  private AccessLevel getLevel(String user) {
+  private static String formatScopePart(String name) {
+    return name.isEmpty() ? "*" : CreateStatements.quoteIdentifier(name);
+  }
+
+  private Grants getGrants(String user) {
     if (user.equals(Account.ROOT_USER)) {
-      return AccessLevel.ADMIN;
+      return Grants.ofGlobalLevel(AccessLevel.ADMIN);
     }
     Account account = catalog.findAccount(user);
     if (account == null) {
       throw SqlError.UNKNOWN_ACCOUNT.toException("There is no account '" + user + "'");
     }
-    return account.level();
+    return account.grants();
   }
 
   private String getDatabaseName() {

@@ -3,6 +3,7 @@ package io.cellgate.sql.parser;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.GrantScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -103,17 +104,24 @@ final class AccountParser {
 
   private DdlStatement parseGrant() {
     Set<String> privileges = parsePrivileges();
+    GrantScope scope = parseScope();
     tokens.expect("TO");
     String user = parseUser();
     if (privileges.equals(ALL_PRIVILEGES)) {
-      tokens.accept("WITH", "GRANT", "OPTION");
-      return new DdlStatement.Grant(user, AccessLevel.ADMIN);
+      if (tokens.accept("WITH", "GRANT", "OPTION") && !scope.equals(GrantScope.GLOBAL)) {
+        throw SqlError.unsupported("WITH GRANT OPTION on less than *.*");
+      }
+      if (!scope.table().isEmpty()) {
+        throw SqlError.unsupported(
+            "ALL on one table; grant SELECT, INSERT, UPDATE, DELETE, or ALL on its database");
+      }
+      return new DdlStatement.Grant(user, scope, AccessLevel.ADMIN);
     } else if (privileges.equals(READ_WRITE_PRIVILEGES)) {
-      return new DdlStatement.Grant(user, AccessLevel.READ_WRITE);
+      return new DdlStatement.Grant(user, scope, AccessLevel.READ_WRITE);
     } else if (privileges.equals(READ_PRIVILEGES)) {
-      return new DdlStatement.Grant(user, AccessLevel.READ_ONLY);
+      return new DdlStatement.Grant(user, scope, AccessLevel.READ_ONLY);
     } else if (privileges.equals(Set.of("USAGE"))) {
-      return new DdlStatement.Grant(user, AccessLevel.NONE);
+      return new DdlStatement.Grant(user, scope, AccessLevel.NONE);
     }
     throw SqlError.unsupported(
         "this privilege list; grant SELECT, or SELECT, INSERT, UPDATE, DELETE, or ALL");
@@ -124,24 +132,47 @@ final class AccountParser {
         tokens.accept("ALL", "PRIVILEGES", ",", "GRANT", "OPTION")
             || tokens.accept("ALL", ",", "GRANT", "OPTION");
     Set<String> privileges = all ? ALL_PRIVILEGES : parsePrivileges();
+    GrantScope scope = all ? GrantScope.GLOBAL : parseScope();
     tokens.expect("FROM");
     String user = parseUser();
-    if (privileges.equals(WRITE_PRIVILEGES)) {
-      return new DdlStatement.Revoke(user, AccessLevel.READ_ONLY);
+    if (privileges.equals(ALL_PRIVILEGES) && scope.equals(GrantScope.GLOBAL)) {
+      return new DdlStatement.Revoke(user, null, AccessLevel.NONE);
+    } else if (privileges.equals(WRITE_PRIVILEGES)) {
+      return new DdlStatement.Revoke(user, scope, AccessLevel.READ_ONLY);
     } else if (Set.of(ALL_PRIVILEGES, READ_WRITE_PRIVILEGES, READ_PRIVILEGES)
         .contains(privileges)) {
-      return new DdlStatement.Revoke(user, AccessLevel.NONE);
+      return new DdlStatement.Revoke(user, scope, AccessLevel.NONE);
     }
     throw SqlError.unsupported("this privilege list; revoke INSERT, UPDATE, DELETE, or ALL");
   }
 
-  /** Parses a privilege list and its scope. A wider grant than the one asked for is never made. */
   private Set<String> parsePrivileges() {
-    Set<String> privileges = Set.copyOf(tokens.readList(this::parsePrivilege));
-    if (!tokens.accept("ON", "*", ".", "*")) {
-      throw SqlError.unsupported("privileges on less than the whole cluster; use ON *.*");
+    return Set.copyOf(tokens.readList(this::parsePrivilege));
+  }
+
+  /** A wider grant than the one asked for is never made, so an underscore matches only itself. */
+  private GrantScope parseScope() {
+    if (!tokens.accept("ON")) {
+      throw SqlError.unsupported("roles and column privileges");
     }
-    return privileges;
+    tokens.accept("TABLE");
+    if (tokens.accept("*", ".", "*")) {
+      return GrantScope.GLOBAL;
+    }
+    if (!tokens.getKeyword(1).equals(".")) {
+      throw SqlError.unsupported("a grant without a database name; use ON db.* or ON db.table");
+    }
+    String database = tokens.readIdentifier();
+    tokens.expect(".");
+    boolean isWholeDatabase = tokens.accept("*");
+    String table = isWholeDatabase ? "" : tokens.readIdentifier();
+    if (database.isEmpty() || (table.isEmpty() && !isWholeDatabase)) {
+      throw tokens.createSyntaxError("expected a name that is not empty");
+    }
+    if (isWholeDatabase && database.contains("%")) {
+      throw SqlError.unsupported("a grant on a pattern of databases; name each database");
+    }
+    return new GrantScope(isWholeDatabase ? database.replace("\\_", "_") : database, table);
   }
 
   private String parsePrivilege() {

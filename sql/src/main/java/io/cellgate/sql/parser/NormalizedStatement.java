@@ -1,7 +1,6 @@
 package io.cellgate.sql.parser;
 
 import io.cellgate.sql.ast.Literal;
-import io.cellgate.sql.ast.Statement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,9 +47,15 @@ public final class NormalizedStatement {
   }
 
   /** Parses the statement from the original text, which must be unchanged. */
-  public Statement parse() {
+  public ParsedStatement parse() {
     Tokens.ParameterSource source =
         shape == null ? Tokens.ParameterSource.NONE : Tokens.ParameterSource.LITERALS;
-    return Parser.parseStatement(new Tokens(text, offset, nextOffset, source));
+    Tokens tokens = new Tokens(text, offset, nextOffset, source);
+    return new ParsedStatement(
+        Parser.parseStatement(tokens),
+        parameters.size(),
+        null,
+        ParsedStatement.NO_PARAMETER,
+        tokens.getTableUses().listUses());
   }
 }

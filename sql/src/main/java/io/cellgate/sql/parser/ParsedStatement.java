@@ -1,6 +1,7 @@
 package io.cellgate.sql.parser;
 
 import io.cellgate.sql.ast.Statement;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +14,12 @@ public record ParsedStatement(
     Statement statement,
     int parameterCount,
     @Nullable String positionToken,
-    int tokenParameterIndex) {
+    int tokenParameterIndex,
+    List<TableUse> tableUses) {
   public static final int NO_PARAMETER = -1;
 
+  /** For a statement that the router builds after it has checked the rights of the client's. */
   public ParsedStatement(Statement statement, int parameterCount, @Nullable String positionToken) {
-    this(statement, parameterCount, positionToken, NO_PARAMETER);
+    this(statement, parameterCount, positionToken, NO_PARAMETER, List.of());
   }
 }

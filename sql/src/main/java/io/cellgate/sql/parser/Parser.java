@@ -29,7 +29,8 @@ public final class Parser {
         parseStatement(tokens),
         tokens.getParameterCount(),
         tokens.getHints().positionToken(),
-        tokens.getTokenParameterIndex());
+        tokens.getTokenParameterIndex(),
+        tokens.getTableUses().listUses());
   }
 
   public static Expression parseExpression(String text) {

@@ -108,16 +108,18 @@ final class QueryParser {
   }
 
   Select parseQuery() {
-    return depthLimit.descend(() -> {
-      List<Select.CommonTable> commonTables = parseWith();
-      boolean isParenthesized = tokens.isAt("(");
-      Select select = addFinalClauses(parseSetOperations(false), isParenthesized);
-      if (commonTables.isEmpty()) {
-        return select;
-      }
-      return (select.extensions().commonTables().isEmpty() ? select : wrapQuery(select))
-          .withCommonTables(commonTables);
-    });
+    return depthLimit.descend(() -> tokens.getTableUses().parseQuery(this::parseQueryExpression));
+  }
+
+  private Select parseQueryExpression() {
+    List<Select.CommonTable> commonTables = parseWith();
+    boolean isParenthesized = tokens.isAt("(");
+    Select select = addFinalClauses(parseSetOperations(false), isParenthesized);
+    if (commonTables.isEmpty()) {
+      return select;
+    }
+    return (select.extensions().commonTables().isEmpty() ? select : wrapQuery(select))
+        .withCommonTables(commonTables);
   }
 
   TableSource parseTables() {
@@ -142,7 +144,12 @@ final class QueryParser {
           }
           List<String> columnNames = parseColumnNames();
           tokens.expect("AS");
-          return new Select.CommonTable(name, columnNames, parseSubquery(), recursive);
+          if (recursive) {
+            tokens.getTableUses().addCommonTable(name);
+          }
+          Select query = parseSubquery();
+          tokens.getTableUses().addCommonTable(name);
+          return new Select.CommonTable(name, columnNames, query, recursive);
         });
     tokens.refuse("UPDATE", "WITH before UPDATE");
     tokens.refuse("DELETE", "WITH before DELETE");
@@ -343,7 +350,7 @@ final class QueryParser {
                 ? LockMode.EXCLUSIVE
                 : LockMode.SHARED;
         List<TableName> tables =
-            tokens.accept("OF") ? tokens.readList(tokens::readTableName) : List.of();
+            tokens.accept("OF") ? tokens.readList(tokens::readTableAlias) : List.of();
         WaitPolicy waitPolicy =
             tokens.accept("NOWAIT")
                 ? WaitPolicy.NOWAIT
@@ -352,6 +359,9 @@ final class QueryParser {
       } else if (tokens.accept("LOCK", "IN", "SHARE", "MODE")) {
         clauses.add(new Select.LockClause(Locking.SHARED, List.of()));
       } else {
+        if (!clauses.isEmpty()) {
+          tokens.getTableUses().recordLockClause();
+        }
         return new Select.Lock(List.copyOf(clauses));
       }
     }

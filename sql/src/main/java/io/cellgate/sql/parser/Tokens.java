@@ -42,6 +42,7 @@ final class Tokens {
   private static final String[] SINGLE_SYMBOLS =
       IntStream.range(0, 128).mapToObj(Character::toString).toArray(String[]::new);
 
+  private final TableUseRecorder tableUses = new TableUseRecorder();
   private final byte[] text;
   private final Lexer lexer;
   private final List<Token> tokens = new ArrayList<>();
@@ -230,7 +231,19 @@ final class Tokens {
     return readName().toLowerCase(Locale.ROOT);
   }
 
+  /** Reads the name of a table or view, and records it for the check of the account's rights. */
   TableName readTableName() {
+    TableName name = readTableAlias();
+    tableUses.recordName(name);
+    return name;
+  }
+
+  TableUseRecorder getTableUses() {
+    return tableUses;
+  }
+
+  /** Reads a reference to a table that the statement names elsewhere. */
+  TableName readTableAlias() {
     String first = readIdentifier();
     return accept(".") ? new TableName(first, readIdentifier()) : new TableName(null, first);
   }

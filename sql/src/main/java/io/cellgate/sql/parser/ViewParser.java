@@ -19,7 +19,7 @@ final class ViewParser {
     return FIRST_KEYWORDS.contains(tokens.getKeyword());
   }
 
-  /** Every account that can read a view can read its tables, so SQL SECURITY changes nothing. */
+  /** A reader of any view needs the right to read its tables, so SQL SECURITY changes nothing. */
   static DdlStatement parseView(Tokens tokens, boolean isAlter) {
     boolean replaces = isAlter || tokens.accept("OR", "REPLACE");
     if (tokens.accept("ALGORITHM", "=")) {

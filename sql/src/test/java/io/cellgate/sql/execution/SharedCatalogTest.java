@@ -147,7 +147,7 @@ class SharedCatalogTest {
     database.run("GRANT SELECT ON *.* TO reader");
     database.run("ALTER USER reader IDENTIFIED BY 'second secret'");
     Account account = refreshOtherCache().findAccount("reader");
-    assertThat(account.level()).isEqualTo(AccessLevel.READ_ONLY);
+    assertThat(account.grants().getGlobalLevel()).isEqualTo(AccessLevel.READ_ONLY);
     assertThat(account.passwordHash().encode())
         .isEqualTo(PasswordHash.compute("second secret").encode());
     assertThat(database.cluster.getEntries(0).values())

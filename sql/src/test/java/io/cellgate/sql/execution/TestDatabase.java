@@ -128,7 +128,7 @@ final class TestDatabase implements StatementEnvironment {
     NormalizedStatement normalized = new Normalizer().normalize(text, 0, text.length);
     Object[] parameters = normalized.getParameters().stream().map(Literals::toValue).toArray();
 
-    Statement statement = normalized.parse();
+    Statement statement = normalized.parse().statement();
     if (MetadataQueries.isMetadataQuery(statement, "app")) {
       statement =
           MetadataQueries.rewrite(

@@ -80,14 +80,15 @@ class NormalizerTest {
         normalizeText("INSERT INTO t VALUES (1, 'a')" + ", (2, 'b')".repeat(9_999));
     assertThat(statement.getShape()).isNull();
     assertThat(statement.getParameters()).isEmpty();
-    assertThat(((Statement.Insert) statement.parse()).rows())
+    assertThat(((Statement.Insert) statement.parse().statement()).rows())
         .hasSize(10_000)
         .startsWith(List.of(Literal.ofLong(1), Literal.ofString("a")));
   }
 
   @Test
   void rejectsPlaceholderInText() {
-    assertThatThrownBy(() -> normalizeText("SELECT a FROM t WHERE a = 1 AND b = ?").parse())
+    assertThatThrownBy(
+            () -> normalizeText("SELECT a FROM t WHERE a = 1 AND b = ?").parse().statement())
         .hasMessageContaining("near '?'");
   }
 
@@ -100,7 +101,9 @@ class NormalizerTest {
     for (int offset = 0; offset < text.length; ) {
       NormalizedStatement statement = normalizer.normalize(text, offset, text.length);
       descriptions.add(
-          statement.parse().getClass().getSimpleName() + " " + statement.getPositionToken());
+          statement.parse().statement().getClass().getSimpleName()
+              + " "
+              + statement.getPositionToken());
       offset = statement.getNextOffset();
     }
     assertThat(descriptions).containsExactly("Select null", "SetVariables null", "Select t");
@@ -117,7 +120,7 @@ class NormalizerTest {
       Statement tree;
       try {
         normalized = normalizeText(text);
-        tree = normalized.parse();
+        tree = normalized.parse().statement();
       } catch (DatabaseException expected) {
         continue;
       }

@@ -122,7 +122,7 @@ class ParserTest {
         "CREATE TABLE t (a INT) PARTITION BY RANGE (a)",
         "CREATE TABLE t (a INT) PARTITION BY HASH (a + 1)",
         "ALTER TABLE t ADD CONSTRAINT f FOREIGN KEY (a) REFERENCES u (a) ON DELETE SET DEFAULT",
-        "GRANT SELECT ON app.* TO u",
+        "GRANT SELECT ON `app%`.* TO u",
         "GRANT INSERT ON *.* TO u",
         "CREATE USER u@'10.0.0.1' IDENTIFIED BY 'p'",
         "CREATE USER u",

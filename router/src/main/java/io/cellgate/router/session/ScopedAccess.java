@@ -1,0 +1,106 @@
+package io.cellgate.router.session;
+
+import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.AccessLevel;
+import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.GrantScope;
+import io.cellgate.sql.ast.Select;
+import io.cellgate.sql.ast.ShowStatement;
+import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.Grants;
+import io.cellgate.sql.parser.TableUse;
+import io.cellgate.sql.plan.Plan;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the grants on databases and tables, where an account's global level does not suffice. */
+final class ScopedAccess {
+  private ScopedAccess() {}
+
+  /**
+   * Returns why the account lacks {@code required} on what {@code template} names, or null. It
+   * looks at names only, so that the error does not show whether a table exists.
+   */
+  static @Nullable DatabaseException findDenial(
+      StatementTemplate template, AccessLevel required, SessionState state) {
+    String currentDatabase = template.getDatabase();
+    return switch (template.getStatement()) {
+      case ShowStatement _ -> null; // It runs on restrictCatalog.
+      case DdlStatement.CreateDatabase create -> findDatabaseDenial(create.name(), state);
+      case DdlStatement.DropDatabase drop -> findDatabaseDenial(drop.name(), state);
+      case DdlStatement.AlterDatabase alter ->
+          findDatabaseDenial(Catalog.resolveDatabaseName(alter.name(), currentDatabase), state);
+      default -> findTableDenial(template, required, state);
+    };
+  }
+
+  /** Returns whether {@code template} is DDL that a grant on a database can permit. */
+  static boolean changesDatabase(StatementTemplate template) {
+    return switch (template.getStatement()) {
+      case DdlStatement.CreateDatabase _,
+          DdlStatement.DropDatabase _,
+          DdlStatement.AlterDatabase _ ->
+          true;
+      case DdlStatement _ -> !template.getTableUses().isEmpty();
+      default -> false;
+    };
+  }
+
+  /** A view gives no rights of its own: the account must be able to read all tables behind it. */
+  static void checkPlan(Plan plan, SessionState state) {
+    Grants grants = state.getGrants();
+    if (grants.getGlobalLevel() != AccessLevel.NONE) {
+      return;
+    }
+    for (var table : plan.tables()) {
+      GrantScope scope = new GrantScope(table.definition().database(), table.definition().name());
+      // Only the connection that creates a table can name it by its private database.
+      if (!grants.allowsAccess(scope, AccessLevel.READ_ONLY)
+          && !Catalog.isPrivateDatabase(scope.database())) {
+        throw createTableError(scope, AccessLevel.READ_ONLY, state);
+      }
+    }
+  }
+
+  /** Returns {@code catalog} without what the account has no right on, for metadata queries. */
+  static Catalog restrictCatalog(Catalog catalog, SessionState state) {
+    Grants grants = state.getGrants();
+    return grants.getGlobalLevel() == AccessLevel.NONE ? catalog.restrictTo(grants) : catalog;
+  }
+
+  static DatabaseException createDatabaseError(String database, SessionState state) {
+    return SqlError.DATABASE_ACCESS_DENIED.toException(
+        "Access denied for user '%s' to database '%s'".formatted(state.getUser(), database));
+  }
+
+  private static @Nullable DatabaseException findDatabaseDenial(String name, SessionState state) {
+    return state.getGrants().allowsAccess(GrantScope.ofDatabase(name), AccessLevel.ADMIN)
+        ? null
+        : createDatabaseError(name, state);
+  }
+
+  private static @Nullable DatabaseException findTableDenial(
+      StatementTemplate template, AccessLevel required, SessionState state) {
+    Grants grants = state.getGrants();
+    for (TableUse use : template.getTableUses()) {
+      String database = Catalog.resolveDatabaseName(use.name().database(), template.getDatabase());
+      // Any other statement would plan information_schema from the whole catalog.
+      if (Catalog.isInformationSchema(database) && template.getStatement() instanceof Select) {
+        continue;
+      }
+      GrantScope scope = new GrantScope(database, use.name().name());
+      AccessLevel level = use.isReadOnly() ? AccessLevel.READ_ONLY : required;
+      if (!grants.allowsAccess(scope, level)) {
+        return createTableError(scope, level, state);
+      }
+    }
+    return null;
+  }
+
+  private static DatabaseException createTableError(
+      GrantScope scope, AccessLevel required, SessionState state) {
+    return SqlError.COMMAND_DENIED.toException(
+        "Command denied to user '%s' for table '%s.%s': it needs %s"
+            .formatted(state.getUser(), scope.database(), scope.table(), required.getPrivileges()));
+  }
+}
