@@ -19,7 +19,7 @@ The options were compared by reasoning; none was timed.
 `finalize-upgrade` first makes every process *require* the version: it then refuses to start under, or connect to, a build without it. Only then does any process *activate* it.
 With one phase, a process could store a peer's new format and still be rolled back. The price is that every process must answer.
 
-A process with an old or empty disk stores the version from its first handshake, before it reads a message. An empty disk has no version: if it assumed its build's oldest, it could
+A process with an old or empty disk stores both versions from its first handshake, before it reads a message. An empty disk has no version: if it assumed its build's oldest, it could
 spread that to a cluster that has not finalized it.
 
 ## Rules for a later change
@@ -31,3 +31,24 @@ spread that to a cluster that has not finalized it.
 
 Version 7 is the first, so no production encoder has two forms yet. A checkout may lack the history to build another release, and a test-only switch would prove nothing about a build that cannot read a format.
 `NextRelease` therefore compiles edited copies of three source files into a second installation, with other framing and another account format. Log and engine formats do not differ in it.
+
+## Second reading
+
+A model that had not written the code ran the release archive and `NextRelease` as real processes, on one machine.
+
+| Trial | Result |
+|---|---|
+| b02c3719 wrote 404,000 rows, indexes, an account, half an export and half an index, and was killed | The archive opened all of it. Queries gave the same rows, the export resumed, and the index could be built |
+| b02c3719 was started on that data afterwards | Its nodes exit on the log format, and the data stays whole |
+| `version.json` of one node is unusable during `finalize-upgrade` | The command names the node and activates nothing. Repeating it finishes |
+| That node is rolled back | It starts, and its peers refuse it. The cluster serves without it, and it rejoins with the new release |
+| It restarts with the new release | **Bug:** it adopted only its peers' active version, not the required one. They could then activate the version and send it new formats, while its disk still allowed a rollback. Fixed; `VersionHandshakeTest` |
+| After finalizing, `version.json` is old, corrupted or missing | The new release restores it from its first handshake |
+| The same, and the **old** release is started | It opens the directory, although no peer accepts it. So each stored format must also refuse a version that it does not know. Refusing to start instead would let one bad sector stop a node |
+
+From reading, not run: `cluster create` on an empty host of an unfinalized cluster starts that node at its build's newest version, which then spreads like a finalization. The manual already forbids that command after the creation.
+
+Router restarts of 13 to 20 s in `RollingUpgradeIT` have two causes, and neither is in the upgrade:
+
+- The first `cluster start` of an installation builds its startup cache, in 12 to 15 s, while the process is down. `cellgate startup-cache` after unpacking avoids that.
+- The test's three threads sometimes use one pooled connection in turn, 100 to 370 ms apart. HikariCP then never pings it, so `down` waits for its `maxLifetime`: 15 and 16 s in two runs.

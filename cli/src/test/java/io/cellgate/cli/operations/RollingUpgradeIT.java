@@ -24,7 +24,8 @@ class RollingUpgradeIT {
   private static final List<String> SITES = List.of("a", "b", "c");
 
   /**
-   * HikariCP pings a connection that was idle for 500 ms, so routers need not wait for maxLifetime.
+   * HikariCP pings a connection that was idle for 500 ms, which moves it off a stopping router. One
+   * that the threads use in turn is never pinged, and moves only at its maxLifetime.
    */
   private static final Duration THINK_TIME = Duration.ofMillis(700);
 

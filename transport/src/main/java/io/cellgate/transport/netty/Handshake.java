@@ -153,19 +153,23 @@ final class Handshake {
         credentials.version().getState().newest(), requireNonNull(peerVersions).newest());
   }
 
-  /** Stores the cluster version of the authenticated peer before it can send those formats. */
+  /**
+   * Stores the versions of the authenticated peer before it can send those formats. A required
+   * version can become active while this connection stays open.
+   */
   void adoptClusterVersion() throws RefusedException {
-    int active = requireNonNull(peerVersions).active();
+    VersionState peer = requireNonNull(peerVersions);
+    VersionState local = credentials.version().getState();
     // A tool may have learned its version from another cluster.
     if (Credentials.OPERATOR_ID.equals(peerId)
-        || active <= credentials.version().getState().active()) {
+        || (peer.required() <= local.required() && peer.active() <= local.active())) {
       return;
     }
     try {
-      credentials.version().raiseVersions(active, active);
+      credentials.version().raiseVersions(peer.required(), peer.active());
     } catch (IOException e) {
       throw new RefusedException(
-          "cluster version " + active + " cannot be stored: " + e.getMessage());
+          "cluster version " + peer.required() + " cannot be stored: " + e.getMessage());
     }
   }
 
