@@ -37,9 +37,6 @@ final class NodeReporter {
   /** Pushes stop this long after the last write. */
   private static final long PUSH_DURATION_NANOS = MILLISECONDS.toNanos(1000);
 
-  /** Routers do not wait for a replica that is further behind the node's others. */
-  private static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(500);
-
   private static final class Source {
     final int shard;
     final int replicaNumber;
@@ -147,7 +144,7 @@ final class NodeReporter {
     long lowestPosition = Long.MAX_VALUE;
     for (Source source : sources) {
       long position = source.state.getClosedPosition();
-      if (source.lastReport.readable() && position >= leadingPosition - MAX_LAG_NANOS) {
+      if (source.lastReport.readable() && position >= leadingPosition - ReplicaReport.MAX_HOLD_NANOS) {
         lowestPosition = Math.min(lowestPosition, position);
       }
     }

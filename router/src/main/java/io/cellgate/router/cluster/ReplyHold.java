@@ -3,6 +3,7 @@ package io.cellgate.router.cluster;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.router.routing.HoldPolicy;
+import io.cellgate.transport.protocol.ReplicaReport;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -43,7 +44,7 @@ public final class ReplyHold {
   }
 
   public void holdReply(long position, Runnable reply) {
-    long deadlineNanoTime = loop.nanoTime() + ClusterMonitor.MAX_HOLD_NANOS;
+    long deadlineNanoTime = loop.nanoTime() + ReplicaReport.MAX_HOLD_NANOS;
     if (isReleased(position, deadlineNanoTime)) {
       reply.run();
     } else {

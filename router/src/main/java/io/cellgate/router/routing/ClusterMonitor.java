@@ -10,6 +10,7 @@ import io.cellgate.core.topology.RouterSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.router.routing.ShardRoute.Rank;
 import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.ReplicaReport;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -23,9 +24,6 @@ import java.util.stream.Stream;
  * loop, and any thread can read its results. Errors here cause refusals, never wrong answers.
  */
 public final class ClusterMonitor {
-  /** Longer than an early election. Replies wait for no shard that is further behind. */
-  public static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(500);
-
   /** Long enough for a failover, and short enough for other shards to stay within 5 s. */
   private static final long MAX_HOLD_BACK_NANOS = MILLISECONDS.toNanos(3500);
 
@@ -366,7 +364,7 @@ public final class ClusterMonitor {
   }
 
   private void updateWriteLimits() {
-    long lowestAwaited = getLeadingPosition() - MAX_HOLD_NANOS;
+    long lowestAwaited = getLeadingPosition() - ReplicaReport.MAX_HOLD_NANOS;
     long lowestClosed = Long.MAX_VALUE;
     long limit = Long.MAX_VALUE;
     for (int shard = 0; shard < shards.size(); shard++) {

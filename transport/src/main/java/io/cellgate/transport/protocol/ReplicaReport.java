@@ -1,5 +1,7 @@
 package io.cellgate.transport.protocol;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 
@@ -22,6 +24,12 @@ public record ReplicaReport(
     long closedPosition,
     long resolvedPosition,
     long recoveryEpoch) {
+  /**
+   * Longer than an early election. Routers hold a reply for at most this long, and for no replica
+   * whose closed position is further behind the others.
+   */
+  public static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(500);
+
   /** Stands for a replica whose connection closed. */
   public static final ReplicaReport DOWN = new ReplicaReport(false, -1, -1, 0, 0, 0, 0);
 
