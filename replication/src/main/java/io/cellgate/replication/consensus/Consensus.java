@@ -316,9 +316,8 @@ public final class Consensus {
 
   /** Adopts {@link #createClosedPosition} on this replica, with no poll and no message. */
   public void closeOwnPosition(long clockPosition) {
-    ClosedPosition closed = createClosedPosition(clockPosition);
-    if (closed != null) {
-      replica.offerClosedPosition(closed);
+    if (primary != null) {
+      primary.closeOwnPosition(clockPosition);
     }
   }
 

@@ -90,6 +90,9 @@ final class Primary {
 
   private ClosedPosition closed = ClosedPosition.NONE;
 
+  /** Like {@link #closed}, but announced to no follower. It applies once its entry is committed. */
+  private ClosedPosition ownClosed = ClosedPosition.NONE;
+
   /** When the last entry or closed position was made. */
   private long lastProgressTime;
 
@@ -281,6 +284,7 @@ final class Primary {
       closePosition(now);
     }
     replica.offerClosedPosition(closed);
+    replica.offerClosedPosition(ownClosed);
     replica.closeBelowNextEntry(log.getLast().index());
     batchSchedule.update(log.getLast().index(), now);
     long deadline = Math.min(getEmptyEntryTime(), getCloseTime());
@@ -349,6 +353,11 @@ final class Primary {
   ClosedPosition createClosedPosition(long clockPosition) {
     return new ClosedPosition(
         log.getLast().index(), Math.min(clockPosition, getClosedPositionLimit()));
+  }
+
+  void closeOwnPosition(long clockPosition) {
+    ownClosed = createClosedPosition(clockPosition);
+    replica.offerClosedPosition(ownClosed);
   }
 
   private void closePosition(long now) {

@@ -30,6 +30,12 @@ public final class ClosedPositionExchange {
   /** Bounds the share of both nodes' time that batches take, however many shards there are. */
   private static final long INTERVAL_NANOS_PER_ITEM = MICROSECONDS.toNanos(100);
 
+  /**
+   * Routers hold replies for the lowest closed position of a site, primaries included. This is less
+   * than a commit takes, so a primary is not further behind than its followers.
+   */
+  private static final long OWN_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
   /** Only the timer sends batches from this long after the last write or waiting read. */
   private static final long ACTIVE_NANOS = MILLISECONDS.toNanos(1000);
 
@@ -46,6 +52,7 @@ public final class ClosedPositionExchange {
   private int memberCount;
   private boolean timerPending;
   private long activeUntil = Long.MIN_VALUE;
+  private long nextOwnCloseTime = Long.MIN_VALUE;
 
   public ClosedPositionExchange(
       int shardCount,
@@ -94,6 +101,11 @@ public final class ClosedPositionExchange {
         routes.sendTo(nodeId, batch);
       }
     });
+    closeOwnPositions(now, clockPosition);
+  }
+
+  private void closeOwnPositions(long now, long clockPosition) {
+    nextOwnCloseTime = now + OWN_INTERVAL_NANOS;
     clockMonitor.checkClocks();
     for (Member member : membersByShard) {
       if (member != null && member.isTrusted().getAsBoolean()) {
@@ -147,7 +159,13 @@ public final class ClosedPositionExchange {
 
     /** Returns the batch that is due, if any. One shard alone is closed by its own messages. */
     @Nullable ClosedPositionBatch pollBatch(long now, long clockPosition) {
-      return shards.size() == 1 || now > activeUntil ? null : createBatchIfDue(now, clockPosition);
+      if (shards.size() == 1 || now > activeUntil) {
+        return null;
+      }
+      if (now >= nextOwnCloseTime) {
+        closeOwnPositions(now, clockPosition);
+      }
+      return createBatchIfDue(now, clockPosition);
     }
 
     private @Nullable ClosedPositionBatch createBatchIfDue(long now, long clockPosition) {
