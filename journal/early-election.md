@@ -46,6 +46,28 @@ So its vote covers its last promise, and the winner counts the remainder from th
 The timeout follows the node's own late timers, its round trips and earlier silences, so an overloaded machine falls back to the election timeout.
 In `SharedPoolScenarioTest`, five pauses of 220 ms of one node cause no election, and only the first of five pauses of a site does. No read takes over 25 ms in either.
 
+## A site that returns during the election
+
+An unrelated change shifted the simulator's timing, and one read took 1,093 ms after a pause of 220 ms. A sweep of the pause's length showed a window of 40 ms.
+A candidate had won its pre-vote and entered the next term. The old primary's appends then arrived, so the voters denied the vote for its lease, and the candidate's term deposed it. The shard had no primary until the election timeout.
+
+| Option | Verdict |
+|---|---|
+| No lease forbids a vote for the next term | Built. It contradicts two tests of the lease, and more than the window needs |
+| Let a release end the deferral of later terms too | Not built. The model allows only the next term |
+| **A granted pre-vote stands. The primary votes for a candidate of the next term, or campaigns in that term if its own log is longer** | Chosen |
+
+The second half is needed because a resumed primary appends at once, so its followers' logs can be longer than the candidate's. Its campaign is a transfer to itself: it has ended its own deferral, has stepped down and has not voted in that term.
+No safety argument above uses a denial. `SharedPoolScenarioTest`, 20 pauses of a site from 140 to 300 ms, one deterministic run each; the two halves were not measured apart:
+
+| Pauses of 185 to 220 ms | Slowest read | Slowest write |
+|---|---|---|
+| Before | 158 to 1,135 ms | 960 to 1,919 ms |
+| After | 1 to 2 ms | 290 to 325 ms |
+
+The same shift failed `IdleLeaseScenarioTest`. A follower answered no heartbeat within 75 ms of its last acknowledgement. After a slow sync that acknowledgement was recent, but named an append of 250 ms earlier, so the lease lapsed for 70 ms.
+It now also answers when the primary's send time has advanced by 75 ms.
+
 ## Changed checks
 
 | Check | Change |

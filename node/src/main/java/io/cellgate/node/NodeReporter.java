@@ -144,7 +144,8 @@ final class NodeReporter {
     long lowestPosition = Long.MAX_VALUE;
     for (Source source : sources) {
       long position = source.state.getClosedPosition();
-      if (source.lastReport.readable() && position >= leadingPosition - ReplicaReport.MAX_HOLD_NANOS) {
+      if (source.lastReport.readable()
+          && position >= leadingPosition - ReplicaReport.MAX_HOLD_NANOS) {
         lowestPosition = Math.min(lowestPosition, position);
       }
     }

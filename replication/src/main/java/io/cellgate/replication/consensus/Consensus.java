@@ -99,6 +99,7 @@ public final class Consensus {
         }
       }
       case NewerTerm newer -> observeTerm(newer.term(), now);
+      case VoteRequest request when endsOwnTerm(request) -> voteOrCampaign(sender, request, now);
       case VoteRequest request -> onVoteRequest(sender, request, now);
       case VoteResponse response -> {
         observeTerm(response.term(), now);
@@ -160,7 +161,7 @@ public final class Consensus {
   }
 
   private void onVoteRequest(int candidate, VoteRequest request, long now) {
-    if (primary != null || election.isBoundByLease(request.kind(), now)) {
+    if (primary != null || election.isBoundByLease(request, now)) {
       election.deny(candidate, request);
       election.recordDeniedRequest(candidate, request, now);
     } else if (request.kind() == VoteKind.PRE_VOTE) {
@@ -168,6 +169,25 @@ public final class Consensus {
     } else {
       observeTerm(request.term(), now);
       election.onVoteRequest(candidate, request);
+    }
+  }
+
+  /** Such a candidate has entered the next term, so it answers the next append with that term. */
+  private boolean endsOwnTerm(VoteRequest request) {
+    return primary != null
+        && !primary.isDeferring()
+        && request.kind() == VoteKind.VOTE
+        && request.term() == log.getTerm() + 1;
+  }
+
+  /**
+   * A candidate with a shorter log may get no majority, and a still later term would be deferred.
+   * So this replica then hands the role to itself. See journal/early-election.md.
+   */
+  private void voteOrCampaign(int candidate, VoteRequest request, long now) {
+    observeTerm(request.term(), now);
+    if (!election.onVoteRequest(candidate, request)) {
+      election.startVote(request.term(), VoteKind.TRANSFER, now);
     }
   }
 

@@ -75,6 +75,9 @@ final class Election {
   /** By candidate, the pre-votes that a lease forbade. The candidate may notice a failure first. */
   private final Map<Integer, DeniedRequest> deniedPreVotes = new TreeMap<>();
 
+  /** The term of the last pre-vote that this replica granted. */
+  private long preVotedTerm = -1;
+
   /** True at start too. No vote is repeated, since a candidate's disk may have been rolled back. */
   private boolean votedInTerm = true;
 
@@ -157,7 +160,7 @@ final class Election {
 
   /** Stops waiting for a primary or a candidate that has probably failed. */
   void checkAwaitedReplica(long now) {
-    if (!isSuspected(awaitedReplica) || isBoundByLease(VoteKind.PRE_VOTE, now)) {
+    if (!isSuspected(awaitedReplica) || isBoundByLease(now)) {
       return;
     }
     awaitedReplica = -1;
@@ -220,10 +223,19 @@ final class Election {
     return deadline;
   }
 
-  /** Returns whether a primary that is probably running forbids a vote of {@code kind}. */
-  boolean isBoundByLease(VoteKind kind, long now) {
-    return now < restartLeaseExpiry
-        || (kind != VoteKind.TRANSFER && now < promisedLeaseExpiry && !isSuspected(lastPrimary));
+  /**
+   * Returns whether a primary that is probably running forbids granting {@code request}. A granted
+   * pre-vote stands although the primary has returned, since the candidate's new term deposes it.
+   */
+  boolean isBoundByLease(VoteRequest request, long now) {
+    boolean isExempt =
+        request.kind() == VoteKind.TRANSFER
+            || (request.kind() == VoteKind.VOTE && request.term() == preVotedTerm);
+    return isExempt ? now < restartLeaseExpiry : isBoundByLease(now);
+  }
+
+  private boolean isBoundByLease(long now) {
+    return now < restartLeaseExpiry || (now < promisedLeaseExpiry && !isSuspected(lastPrimary));
   }
 
   void deny(int candidate, VoteRequest request) {
@@ -272,6 +284,9 @@ final class Election {
     boolean granted =
         acceptsLog(request.last()) && request.term() > log.getTerm() && log.isTermDurable();
     replica.host.send(candidate, createResponse(request, granted));
+    if (granted) {
+      preVotedTerm = request.term();
+    }
     if (hasDeferredCampaign) {
       return;
     }
@@ -291,14 +306,16 @@ final class Election {
     }
   }
 
-  /** Handles a request whose term is not above this replica's. */
-  void onVoteRequest(int candidate, VoteRequest request) {
-    if (request.term() == log.getTerm() && !votedInTerm && acceptsLog(request.last())) {
+  /** Handles a request whose term is not above this replica's, and returns whether it grants it. */
+  boolean onVoteRequest(int candidate, VoteRequest request) {
+    boolean granted = request.term() == log.getTerm() && !votedInTerm && acceptsLog(request.last());
+    if (granted) {
       votedInTerm = true;
       unsentGrant = new Grant(candidate, createResponse(request, /* granted= */ true));
     } else {
       deny(candidate, request);
     }
+    return granted;
   }
 
   /**

@@ -43,6 +43,7 @@ final class Follower {
 
   private long conditionalCommitIndex;
   private long leaseTime = Long.MIN_VALUE;
+  private long acknowledgedLeaseTime = Long.MIN_VALUE;
   private long acknowledgedIndex;
   private long nextAcknowledgementTime = Long.MIN_VALUE;
   private boolean acknowledgementDue;
@@ -80,7 +81,10 @@ final class Follower {
       return;
     }
     leaseTime = Math.max(leaseTime, append.sendTime());
-    acknowledgementDue |= now >= nextAcknowledgementTime;
+    // An acknowledgement that followed a slow fsync is recent, but renewed only an old lease.
+    acknowledgementDue |=
+        now >= nextAcknowledgementTime
+            || leaseTime >= acknowledgedLeaseTime + ACKNOWLEDGEMENT_INTERVAL_NANOS;
     recordClosedPosition(append.closed());
     EntryId previous = append.previous();
     boolean isBacklogFull = log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES || log.isNodeBacklogFull();
@@ -272,6 +276,7 @@ final class Follower {
   private void sendAcknowledgement(long syncedIndex, long now) {
     acknowledgementDue = false;
     acknowledgedIndex = syncedIndex;
+    acknowledgedLeaseTime = leaseTime;
     nextAcknowledgementTime = now + ACKNOWLEDGEMENT_INTERVAL_NANOS;
     replica.host.send(
         primaryIndex,

@@ -147,12 +147,63 @@ final class EarlyElectionTest {
     assertThat(node.takeSent(VoteRequest.class)).anyMatch(request -> request.term() == 4);
   }
 
+  @Test
+  void grantedPreVoteStandsAlthoughThePrimaryReturns() {
+    receiveEntry(1);
+    node.suspectedPeers.add(OLD_PRIMARY);
+    node.receive(2, new VoteRequest(3, VoteKind.PRE_VOTE, 0, node.log.getLast()));
+    node.suspectedPeers.clear();
+    receiveEntry(1);
+    node.receive(2, new VoteRequest(3, VoteKind.VOTE, 0, node.log.getLast()));
+    node.syncLog();
+    assertThat(node.takeSent(VoteResponse.class))
+        .map(VoteResponse::granted)
+        .containsExactly(true, true);
+  }
+
+  @Test
+  void primaryVotesForACandidateOfTheNextTermThatHasItsLog() {
+    winElection();
+    node.advanceMillis(900);
+    node.receive(2, new VoteRequest(4, VoteKind.VOTE, 0, node.log.getLast()));
+    node.syncLog();
+    assertThat(node.takeSent(VoteResponse.class)).map(VoteResponse::granted).containsExactly(true);
+    assertThat(node.takeSent(VoteRequest.class)).isEmpty();
+    assertThat(node.consensus.hasLease()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"890, 4, 0", "900, 5, 0", "900, 4, 4"})
+  void primaryCampaignsAgainstAShorterLogOnlyInTheNextTermAndAfterItsDeferral(
+      int millis, long term, int expectedCount) {
+    winElection();
+    node.advanceMillis(millis);
+    node.receive(2, new VoteRequest(term, VoteKind.VOTE, 0, node.log.getId(1)));
+    assertThat(node.takeSent(VoteRequest.class))
+        .hasSize(expectedCount)
+        .allMatch(request -> request.term() == 4 && request.kind() == VoteKind.TRANSFER);
+  }
+
+  @Test
+  void heartbeatJustAfterASlowSyncRenewsTheLease() {
+    List<LogEntry> entries = List.of(new LogEntry(2, 1, 1, new byte[0]));
+    node.receive(OLD_PRIMARY, createAppend(0, EntryId.NONE, entries));
+    node.advanceMillis(240);
+    node.syncLog();
+    node.advanceMillis(10);
+    long sendTime = MILLISECONDS.toNanos(250);
+    node.receive(OLD_PRIMARY, createAppend(sendTime, node.log.getLast(), List.of()));
+    assertThat(node.takeSent(Acknowledgement.class).getLast().leaseTime()).isEqualTo(sendTime);
+  }
+
+  private static Append createAppend(long sendTime, EntryId previous, List<LogEntry> entries) {
+    return new Append(
+        2, 0, sendTime, previous, TermStarts.NONE, 0, 0, ClosedPosition.NONE, null, entries);
+  }
+
   private void receiveEntry(long position) {
     List<LogEntry> entries = List.of(new LogEntry(2, 1, position, new byte[0]));
-    node.receive(
-        OLD_PRIMARY,
-        new Append(
-            2, 0, 0, EntryId.NONE, TermStarts.NONE, 0, 0, ClosedPosition.NONE, null, entries));
+    node.receive(OLD_PRIMARY, createAppend(0, EntryId.NONE, entries));
     node.syncLog();
   }
 

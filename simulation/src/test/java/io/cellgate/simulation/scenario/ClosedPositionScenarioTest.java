@@ -45,6 +45,17 @@ final class ClosedPositionScenarioTest extends Scenario {
     assertThat(recentCount).isGreaterThan(180);
   }
 
+  /** Routers hold replies for the lowest closed position of a site, which includes primaries. */
+  @Test
+  void idlePrimaryClosesItsOwnPositionFasterThanACommit() {
+    HostedReplica primary = getReplica(IDLE_SHARD, 0);
+    waitUntilLastEntryCommits();
+    for (int round = 0; round < 50; round++) {
+      writeToBusyShard(1);
+      assertThat(primary.findStatus().lagNanos()).isLessThan(MILLISECONDS.toNanos(40));
+    }
+  }
+
   @Test
   void nextPrimaryWritesAboveAPositionThatOnlyTheLostSiteClosed() {
     HostedReplica follower = getReplica(IDLE_SHARD, 2);

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An application in site c reads 1,000 times and writes 62 times a second through one pool, whose
@@ -142,6 +143,23 @@ final class SharedPoolScenarioTest extends Scenario {
     assertThat(getCounter("replication_silent_site_detections_total"))
         .as("at most one for each node of the other sites")
         .isLessThanOrEqualTo(4);
+  }
+
+  /** The site returns between a candidate's pre-vote and its vote. */
+  @ParameterizedTest
+  @ValueSource(ints = {190, 205, 220})
+  @SharedNodes
+  void siteThatReturnsDuringAnElectionLeavesNoShardWithoutAPrimary(int pauseMillis) {
+    runLoad(4000);
+    reads.clear();
+    cluster.getMembers("a").forEach(member -> addFault(member.pause()));
+    runLoad(pauseMillis);
+    cancelFaults();
+    runLoad(1000);
+    simulation.waitForSessions();
+
+    assertThat(getMaxMillis(reads.stream())).isLessThanOrEqualTo(25);
+    assertThat(getMaxMillis(writes.stream())).isLessThan(500);
   }
 
   @Test
