@@ -29,4 +29,23 @@ and the last transaction swaps the ids.
 |---|---|
 | Has a row been copied? | A marker beside the source row. Comparing the copy's bytes was the first idea, but it merges two equal rows of a table that gains a primary key |
 | Row ids after `DROP PRIMARY KEY` | A hash of the old key with the sign bit set. The counter cannot be used on a node. By the birthday bound, a job of 100 million rows fails once in 2,000 runs |
+| A forced recovery | See below |
 | The `AUTO_INCREMENT` counter | The new id is congruent to the old one modulo the shard count, so one shard moves the counter. A scan for the highest id would repeat the ids of deleted rows |
+
+## A forced recovery after a key change
+
+A forced recovery may lose recent writes. The copy is a recent write of old rows, and completion discards their source. So a shard that continued from a replica without the copy lost rows of any age.
+`KeyChangeScenarioTest` reproduces that. The options were compared by reasoning.
+
+| Option | Outcome |
+|---|---|
+| Keep the source for some hours, and let the catalog's repair copy the missing rows again | Not built. It doubles the table's space for that time and still has a limit. Reads would miss rows meanwhile, and the second copy could revive deleted rows |
+| Let `force-recovery` refuse | Not built. The rows are lost already, and the shard would stay down |
+| **Complete only when all five replicas of every shard have the copy** (`CopyBarrier`) | Chosen. It stores nothing and costs one round trip. While a replica is down, the job keeps running, and its statement gets 9004 after 40 s. An empty table does not wait |
+
+The first attempt compared the positions that replicas report to routers. A site's routers relay those, so no job could complete while one site had no router. The job now asks each replica.
+
+Two more faults were found by reading, and have tests there. A router that had not yet repaired the catalog could complete a job whose copy a recovery had cut; the completion now checks each shard's recovery epoch.
+And the repair took a shard that had lost only the completion for one without rows, so it did not rebuild an index that was added later.
+
+A forced recovery from a disk image that is older than the copy still loses the rows that the job moved to that shard.

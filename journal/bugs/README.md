@@ -358,7 +358,7 @@ Of 353 files, 288 are fixed, 22 are open, 4 were not reproduced, and 39 break no
 | [P501](P501-command-before-disconnect-is-dropped.md) | A command that is read in the same pass as the disconnect is dropped | fixed | `MysqlConnectionTest` |
 | [P601](P601-reverted-primary-reports-resolve.md) | A reverted primary reports a PREPARE that it has forgotten as resolved | fixed | `OutcomeScenarioTest` |
 | [P602](P602-snapshot-leaves-no-term-starts.md) | A replica that was rebuilt from a snapshot can miss its primary's list of terms | fixed | `RevertedMajorityTest` |
-| [P701](P701-order-of-referential-actions.md) | Referential actions change other rows than in MySQL | fixed | `ConstraintTest` |
+| [P701](P701-order-of-referential-actions.md) | Referential actions change other rows than in MySQL, also in a `DELETE` with a join | fixed | `ConstraintTest`, `ScriptComparisonIT` |
 | [P702](P702-frameworks-omit-checks.md) | Frameworks silently omit CHECK constraints | fixed | `ShellIT` |
 
 ## Entries in another's file
@@ -372,9 +372,6 @@ C2, C3, C6 and C12 were seen on 711bf83, and no longer showed when a model teste
 ## Leads
 
 Seen once, or by reading. None has been reproduced as a bug of its own. The leads that were tried have X files.
-
-**Could differ from MySQL**
-- One generated `DELETE` with a join, whose cascades change the joined tables, left other rows than MySQL. That is judged to depend on MySQL's plan, but no test shows MySQL giving our rows (P701).
 
 **Could crash, hang or refuse**
 - [node-allocations.md](../node-allocations.md) and [router-allocations.md](../router-allocations.md) list what is charged to no budget.

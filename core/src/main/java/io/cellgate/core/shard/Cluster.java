@@ -41,6 +41,14 @@ public interface Cluster {
     onGranted.run();
   }
 
+  /**
+   * Asks every voter of {@code shard} whether it has applied all commits up to {@code position}.
+   * {@code callback} gets false if one is down, or still behind after a short wait.
+   */
+  default void checkAllReplicas(int shard, long position, Consumer<Boolean> callback) {
+    callback.accept(true);
+  }
+
   /** Returns the cut that a read-only transaction would use now, given {@code minPosition}. */
   long chooseCut(long minPosition);
 

@@ -360,14 +360,20 @@ public final class ReadService {
         sendRows(call, reply);
       }
       case CutRequest.GetOutcome lookup -> call.reply(findRecord(lookup.commitId()));
-      case CutRequest.GetLogIndex _ ->
-          call.reply(
-              new Reply.Reached(state.getVersions().findLogIndex(position), getRecoveryEpoch()));
+      case CutRequest.GetLogIndex _ -> call.reply(createReachedReply(position));
+      case CutRequest.WaitUntilResolved _ -> {
+        requireResolvedThrough(position);
+        call.reply(createReachedReply(position));
+      }
       case CutRequest.RetainSnapshot retain -> {
         requireResolvedThrough(position);
         retainedSnapshots.retain(call, retain);
       }
     }
+  }
+
+  private Reply createReachedReply(long position) {
+    return new Reply.Reached(state.getVersions().findLogIndex(position), getRecoveryEpoch());
   }
 
   private Reply findRecord(TransactionId commitId) {

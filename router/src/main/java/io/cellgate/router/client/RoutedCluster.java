@@ -156,6 +156,11 @@ public final class RoutedCluster implements Cluster {
   }
 
   @Override
+  public void checkAllReplicas(int shard, long position, Consumer<Boolean> callback) {
+    client.getLinks(shard).checkResolvedOnVoters(chooseCut(position), callback);
+  }
+
+  @Override
   public boolean isCutOff() {
     return monitor.isCutOff();
   }

@@ -1,5 +1,8 @@
 package io.cellgate.router.cluster;
 
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.ReadOptions;
+import io.cellgate.transport.protocol.CutRequest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -24,6 +27,8 @@ public final class ShardLinks {
   private static final long PRIMARY_READ_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   private static final long PRIMARY_READ_BURST_NANOS = SECONDS.toNanos(1);
+
+  private static final long RESOLVE_WAIT_NANOS = SECONDS.toNanos(1);
 
   /** Assumed for a node in another site until it has been measured. */
   private static final long DEFAULT_REMOTE_LATENCY_NANOS = MILLISECONDS.toNanos(100);
@@ -106,6 +111,18 @@ public final class ShardLinks {
 
   public void sendToAll(Request request) {
     getMembers().forEach(member -> member.link().send(request));
+  }
+
+  /** {@code callback} gets whether every voter has resolved all commits up to {@code position}. */
+  public void checkResolvedOnVoters(long position, Consumer<Boolean> callback) {
+    List<Member> voters = getMembers().stream().limit(ShardRoute.VOTER_COUNT).toList();
+    Request request =
+        new CutRequest.WaitUntilResolved(
+            new ReadOptions(position, ReadOptions.UNCHECKED, RESOLVE_WAIT_NANOS));
+    ReplyCollector.collect(
+        voters.size(),
+        (index, onReply) -> voters.get(index).link().call(request, onReply),
+        replies -> callback.accept(replies.stream().allMatch(Reply.Reached.class::isInstance)));
   }
 
   /** Sends {@code request} unless {@code replicaId} has left the shard. */

@@ -37,9 +37,6 @@ final class ShardHealth {
   /** The longest interval between the reports of a node that makes no progress. */
   private static final long LIVE_PRIMARY_REPORT_AGE_NANOS = MILLISECONDS.toNanos(200);
 
-  /** A replica after these is incoming. */
-  private static final int VOTER_COUNT = 5;
-
   private static final class ReplicaState {
     final int number;
     final boolean local;
@@ -107,7 +104,7 @@ final class ShardHealth {
   }
 
   private List<ReplicaState> getVoters() {
-    return replicas.size() > VOTER_COUNT ? replicas.subList(0, VOTER_COUNT) : replicas;
+    return replicas.subList(0, Math.min(replicas.size(), ShardRoute.VOTER_COUNT));
   }
 
   private int findIndex(int replicaNumber) {

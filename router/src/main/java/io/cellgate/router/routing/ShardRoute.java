@@ -12,6 +12,9 @@ import java.util.List;
  */
 public record ShardRoute(
     int primaryIndex, List<Replica> replicas, List<ReplicaSpec> specs, long recoveryEpoch) {
+  /** A replica after these is incoming. */
+  public static final int VOTER_COUNT = 5;
+
   /** What a read at some cut would cost on a replica, best first. */
   public enum Rank {
     LOCAL_REPLICA,

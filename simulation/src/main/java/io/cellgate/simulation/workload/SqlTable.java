@@ -1,5 +1,6 @@
 package io.cellgate.simulation.workload;
 
+import io.cellgate.sql.catalog.Catalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -79,6 +80,10 @@ public final class SqlTable {
                 DATABASE,
                 "root",
                 Callback.of(result -> callback.onSuccess(result.position()), callback::onFailure)));
+  }
+
+  Catalog getCatalog() {
+    return catalogs.getCatalog();
   }
 
   long getCatalogPosition() {

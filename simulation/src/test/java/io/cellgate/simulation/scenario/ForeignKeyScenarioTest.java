@@ -49,15 +49,21 @@ final class ForeignKeyScenarioTest extends Scenario {
           "DELETE FROM children WHERE id = ?",
           "DELETE FROM leaves WHERE id = ?");
 
-  /** Pairs of queries. The first of each must return every row of the second. */
+  /** Pairs of queries. The first of each returns a unique key, and every row of the second. */
   private static final List<String> AUDIT_QUERIES =
       List.of(
           "SELECT id FROM parents", "SELECT parent_id FROM children",
           "SELECT id FROM children", "SELECT child_id FROM leaves WHERE child_id IS NOT NULL",
           "SELECT code FROM parents", "SELECT code FROM leaves WHERE code IS NOT NULL");
 
+  /** No writer changes the rows whose ids {@code notes} lists. */
+  private static final List<String> LOST_ROW_QUERIES =
+      List.of(
+          "SELECT id FROM parents", "SELECT id FROM notes",
+          "SELECT id FROM children", "SELECT id FROM notes",
+          "SELECT id FROM leaves", "SELECT id FROM notes");
+
   private final Map<String, Integer> countsByResult = new TreeMap<>();
-  private int auditedReferenceCount;
   private ScriptedSql first;
   private ScriptedSql second;
 
@@ -171,18 +177,35 @@ final class ForeignKeyScenarioTest extends Scenario {
             "parents REMOVE PARTITIONING",
             "children REMOVE PARTITIONING",
             "leaves PARTITION BY KEY (child_id)");
+    first.beginTransaction(READ_COMMITTED);
+    for (int id = 100; id < 110; id++) {
+      for (String row :
+          List.of(
+              "parents VALUES (?, -?)",
+              "children VALUES (?, ?)",
+              "leaves VALUES (?, ?, -?)",
+              "notes VALUES (?, ?)")) {
+        assertThat(first.runStatement("INSERT INTO " + row.replace("?", String.valueOf(id))))
+            .isEqualTo(OK);
+      }
+    }
+    assertThat(first.startCommit().await()).isEqualTo(OK);
+    Auditor lostRowAuditor = new Auditor(connect("b"), LOST_ROW_QUERIES);
     List<String> results = new ArrayList<>();
     auditUnderFaults(
         level,
         () -> {
+          lostRowAuditor.advance();
           String result = first.findResult();
           if (result != null) {
             first.startDdl("ALTER TABLE " + changes.get(results.size() % changes.size()));
             results.add(result);
           }
         });
+    lostRowAuditor.connection.closeCut();
 
     assertThat(results).filteredOn(OK::equals).hasSizeGreaterThan(3);
+    assertThat(lostRowAuditor.referenceCount).isGreaterThan(500);
   }
 
   private void auditUnderFaults(IsolationLevel level, Runnable onStep) {
@@ -192,7 +215,7 @@ final class ForeignKeyScenarioTest extends Scenario {
     for (String site : SimulatedCluster.SITES) {
       writers.add(new Writer(connect(site), level, random.split()));
       writers.add(new Writer(connect(site), level, random.split()));
-      auditors.add(new Auditor(connect(site)));
+      auditors.add(new Auditor(connect(site), AUDIT_QUERIES));
     }
 
     for (int step = 0; step < FAULT_COUNT * STEPS_PER_FAULT; step++) {
@@ -210,7 +233,7 @@ final class ForeignKeyScenarioTest extends Scenario {
     auditors.forEach(auditor -> auditor.connection.closeCut());
 
     assertThat(countsByResult).containsKeys(OK, "error 1451", "error 1452");
-    assertThat(auditedReferenceCount).isGreaterThan(500);
+    assertThat(auditors.stream().mapToInt(auditor -> auditor.referenceCount).sum()).isGreaterThan(500);
   }
 
   private void injectFault(SplittableRandom random) {
@@ -284,13 +307,16 @@ final class ForeignKeyScenarioTest extends Scenario {
     }
   }
 
-  /** Reads {@link #AUDIT_QUERIES} at one cut on replicas, again and again. */
-  private final class Auditor {
+  /** Reads pairs such as {@link #AUDIT_QUERIES} at one cut on replicas, again and again. */
+  private static final class Auditor {
     private final ScriptedSql connection;
+    private final List<String> queries;
     private final List<List<ByteKey>> results = new ArrayList<>();
     private boolean hasStarted;
+    private int referenceCount;
 
-    Auditor(ScriptedSql connection) {
+    Auditor(ScriptedSql connection, List<String> queries) {
+      this.queries = queries;
       this.connection = connection;
     }
 
@@ -308,17 +334,19 @@ final class ForeignKeyScenarioTest extends Scenario {
         results.add(connection.getRows());
         if (results.size() % 2 == 0) {
           assertThat(results.getLast())
-              .as(AUDIT_QUERIES.get(results.size() - 1))
+              .as(queries.get(results.size() - 1))
               .allMatch(results.get(results.size() - 2)::contains);
-          auditedReferenceCount += results.getLast().size();
+          referenceCount += results.getLast().size();
+        } else {
+          assertThat(results.getLast()).as(queries.get(results.size() - 1)).doesNotHaveDuplicates();
         }
       }
-      if (!hasStarted || !result.equals(OK) || results.size() == AUDIT_QUERIES.size()) {
+      if (!hasStarted || !result.equals(OK) || results.size() == queries.size()) {
         results.clear();
         connection.openCut();
         hasStarted = true;
       }
-      connection.startQueryAtCut(AUDIT_QUERIES.get(results.size()));
+      connection.startQueryAtCut(queries.get(results.size()));
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.cellgate.simulation.workload;
 
+import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.catalog.SchemaJobMonitor;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.codec.ByteKey;
@@ -38,6 +40,8 @@ public final class ScriptedSql implements RowSink {
   private final Gateway gateway;
   private final SqlTable planner = new SqlTable(1, /* hasSharedNodes= */ false);
   private final List<ByteKey> rows = new ArrayList<>();
+  private final CatalogCache ddlCatalogs = new CatalogCache();
+  private final SchemaJobMonitor jobMonitor;
   private ShardSession cut;
   private Transaction transaction;
   private String result;
@@ -45,6 +49,7 @@ public final class ScriptedSql implements RowSink {
   public ScriptedSql(Simulation simulation, Gateway gateway) {
     this.simulation = simulation;
     this.gateway = gateway;
+    jobMonitor = new SchemaJobMonitor(gateway.cluster(), gateway.process(), ddlCatalogs);
   }
 
   public void refreshCatalog() {
@@ -56,8 +61,7 @@ public final class ScriptedSql implements RowSink {
   }
 
   public ScriptedSql startDdl(String sql) {
-    DdlExecutor executor =
-        new DdlExecutor(gateway.cluster(), gateway.process(), new CatalogCache());
+    DdlExecutor executor = new DdlExecutor(gateway.cluster(), gateway.process(), ddlCatalogs);
     DdlStatement statement = (DdlStatement) Parser.parse(sql).statement();
     return this.<Long>startOperation(callback ->
         executor.execute(
@@ -65,6 +69,23 @@ public final class ScriptedSql implements RowSink {
             "app",
             "root",
             Callback.of(result -> callback.onSuccess(result.position()), callback::onFailure)));
+  }
+
+  public ScriptedSql startCatalogRepair() {
+    return startOperation(
+        new DdlExecutor(gateway.cluster(), gateway.process(), ddlCatalogs)::repairCatalog);
+  }
+
+  /** Does a router's periodic work: refreshes the catalog of DDL, and resumes stalled jobs. */
+  public void checkJobs() {
+    gateway.process().execute(() ->
+        ddlCatalogs.refreshFromReplicas(
+            gateway.cluster(), gateway.process(), Callback.of(_ -> jobMonitor.checkJobs(), _ -> {})));
+  }
+
+  public TableDefinition fetchTable(String name) {
+    refreshCatalog();
+    return planner.getCatalog().findTable("app", name);
   }
 
   public void beginTransaction(IsolationLevel level) {

@@ -76,6 +76,10 @@ final class CatalogEditor {
     copyIds.add(copyId);
   }
 
+  boolean replacesTableByCopy() {
+    return !copyIds.isEmpty();
+  }
+
   /** Returns the table of {@code job}, which has another id once the job has copied it. */
   @Nullable CatalogTable findJobTable(SchemaJob job) {
     return objects.tables.values().stream()

@@ -30,7 +30,8 @@ public final class CatalogPrograms {
     BEGIN_RESTORE(RestorePrograms::beginRestore),
     CLEAR_ENTRIES(RestorePrograms::clearEntries),
     RESTORE_ENTRIES(RestorePrograms::writeEntries),
-    END_RESTORE_STEP(RestorePrograms::endStep);
+    END_RESTORE_STEP(RestorePrograms::endStep),
+    REQUIRE_NO_DATA_LOSS(CatalogRepair::requireNoDataLoss);
 
     @SuppressWarnings("ImmutableEnumChecker") // A ShardProgram is immutable by contract.
     private final ShardProgram program;

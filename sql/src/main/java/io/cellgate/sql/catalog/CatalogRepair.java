@@ -1,5 +1,7 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.sql.schema.TableDefinition;
+import static java.util.Objects.requireNonNull;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
@@ -81,10 +83,36 @@ final class CatalogRepair {
    */
   static byte @Nullable [] readDataLoss(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
-    output.writeBoolean(
-        CatalogKeys.decodeNumber(view.get(CatalogKeys.REPAIRED_EPOCH_KEY))
-            != view.getRecoveryEpoch());
+    output.writeBoolean(hasDataLoss(view));
     return null;
+  }
+
+  /**
+   * Returns requests that fail on a shard whose forced recovery no repair has handled. That repair
+   * would end every running job.
+   */
+  static List<ShardRequest> createDataLossGuards(int shardCount) {
+    return createRequests(CatalogPrograms.Kind.REQUIRE_NO_DATA_LOSS, shardCount);
+  }
+
+  /** The shard program of {@link #createDataLossGuards}. */
+  static byte @Nullable [] requireNoDataLoss(
+      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
+    if (hasDataLoss(view)) {
+      throw createDataLossError();
+    }
+    return null;
+  }
+
+  private static boolean hasDataLoss(ShardView view) {
+    return CatalogKeys.decodeNumber(view.get(CatalogKeys.REPAIRED_EPOCH_KEY))
+        != view.getRecoveryEpoch();
+  }
+
+  private static List<ShardRequest> createRequests(CatalogPrograms.Kind kind, int shardCount) {
+    return IntStream.range(0, shardCount)
+        .mapToObj(shard -> kind.createRequest(shard, new byte[0]))
+        .toList();
   }
 
   /** The shard program. */
@@ -96,10 +124,7 @@ final class CatalogRepair {
 
   private void findDataLoss(Runnable next) {
     transaction.execute(
-        IntStream.range(0, shardCount)
-            .mapToObj(
-                shard -> CatalogPrograms.Kind.READ_DATA_LOSS.createRequest(shard, new byte[0]))
-            .toList(),
+        createRequests(CatalogPrograms.Kind.READ_DATA_LOSS, shardCount),
         continueWith(pages -> {
           IntStream.range(0, shardCount)
               .filter(shard -> new ByteReader(pages.get(shard).output()).readBoolean())
@@ -180,10 +205,22 @@ final class CatalogRepair {
   /** A shard that lacks the table has none of its rows, and so needs no entries. */
   private boolean lacksEntries(CatalogTable table, IndexDefinition index) {
     return catalogsByGeneration.values().stream()
-        .map(catalog -> catalog.findTableById(table.definition().id()))
+        .map(catalog -> findTableOrCopy(catalog, table.definition().id()))
         .filter(Objects::nonNull)
-        .map(older -> older.findIndex(index.id()))
-        .anyMatch(older -> older == null || !older.readable());
+        .anyMatch(older ->
+            older.indexes().stream().noneMatch(kept -> kept.id() == index.id() && kept.readable()));
+  }
+
+  /** A shard that has lost the completion of a key change has the rows of its copy. */
+  private static @Nullable TableDefinition findTableOrCopy(Catalog catalog, long tableId) {
+    CatalogTable table = catalog.findTableById(tableId);
+    return table != null
+        ? table.definition()
+        : catalog.getRunningJobs().stream()
+            .map(job -> requireNonNull(catalog.findTableById(job.tableId())).definition().findCopy())
+            .filter(copy -> copy != null && copy.id() == tableId)
+            .findFirst()
+            .orElse(null);
   }
 
   private <T> Callback<T> continueWith(Consumer<T> step) {

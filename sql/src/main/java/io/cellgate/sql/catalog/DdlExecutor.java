@@ -1,5 +1,8 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.core.shard.ShardRequest;
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -100,7 +103,15 @@ public final class DdlExecutor {
                   createEditor
                       .apply(editor)
                       .completeStatement((DdlStatement.AlterTable) statement, job),
-              Callback.of(respond::onSuccess, error -> failJob(job, error, respond)));
+              Callback.of(
+                  respond::onSuccess,
+                  error -> {
+                    if (CopyBarrier.isTimeout(error)) {
+                      respond.onFailure(error);
+                    } else {
+                      failJob(job, error, respond);
+                    }
+                  }));
         };
     Consumer<Consumer<DatabaseException>> applyStatement =
         onFailure ->
@@ -200,6 +211,17 @@ public final class DdlExecutor {
                 backfillPosition,
                 completeUnlessLost,
                 Callback.of(commit -> callback.onSuccess(commit.position()), callback::onFailure));
+    BooleanSupplier isRunning =
+        () -> !operation.isCancelled() && cache.getCatalog().getRunningJobs().contains(job);
+    Consumer<IndexBackfill.Result> onBackfilled =
+        result -> {
+          if (job.copiesRows() && result.hasRows()) {
+            new CopyBarrier(cluster, loop, result.position(), isRunning)
+                .waitForReplicas(Callback.of(complete, callback::onFailure));
+          } else {
+            complete.accept(result.position());
+          }
+        };
     CatalogTable table = cache.getCatalog().findTableById(job.tableId());
     boolean writesGlobalEntries =
         job.checksParents()
@@ -211,7 +233,7 @@ public final class DdlExecutor {
             job,
             writesGlobalEntries,
             position,
-            Callback.of(complete, callback::onFailure))
+            Callback.of(onBackfilled, callback::onFailure))
         .start(checkpoints);
   }
 
@@ -314,8 +336,13 @@ public final class DdlExecutor {
       callback.onSuccess(new Commit<>(result, locked.getPosition()));
       return;
     }
+    List<ShardRequest> requests =
+        new ArrayList<>(change.createRequests(IntStream.range(0, cluster.getShardCount())));
+    if (editor.replacesTableByCopy()) {
+      requests.addAll(CatalogRepair.createDataLossGuards(cluster.getShardCount()));
+    }
     transaction.executeAndCommit(
-        change.createRequests(IntStream.range(0, cluster.getShardCount())),
+        requests,
         Callback.of(
             _ -> {
               cache.publishCatalog(

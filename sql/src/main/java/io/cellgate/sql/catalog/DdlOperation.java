@@ -73,6 +73,10 @@ final class DdlOperation {
     }
   }
 
+  boolean isCancelled() {
+    return cancelled;
+  }
+
   /** Makes every running and later transaction fail with INTERRUPTED, unless it has committed. */
   void cancel() {
     cancelled = true;

@@ -1,5 +1,6 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.sql.ast.Predicates;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
@@ -30,16 +31,6 @@ final class ExpressionRules {
           """
               .split("\\s+"));
 
-  private static final Set<String> BOOLEAN_FUNCTIONS =
-      Set.of(
-          "ISNULL",
-          "IS_UUID",
-          "JSON_CONTAINS",
-          "JSON_CONTAINS_PATH",
-          "JSON_OVERLAPS",
-          "JSON_VALID",
-          "REGEXP_LIKE",
-          "STRCMP");
 
   private ExpressionRules() {}
 
@@ -78,7 +69,7 @@ final class ExpressionRules {
                     subject + "contains disallowed function.");
               }
             });
-    if (!isBoolean(Parser.parseExpression(check.condition().getText()))) {
+    if (!Predicates.isPredicate(Parser.parseExpression(check.condition().getText()))) {
       throw SqlError.CHECK_NOT_BOOLEAN.toException(
           "An expression of non-boolean type specified to a check constraint '"
               + check.name()
@@ -231,35 +222,5 @@ final class ExpressionRules {
     return node instanceof Expression.Subquery
         || node instanceof Expression.Exists
         || node instanceof Expression.Quantified;
-  }
-
-  private static boolean isBoolean(Expression node) {
-    return switch (node) {
-      case Expression.And _,
-          Expression.Or _,
-          Expression.In _,
-          Expression.Between _,
-          Expression.Like _ ->
-          true;
-      case Expression.Unary unary ->
-          unary.operator() != Expression.UnaryOperator.NEGATE
-              && unary.operator() != Expression.UnaryOperator.BIT_NOT;
-      case Expression.Binary binary ->
-          switch (binary.operator()) {
-            case EQUAL,
-                NULL_SAFE_EQUAL,
-                NOT_EQUAL,
-                LESS,
-                LESS_OR_EQUAL,
-                GREATER,
-                GREATER_OR_EQUAL,
-                XOR ->
-                true;
-            default -> false;
-          };
-      case Expression.Call call -> BOOLEAN_FUNCTIONS.contains(call.name());
-      case Literal literal -> literal.isTruthKeyword();
-      default -> false;
-    };
   }
 }

@@ -61,22 +61,25 @@ final class IndexBackfill {
   private final DdlOperation operation;
   private final SchemaJob job;
   private final long startPosition;
-  private final Callback<Long> callback;
+  private final Callback<Result> callback;
   private final boolean writesGlobalEntries;
   private List<JobCheckpoint> checkpoints = List.of();
   private int nextShard;
   private int runningShardCount;
   private int openTransactionCount;
   private long highestPosition;
+  private boolean hasRows;
   private @Nullable DatabaseException failure;
 
-  /** {@code callback} gets a position whose cut includes every entry. */
+  /** The cut at {@code position} includes every entry. */
+  record Result(long position, boolean hasRows) {}
+
   IndexBackfill(
       DdlOperation operation,
       SchemaJob job,
       boolean writesGlobalEntries,
       long startPosition,
-      Callback<Long> callback) {
+      Callback<Result> callback) {
     this.writesGlobalEntries = writesGlobalEntries;
     this.operation = operation;
     this.job = job;
@@ -156,6 +159,7 @@ final class IndexBackfill {
               scanStart,
               new JobCheckpoint(keys.isEmpty() ? scanStart : keys.getFirst(), rowCount));
       rowCount += keys.size();
+      hasRows |= rowCount > 0;
       runWithPermit(keys.size(), SCAN_COST_NANOS, () -> listKeys(scan));
       if (job.locksRows()) {
         splitKeys(keys, ROWS_PER_TRANSACTION)
@@ -262,7 +266,7 @@ final class IndexBackfill {
         startShard(nextShard++);
       } else if (--runningShardCount == 0) {
         if (failure == null) {
-          callback.onSuccess(highestPosition);
+          callback.onSuccess(new Result(highestPosition, hasRows));
         } else {
           callback.onFailure(failure);
         }

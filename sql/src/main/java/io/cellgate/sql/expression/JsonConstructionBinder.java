@@ -1,5 +1,6 @@
 package io.cellgate.sql.expression;
 
+import io.cellgate.sql.ast.Predicates;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
@@ -17,9 +18,6 @@ import java.util.Set;
 final class JsonConstructionBinder {
   private static final Set<String> FUNCTIONS =
       Set.of("JSON_ARRAY", "JSON_OBJECT", "JSON_SET", "JSON_INSERT", "JSON_REPLACE", "JSON_REMOVE");
-  private static final Set<String> PREDICATES =
-      Set.of(
-          "ISNULL", "EXISTS", "JSON_VALID", "JSON_CONTAINS", "JSON_CONTAINS_PATH", "REGEXP_LIKE");
 
   private final Binder binder;
   private final Coercions coercions;
@@ -85,7 +83,7 @@ final class JsonConstructionBinder {
 
   /** Returns {@code value}, which {@code node} is bound to, as a JSON value. */
   static BoundExpression convertToJson(Expression node, BoundExpression value) {
-    if (!isCondition(node)) {
+    if (!Predicates.isPredicate(node)) {
       return convertToJson(value);
     }
     return Call.of(Operator.TO_JSON_BOOLEAN, SqlType.JSON, value);
@@ -108,37 +106,5 @@ final class JsonConstructionBinder {
       throw SqlError.unsupported("a JSON document or path that is not text");
     }
     return text;
-  }
-
-  private static boolean isCondition(Expression node) {
-    return switch (node) {
-      case Literal literal -> literal.isTruthKeyword();
-      case Expression.Unary unary ->
-          unary.operator() != Expression.UnaryOperator.NEGATE
-              && unary.operator() != Expression.UnaryOperator.BIT_NOT;
-      case Expression.Binary binary ->
-          switch (binary.operator()) {
-            case EQUAL,
-                NULL_SAFE_EQUAL,
-                NOT_EQUAL,
-                LESS,
-                LESS_OR_EQUAL,
-                GREATER,
-                GREATER_OR_EQUAL,
-                XOR ->
-                true;
-            default -> false;
-          };
-      case Expression.And _,
-          Expression.Or _,
-          Expression.In _,
-          Expression.Between _,
-          Expression.Like _,
-          Expression.Exists _,
-          Expression.Quantified _ ->
-          true;
-      case Expression.Call call -> PREDICATES.contains(call.name());
-      default -> false;
-    };
   }
 }

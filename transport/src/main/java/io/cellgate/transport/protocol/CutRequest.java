@@ -45,6 +45,16 @@ public sealed interface CutRequest extends Request {
     }
   }
 
+  /** Answered by {@link Reply.Reached} once no PREPARE up to the cut is in doubt there. */
+  record WaitUntilResolved(ReadOptions options) implements CutRequest {
+    static final int TAG = 16;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      options.writeTo(writer.writeByte(TAG));
+    }
+  }
+
   /**
    * Asks any replica for its applied record of a commit, and logs nothing. Answered by {@link
    * Reply.Outcome}, which is EXPIRED if the replica has no record at the pinned cut.

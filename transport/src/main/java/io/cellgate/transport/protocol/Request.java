@@ -1,5 +1,6 @@
 package io.cellgate.transport.protocol;
 
+import io.cellgate.transport.protocol.CutRequest.WaitUntilResolved;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
@@ -64,6 +65,7 @@ public sealed interface Request extends Message
           new RenewSnapshot(reader.readLong(), reader.readVarLong(), reader.readBoolean());
       case OfferSnapshot.TAG -> OfferSnapshot.readFields(reader);
       case GetLogIndex.TAG -> new GetLogIndex(ReadOptions.readFrom(reader));
+      case WaitUntilResolved.TAG -> new WaitUntilResolved(ReadOptions.readFrom(reader));
       case GetChanges.TAG ->
           new GetChanges(
               reader.readLong(),
