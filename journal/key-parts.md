@@ -10,3 +10,6 @@ The planner derives conditions on the hidden column, seeks with them, and keeps 
 across the prefix's end, such as `straße` for `strasse` with five characters. `key_parts.txt` shows MySQL doing the same.
 
 Literals become parameters before planning, so `a + 1` does not match its index. JSON paths now stay in a statement's shape for that reason. Planning again with the literals' values was not built: it would bypass the plan cache.
+
+After `MODIFY` changes the collation of a column, MySQL keeps the old collation for an expression index on it, so `UNIQUE ((LOWER(s)))` still finds `e` equal to `é` under `utf8mb4_0900_bin`.
+A table that is created from its `SHOW CREATE TABLE` does not. cellgate builds the index again with the new collation.

@@ -49,3 +49,13 @@ Two more faults were found by reading, and have tests there. A router that had n
 And the repair took a shard that had lost only the completion for one without rows, so it did not rebuild an index that was added later.
 
 A forced recovery from a disk image that is older than the copy still loses the rows that the job moved to that shard.
+
+## What a second model reader found
+
+It compared random schemas, writes and `ALTER TABLE`s with MySQL 8.4 on real processes.
+
+| Fault | Cause |
+|---|---|
+| Any `ALTER TABLE` gave a table with a shard key and no primary key a `PRIMARY KEY` on its first column | The hidden key of row id and shard key was taken for a declared one |
+| A key change that converted a column with a prefix index stopped the router, and would have stopped each router that resumed it | The job also added its new indexes to the source table, unfinished. An unexpected exception in DDL is now an error of its statement |
+| An upsert changed another row than in MySQL | MySQL checks unique keys with a prefix after the others |

@@ -1,8 +1,5 @@
 package io.cellgate.router.cluster;
 
-import io.cellgate.transport.protocol.Reply;
-import io.cellgate.transport.protocol.ReadOptions;
-import io.cellgate.transport.protocol.CutRequest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -13,7 +10,10 @@ import io.cellgate.router.routing.NodeLatency;
 import io.cellgate.router.routing.ShardRoute;
 import io.cellgate.router.routing.ShardRoute.Rank;
 import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.NodeLink;
+import io.cellgate.transport.protocol.ReadOptions;
+import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;

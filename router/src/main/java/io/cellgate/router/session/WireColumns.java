@@ -6,6 +6,7 @@ import io.cellgate.mysql.ResultColumns;
 import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.plan.ResultColumn;
+import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
@@ -131,7 +132,8 @@ final class WireColumns {
 
   private static int getKeyFlags(ResultColumn.Origin origin) {
     TableDefinition table = origin.table();
-    boolean isPrimaryKey = table.getDeclaredPrimaryKey().columns().contains(origin.column());
+    IndexDefinition key = table.getDeclaredPrimaryKey();
+    boolean isPrimaryKey = key.isDeclaredPrimary() && key.columns().contains(origin.column());
     boolean isAutoIncrement = table.columns().get(origin.column()).autoIncrement();
     return (isPrimaryKey ? ColumnDefinition.PRIMARY_KEY_FLAG : 0)
         | (isAutoIncrement ? ColumnDefinition.AUTO_INCREMENT_FLAG : 0);

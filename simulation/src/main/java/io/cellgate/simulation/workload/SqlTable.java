@@ -1,12 +1,12 @@
 package io.cellgate.simulation.workload;
 
-import io.cellgate.sql.catalog.Catalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.simulation.workload.StatementRun.Access;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.expression.Constant;

@@ -233,7 +233,8 @@ final class ForeignKeyScenarioTest extends Scenario {
     auditors.forEach(auditor -> auditor.connection.closeCut());
 
     assertThat(countsByResult).containsKeys(OK, "error 1451", "error 1452");
-    assertThat(auditors.stream().mapToInt(auditor -> auditor.referenceCount).sum()).isGreaterThan(500);
+    assertThat(auditors.stream().mapToInt(auditor -> auditor.referenceCount).sum())
+        .isGreaterThan(500);
   }
 
   private void injectFault(SplittableRandom random) {

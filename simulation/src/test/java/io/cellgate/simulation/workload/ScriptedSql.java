@@ -1,7 +1,5 @@
 package io.cellgate.simulation.workload;
 
-import io.cellgate.sql.schema.TableDefinition;
-import io.cellgate.sql.catalog.SchemaJobMonitor;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.codec.ByteKey;
@@ -16,12 +14,14 @@ import io.cellgate.simulation.Simulation;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.catalog.SchemaJobMonitor;
 import io.cellgate.sql.execution.Execution;
 import io.cellgate.sql.execution.ExecutionContext;
 import io.cellgate.sql.execution.RowSink;
 import io.cellgate.sql.execution.StatementResult;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.plan.Footprints;
+import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -78,9 +78,13 @@ public final class ScriptedSql implements RowSink {
 
   /** Does a router's periodic work: refreshes the catalog of DDL, and resumes stalled jobs. */
   public void checkJobs() {
-    gateway.process().execute(() ->
-        ddlCatalogs.refreshFromReplicas(
-            gateway.cluster(), gateway.process(), Callback.of(_ -> jobMonitor.checkJobs(), _ -> {})));
+    gateway
+        .process()
+        .execute(() ->
+            ddlCatalogs.refreshFromReplicas(
+                gateway.cluster(),
+                gateway.process(),
+                Callback.of(_ -> jobMonitor.checkJobs(), _ -> {})));
   }
 
   public TableDefinition fetchTable(String name) {

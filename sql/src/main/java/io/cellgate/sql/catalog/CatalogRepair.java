@@ -1,7 +1,7 @@
 package io.cellgate.sql.catalog;
 
-import io.cellgate.sql.schema.TableDefinition;
 import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
@@ -11,6 +11,7 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -217,7 +218,8 @@ final class CatalogRepair {
     return table != null
         ? table.definition()
         : catalog.getRunningJobs().stream()
-            .map(job -> requireNonNull(catalog.findTableById(job.tableId())).definition().findCopy())
+            .map(
+                job -> requireNonNull(catalog.findTableById(job.tableId())).definition().findCopy())
             .filter(copy -> copy != null && copy.id() == tableId)
             .findFirst()
             .orElse(null);

@@ -109,8 +109,10 @@ final class ColumnEditor {
     return addedKeyParts.stream().anyMatch(part -> part.namesColumn(columnName));
   }
 
+  /** The key of a table with a row id can contain the shard key, but is no PRIMARY KEY. */
   private boolean isInRetainedKey(int column) {
-    return clauses.stream()
+    return firstVisibleColumn == 0
+        && clauses.stream()
             .noneMatch(clause ->
                 clause instanceof DdlStatement.DropKey drop
                     && drop.name().equalsIgnoreCase(IndexDefinition.PRIMARY_NAME))

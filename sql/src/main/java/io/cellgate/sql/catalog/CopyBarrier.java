@@ -9,7 +9,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -30,7 +30,7 @@ final class CopyBarrier {
   private final long copyPosition;
   private final BooleanSupplier isJobRunning;
   private final long deadlineNanoTime;
-  private final SortedSet<Integer> unconfirmedShards = new TreeSet<>();
+  private final NavigableSet<Integer> unconfirmedShards = new TreeSet<>();
   private int pendingCheckCount;
 
   /** The cut at {@code copyPosition} includes every copied row. */

@@ -1,14 +1,12 @@
 package io.cellgate.sql.catalog;
 
-import io.cellgate.core.shard.ShardRequest;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.DdlStatement;
@@ -16,8 +14,10 @@ import io.cellgate.sql.schema.IndexDefinition;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -329,6 +329,11 @@ public final class DdlExecutor {
       result = edit.apply(editor);
     } catch (DatabaseException error) {
       callback.onFailure(error);
+      return;
+    } catch (RuntimeException exception) {
+      // An edit changes only its own copy. A stored job would stop each router that resumes it.
+      LOGGER.error("A catalog edit failed with an unexpected exception", exception);
+      callback.onFailure(ClusterError.INTERNAL.toException("Internal error: " + exception));
       return;
     }
     CatalogChange change = new CatalogChange(locked, editor);

@@ -1,10 +1,9 @@
 package io.cellgate.sql.catalog;
 
-import io.cellgate.sql.ast.Predicates;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
-import io.cellgate.sql.ast.Literal;
+import io.cellgate.sql.ast.Predicates;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.schema.CheckConstraint;
@@ -30,7 +29,6 @@ final class ExpressionRules {
           SYSTEM_USER USER UTC_DATE UTC_TIME UTC_TIMESTAMP UUID UUID_SHORT VERSION
           """
               .split("\\s+"));
-
 
   private ExpressionRules() {}
 

@@ -132,7 +132,10 @@ final class JobPlanner {
         statement.getClauses(DdlStatement.DropKey.class).stream()
             .map(DdlStatement.DropKey::name)
             .toList();
-    TableBuilder staged = StagedIndexes.stageIndexes(table, altered, droppedKeys);
+    TableBuilder staged =
+        copiesRows
+            ? new TableBuilder(table)
+            : StagedIndexes.stageIndexes(table, altered, droppedKeys);
     staged.startJob(
         new StatementJob(
             job,

@@ -5,7 +5,6 @@ import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.SqlType;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -47,7 +46,7 @@ public final class RowIdColumn {
     return table.indexes().stream()
         .skip(getFirstVisibleColumn(table))
         .filter(index -> !index.isHidden())
-        .sorted(Comparator.comparingInt(index -> index.getRank(table)))
+        .sorted(RowKeys.createIndexOrder(table))
         .toList();
   }
 }

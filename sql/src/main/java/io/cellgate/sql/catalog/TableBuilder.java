@@ -18,7 +18,6 @@ import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -119,7 +118,7 @@ final class TableBuilder {
         create.keys().stream()
             .filter(key -> key.kind() == KeyKind.PRIMARY)
             .findFirst()
-            .orElseGet(() -> builder.addRowId(create));
+            .orElseGet(builder::addRowId);
     for (ColumnSpec column : create.columns()) {
       boolean inPrimaryKey =
           primaryKey.parts().stream().anyMatch(part -> part.namesColumn(column.name()));
@@ -226,7 +225,7 @@ final class TableBuilder {
   private void arrangeRows(int shardColumn) {
     IndexDefinition declared = RowKeys.findDeclaredKey(indexes);
     shardKeyColumn = shardColumn < 0 ? declared.columns().getFirst() : shardColumn;
-    indexes.removeIf(RowKeys::isRowKey);
+    indexes.removeIf(index -> RowKeys.isRowKey(index) || isUnfinished(index));
     indexes.addAll(0, RowKeys.createIndexes(createDefinition(), declared, () -> nextIndexId++));
     markReadable(_ -> true);
     sortIndexes();
@@ -457,12 +456,8 @@ final class TableBuilder {
         : new CatalogTable(definition, version, nextIndexId, autoIncrementStart, List.copyOf(jobs));
   }
 
-  /** Rows are then spread by the row id, which takes the table's AUTO_INCREMENT counter. */
-  private KeySpec addRowId(DdlStatement.CreateTable create) {
-    if (create.columns().stream().anyMatch(ColumnSpec::autoIncrement)) {
-      throw SqlError.PRIMARY_KEY_REQUIRED.toException(
-          "Table '" + name + "' needs a PRIMARY KEY, because it has AUTO_INCREMENT");
-    }
+  /** Rows are then spread by the row id. */
+  private KeySpec addRowId() {
     columns.add(RowIdColumn.DEFINITION.withStorage(allocateStorageIndex(), List.of()));
     return KeySpec.ofColumn(KeyKind.PRIMARY, RowIdColumn.DEFINITION.name());
   }
@@ -496,8 +491,7 @@ final class TableBuilder {
   }
 
   private void sortIndexes() {
-    TableDefinition unsorted = createDefinition();
-    indexes.sort(Comparator.comparingInt(index -> index.getRank(unsorted)));
+    indexes.sort(RowKeys.createIndexOrder(createDefinition()));
   }
 
   private IndexDefinition createIndex(int indexId, String indexName, KeySpec key) {

@@ -10,7 +10,6 @@ import io.cellgate.sql.type.TypeKind;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 
 /** The conditions that every table definition meets. The limits are InnoDB's. */
 final class TableRules {
@@ -128,14 +127,18 @@ final class TableRules {
   /** Unlike InnoDB's, the column need not come first in its key: the shard key often does. */
   static void checkAutoIncrement(TableDefinition table) {
     List<Integer> columns =
-        IntStream.range(0, table.columns().size())
+        RowIdColumn.getVisibleColumns(table).stream()
             .filter(column -> table.columns().get(column).autoIncrement())
-            .boxed()
             .toList();
     if (columns.size() > 1
         || table.indexes().stream().noneMatch(index -> index.columns().containsAll(columns))) {
       throw SqlError.INVALID_AUTO_INCREMENT.toException(
           "There can be only one AUTO_INCREMENT column, and it must be part of a key");
+    }
+    // The row id takes the table's only counter.
+    if (!columns.isEmpty() && RowIdColumn.getFirstVisibleColumn(table) > 0) {
+      throw SqlError.PRIMARY_KEY_REQUIRED.toException(
+          "Table '" + table.name() + "' needs a PRIMARY KEY, because it has AUTO_INCREMENT");
     }
   }
 }

@@ -1,9 +1,8 @@
 package io.cellgate.sql.expression;
 
-import io.cellgate.sql.ast.Predicates;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
-import io.cellgate.sql.ast.Literal;
+import io.cellgate.sql.ast.Predicates;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;

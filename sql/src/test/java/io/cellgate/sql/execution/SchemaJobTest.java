@@ -15,6 +15,7 @@ import io.cellgate.sql.catalog.JobStatus;
 import io.cellgate.sql.catalog.SchemaJobMonitor;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.RowFormat;
 import io.cellgate.sql.schema.StoredRow;
@@ -78,6 +79,34 @@ class SchemaJobTest {
             KeyRange.ofPrefix(Keys.getTablePrefix(tableId))
                 .selectFrom(database.cluster.getEntries(0)))
         .isEmpty();
+  }
+
+  @Test
+  void copyAddsNoIndexToItsSource() {
+    database.run("CREATE INDEX by_code ON t (code(3))");
+    List<IndexDefinition> indexes = getTable().indexes();
+    abandonJob("ALTER TABLE t MODIFY code VARCHAR(20) COLLATE utf8mb4_bin PARTITION BY KEY (note)");
+
+    assertThat(getTable().indexes()).isEqualTo(indexes);
+    assertThat(resumeJob()).isEqualTo("COMPLETED | NULL");
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  void keyChangeIsRefusedWhileAnIndexedColumnIsConverted() {
+    database.run("CREATE INDEX by_code ON t (code)");
+    abandonJob(CONVERSION);
+
+    database.assertFails("ALTER TABLE t PARTITION BY KEY (note)", 1205);
+    assertThat(resumeJob()).isEqualTo("COMPLETED | NULL");
+  }
+
+  @Test
+  void tableWithAutoIncrementKeepsAPrimaryKey() {
+    database.run("CREATE TABLE u (id INT AUTO_INCREMENT PRIMARY KEY)");
+
+    database.assertFails("ALTER TABLE u DROP PRIMARY KEY", 1075);
+    database.assertFails("ALTER TABLE u DROP PRIMARY KEY, ADD UNIQUE (id)", 1173);
   }
 
   @Test

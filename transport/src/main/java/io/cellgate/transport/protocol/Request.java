@@ -1,6 +1,5 @@
 package io.cellgate.transport.protocol;
 
-import io.cellgate.transport.protocol.CutRequest.WaitUntilResolved;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
@@ -12,6 +11,7 @@ import io.cellgate.transport.protocol.CutRequest.GetLogIndex;
 import io.cellgate.transport.protocol.CutRequest.GetOutcome;
 import io.cellgate.transport.protocol.CutRequest.Read;
 import io.cellgate.transport.protocol.CutRequest.RetainSnapshot;
+import io.cellgate.transport.protocol.CutRequest.WaitUntilResolved;
 import io.cellgate.transport.protocol.PrimaryRequest.CancelBatch;
 import io.cellgate.transport.protocol.PrimaryRequest.Commit;
 import io.cellgate.transport.protocol.PrimaryRequest.DeadlockProbe;
