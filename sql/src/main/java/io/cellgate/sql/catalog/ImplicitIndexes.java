@@ -2,6 +2,7 @@ package io.cellgate.sql.catalog;
 
 import io.cellgate.sql.ast.DdlStatement.KeySpec;
 import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.IndexOptions;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,7 +19,7 @@ final class ImplicitIndexes {
    */
   static boolean isRedundant(KeySpec key, TableDefinition table, List<KeySpec> laterKeys) {
     return laterKeys.stream()
-            .anyMatch(later -> startsWith(later.getLeadingColumns(), key.getLeadingColumns()))
+            .anyMatch(later -> startsWith(getColumnNames(later), key.getLeadingColumns()))
         || table.indexes().stream()
             .anyMatch(index ->
                 !index.isHidden()
@@ -28,11 +29,24 @@ final class ImplicitIndexes {
 
   static boolean isReplacedBy(KeySpec key, TableDefinition table, IndexDefinition index) {
     return table.constraints().implicitIndexes().contains(index.name())
-        && startsWith(key.getLeadingColumns(), getColumnNames(table, index));
+        && startsWith(getColumnNames(key), getColumnNames(table, index));
   }
 
   private static List<String> getColumnNames(TableDefinition table, IndexDefinition index) {
-    return index.columns().stream().map(column -> index.getColumn(table, column).name()).toList();
+    return takeAscending(
+        index.columns().stream().map(column -> index.getColumn(table, column).name()).toList(),
+        index.options());
+  }
+
+  private static List<String> getColumnNames(KeySpec key) {
+    return takeAscending(key.getLeadingColumns(), key.options());
+  }
+
+  /** As in MySQL, a DESC key part replaces no part of an implicit index. */
+  private static List<String> takeAscending(List<String> columnNames, IndexOptions options) {
+    return columnNames.stream()
+        .limit(Integer.numberOfTrailingZeros(options.descendingMask()))
+        .toList();
   }
 
   private static boolean startsWith(List<String> names, List<String> prefix) {

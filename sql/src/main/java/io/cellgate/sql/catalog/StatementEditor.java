@@ -266,7 +266,6 @@ final class StatementEditor {
       builder.requireNewVersion();
     }
     CatalogTable altered = builder.build(editor.getGeneration());
-    views.checkAlteration(table, altered);
     relatedTables.checkTable(altered.definition(), builder.getAddedForeignKeys());
     JobPlanner planner =
         new JobPlanner(
@@ -276,6 +275,7 @@ final class StatementEditor {
             builder.copiesRows(),
             relatedTables.resolveLinks(altered.definition(), builder.getAddedForeignKeys()));
     planner.requireNoConflict();
+    views.checkAlteration(table, altered);
     if (planner.needsJob()) {
       return Optional.of(planner.startJob(editor, currentDatabase, statementTime));
     }
@@ -313,7 +313,6 @@ final class StatementEditor {
       builder.adoptCopy(copy);
     }
     CatalogTable altered = builder.build(editor.getGeneration());
-    views.checkAlteration(table, altered);
     // The checks that depend on foreign_key_checks ran when the job started.
     new RelatedTables(editor, false)
         .checkTable(altered.definition(), builder.getAddedForeignKeys());
@@ -323,6 +322,7 @@ final class StatementEditor {
             .equals(staged.definition().getPendingLinks())) {
       throw StagedIndexes.createChangedError(staged);
     }
+    views.checkAlteration(table, altered);
     editor.putTable(builder);
     if (copy != null) {
       editor.replaceByCopy(job.tableId(), copy.id());

@@ -14,22 +14,13 @@ final class ArgumentTypes {
   private ArgumentTypes() {}
 
   static SqlType getDefault(Expression.Call call, int index) {
+    if (MathFunctions.takesDoubles(call.name())) {
+      return SqlType.DOUBLE;
+    }
     return switch (call.name()) {
+      case "CHAR", "MAKEDATE" -> SqlType.BIGINT;
       case "IF", "SPACE" -> index == 0 ? SqlType.BIGINT : SqlType.STRING;
-      case "ABS",
-          "SIGN",
-          "MOD",
-          "FLOOR",
-          "CEIL",
-          "CEILING",
-          "POW",
-          "POWER",
-          "SQRT",
-          "EXP",
-          "LN",
-          "LOG",
-          "LOG10" ->
-          SqlType.DOUBLE;
+      case "ABS", "SIGN", "MOD", "FLOOR", "CEIL", "CEILING" -> SqlType.DOUBLE;
       case "ROUND", "TRUNCATE" -> index == 0 ? DECIMAL : SqlType.BIGINT;
       case "SUBSTRING", "SUBSTR", "MID" -> index > 0 ? SqlType.BIGINT : SqlType.STRING;
       case "LEFT", "RIGHT", "REPEAT", "LPAD", "RPAD", "SHA2" ->
@@ -68,7 +59,7 @@ final class ArgumentTypes {
   /** Returns whether the function's result depends on the characters that a string's bytes form. */
   static boolean countsCharacters(String functionName) {
     return functionName.matches(
-        "LEFT|RIGHT|SUBSTR(ING)?|MID|[LR]PAD|REVERSE|CHAR(ACTER)?_LENGTH|LOCATE|INSTR|UPPER|LOWER|[UL]CASE");
+        "LEFT|RIGHT|SUBSTR(ING)?|MID|[LR]PAD|REVERSE|CHAR(ACTER)?_LENGTH|LOCATE|INSTR|ORD|UPPER|LOWER|[UL]CASE");
   }
 
   /** Returns whether a parameter of the function can be a time, a date or the text of either. */

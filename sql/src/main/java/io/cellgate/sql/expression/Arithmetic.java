@@ -11,7 +11,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
-import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -152,18 +151,6 @@ final class Arithmetic {
     return checkRange(call, StrictMath.exp(Numbers.toDouble(values[0])));
   }
 
-  static Evaluator createLogarithm(DoubleUnaryOperator logarithm) {
-    return Evaluator.propagateNull((_, values) -> {
-      double value = Numbers.toDouble(values[0]);
-      if (value <= 0) {
-        Warnings.raiseWarning(
-            SqlError.INVALID_LOGARITHM_ARGUMENT, "Invalid argument for logarithm");
-        return null;
-      }
-      return logarithm.applyAsDouble(value);
-    });
-  }
-
   static Evaluator createBitOperator(LongBinaryOperator operator) {
     return Evaluator.propagateNull((_, values) -> {
       if (!(values[0] instanceof Number && values[1] instanceof Number)) {
@@ -204,7 +191,7 @@ final class Arithmetic {
     return checkRange(call, losesScale ? BigDecimal.ZERO : result);
   }
 
-  private static Object checkRange(Call call, double result) {
+  static Object checkRange(Call call, double result) {
     if (!Double.isFinite(result)) {
       throw createOutOfRangeError(call);
     }

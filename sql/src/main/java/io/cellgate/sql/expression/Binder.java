@@ -242,7 +242,10 @@ public final class Binder {
         arguments.add(bindOperand(interval.amount()));
         arguments.add(Constant.of(interval.unit()));
       } else {
-        arguments.add(bindOperand(argument));
+        arguments.add(
+            MathFunctions.takesDoubles(call.name())
+                ? bindScaledOperand(argument)
+                : bindOperand(argument));
       }
     }
     return arguments;

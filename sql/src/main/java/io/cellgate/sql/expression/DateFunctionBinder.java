@@ -83,6 +83,12 @@ final class DateFunctionBinder {
               coercions.convert(arguments.requireCount(2).get(1), SqlType.DATE),
               coercions.convert(arguments.get(0), SqlType.DATE));
       case "TIMEDIFF" -> bindTimeDifference(arguments.requireCount(2).get(0), arguments.get(1));
+      case "MAKEDATE" ->
+          Call.of(
+              Operator.MAKEDATE,
+              SqlType.DATE,
+              coercions.toLong(arguments.requireCount(2).get(0)),
+              coercions.toLong(arguments.get(1)));
       case "LAST_DAY" ->
           Call.of(
               Operator.LAST_DAY,
@@ -158,21 +164,25 @@ final class DateFunctionBinder {
   /** On a TIME, or text that may be one, EXTRACT has other rules than HOUR() and the others. */
   private Call bindExtract(Arguments arguments) {
     BoundExpression value = arguments.get(1);
-    if (value.type().getFamily() != TypeFamily.DATETIME) {
+    String unitName = getUnitName(arguments.get(0));
+    boolean isTime =
+        value.type().getFamily() == TypeFamily.TIME && ArgumentTypes.acceptsAnyTime(unitName);
+    if (!isTime && value.type().getFamily() != TypeFamily.DATETIME) {
       throw SqlError.unsupported(
           "EXTRACT from " + value.type().kind() + "; add CAST(... AS DATETIME)");
     }
-    String unitName = getUnitName(arguments.get(0));
     if (Coercions.isMalformedParameter(value) && ArgumentTypes.acceptsAnyTime(unitName)) {
       // MySQL reads text that is no date as a time.
       throw SqlError.unsupported(
           "EXTRACT from a string parameter that is not a date; use " + unitName + "()");
     }
     Call field = bindField(unitName, value);
-    return unitName.equals("MICROSECOND")
-        ? new Call(
-            field.operator(), IntegerDigits.createType(SqlType.MAX_SECONDS_SCALE), field.operands())
-        : field;
+    return new Call(
+        isTime ? Operator.EXTRACT_SIGNED : field.operator(),
+        unitName.equals("MICROSECOND")
+            ? IntegerDigits.createType(SqlType.MAX_SECONDS_SCALE)
+            : field.type(),
+        field.operands());
   }
 
   private Call bindField(String fieldName, BoundExpression value) {

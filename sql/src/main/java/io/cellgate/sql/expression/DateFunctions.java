@@ -33,6 +33,8 @@ final class DateFunctions {
   /** The end of MySQL's range for Unix times, 3001-01-18 23:59:59. */
   private static final long MAX_UNIX_SECONDS = 32_536_771_199L;
 
+  private static final int MAX_YEAR = 9999;
+
   private static final double MIN_TRUNCATED_SECONDS = 1e18;
 
   private DateFunctions() {}
@@ -90,6 +92,24 @@ final class DateFunctions {
     long micros = Temporals.toMicros(values[0]);
     return Temporals.fromMicros(
         call.type(), micros - micros % Temporals.getResolutionMicros(call.type()));
+  }
+
+  static Object getSignedField(Call call, Object[] values) {
+    long value = DateField.valueOf((String) values[0]).getValue(values[1]);
+    return ((Duration) values[1]).isNegative() ? -value : value;
+  }
+
+  /** MAKEDATE(year, day of year). A year below 100 means one from 1970 to 2069. */
+  static @Nullable Object createDate(Call call, Object[] values) {
+    long year = (Long) values[0];
+    long day = (Long) values[1];
+    if (year < 0 || year > MAX_YEAR || day < 1 || day > 366L * MAX_YEAR) {
+      return null;
+    }
+    LocalDate date =
+        LocalDate.ofYearDay((int) (year < 100 ? 1970 + (year + 30) % 100 : year), 1)
+            .plusDays(day - 1);
+    return date.getYear() > MAX_YEAR ? null : date;
   }
 
   static Object getLastDay(Call call, Object[] values) {

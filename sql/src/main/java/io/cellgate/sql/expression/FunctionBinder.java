@@ -48,9 +48,31 @@ final class FunctionBinder {
       case "FLOOR" -> bindRounding(Operator.FLOOR, arguments.requireCount(1));
       case "CEIL", "CEILING" -> bindRounding(Operator.CEILING, arguments.requireCount(1));
       case "POW", "POWER" -> bindOnDoubles(Operator.POWER, arguments.requireCount(2));
-      case "SQRT", "EXP" -> bindOnDoubles(Operator.valueOf(name), arguments.requireCount(1));
-      case "LN", "LOG10" -> bindLogarithm(Operator.valueOf(name), arguments.requireCount(1));
-      case "LOG" -> bindLogarithm(Operator.LN, arguments.requireCount(1, 2));
+      case "SQRT",
+          "EXP",
+          "LN",
+          "LOG2",
+          "LOG10",
+          "SIN",
+          "COS",
+          "TAN",
+          "COT",
+          "ASIN",
+          "ACOS",
+          "DEGREES",
+          "RADIANS" ->
+          bindOnDoubles(Operator.valueOf(name), arguments.requireCount(1));
+      case "LOG" ->
+          bindOnDoubles(
+              values.size() == 1 ? Operator.LN : Operator.LOG_WITH_BASE,
+              arguments.requireCount(1, 2));
+      case "ATAN", "ATAN2" ->
+          bindOnDoubles(
+              values.size() == 1 ? Operator.ATAN : Operator.ATAN2, arguments.requireCount(1, 2));
+      case "PI" -> {
+        arguments.requireCount(0);
+        yield MathFunctions.PI;
+      }
 
       case "CONCAT" -> bindOnStrings(Operator.CONCAT, arguments.requireCount(1, UNLIMITED));
       case "CONCAT_WS" -> bindOnStrings(Operator.CONCAT_WS, arguments.requireCount(2, UNLIMITED));
@@ -79,6 +101,14 @@ final class FunctionBinder {
       case "SPACE" -> bindCall("REPEAT", List.of(Constant.of(" "), arguments.getOnly()));
       case "STRCMP" -> bindStringComparison(arguments.requireCount(2));
       case "ASCII" -> Call.of(Operator.ASCII, SqlType.BIGINT, toBytes(arguments.getOnly()));
+      case "ORD" -> bindCharacterCode(arguments.getOnly());
+      case "CHAR" ->
+          new Call(
+              Operator.CHAR,
+              SqlType.BYTES,
+              arguments.requireCount(1, UNLIMITED).values().stream()
+                  .map(this::toCharacterCode)
+                  .toList());
       case "FIELD" -> bindField(arguments.requireCount(2, UNLIMITED).values());
       case "MD5" -> bindDigest("MD5", arguments.getOnly());
       case "SHA", "SHA1" -> bindDigest("SHA-1", arguments.getOnly());
@@ -208,11 +238,17 @@ final class FunctionBinder {
     return withIntegerResult(bindOnStrings(Operator.STRCMP, arguments));
   }
 
-  private Call bindLogarithm(Operator operator, Arguments arguments) {
-    if (arguments.values().size() > 1) {
-      throw SqlError.unsupported("LOG with a base; divide by LN(base)");
-    }
-    return bindOnDoubles(operator, arguments);
+  private Call bindCharacterCode(BoundExpression argument) {
+    return argument.type().getFamily() == TypeFamily.BYTES
+        ? Call.of(Operator.ASCII, SqlType.BIGINT, toBytes(argument))
+        : Call.of(Operator.ORD, SqlType.BIGINT, coercions.toText(argument));
+  }
+
+  /** Unlike other integer arguments, an unsigned one keeps its low bits. */
+  private BoundExpression toCharacterCode(BoundExpression argument) {
+    return argument.type().getFamily() == TypeFamily.INTEGER
+        ? argument
+        : coercions.toLong(argument);
   }
 
   private Call bindSha2(Arguments arguments) {

@@ -51,7 +51,7 @@ final class IntegerDigits {
             : countForFunction(call.type());
       }
       case UNIX_TIMESTAMP -> call.type().scale() > 0 ? 11 : FUNCTION_DIGITS;
-      case EXTRACT -> countForField((Constant) operands.getFirst());
+      case EXTRACT, EXTRACT_SIGNED -> countForField((Constant) operands.getFirst());
       case STRCMP -> 1;
       case FIND_IN_SET, ASCII -> 2;
       case DATEDIFF -> 8;

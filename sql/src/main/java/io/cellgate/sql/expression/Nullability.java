@@ -79,6 +79,7 @@ public final class Nullability {
       case "ISNULL",
           "FIELD",
           "RAND",
+          "PI",
           "NOW",
           "CURRENT_TIMESTAMP",
           "LOCALTIME",
@@ -116,6 +117,9 @@ public final class Nullability {
           "FIND_IN_SET",
           "STRCMP",
           "ASCII",
+          "ORD",
+          "DEGREES",
+          "RADIANS",
           "CRC32",
           "REGEXP_LIKE",
           "UNIX_TIMESTAMP" ->

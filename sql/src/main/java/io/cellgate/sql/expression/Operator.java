@@ -111,8 +111,20 @@ public enum Operator {
   POWER(evaluateAllOperands(Arithmetic::raiseToPower)),
   SQRT(propagateNull(Arithmetic::getSquareRoot)),
   EXP(propagateNull(Arithmetic::getExponential)),
-  LN(Arithmetic.createLogarithm(StrictMath::log)),
-  LOG10(Arithmetic.createLogarithm(StrictMath::log10)),
+  LN(MathFunctions.createLogarithm(StrictMath::log)),
+  LOG2(MathFunctions.createLogarithm(MathFunctions::getBinaryLogarithm)),
+  LOG10(MathFunctions.createLogarithm(StrictMath::log10)),
+  LOG_WITH_BASE(MathFunctions::evaluateLogarithmWithBase),
+  SIN(MathFunctions.createFunction(StrictMath::sin)),
+  COS(MathFunctions.createFunction(StrictMath::cos)),
+  TAN(MathFunctions.createFunction(StrictMath::tan)),
+  COT(MathFunctions.createFunction(angle -> 1 / StrictMath.tan(angle))),
+  ASIN(MathFunctions.createFunction(StrictMath::asin)),
+  ACOS(MathFunctions.createFunction(StrictMath::acos)),
+  ATAN(MathFunctions.createFunction(StrictMath::atan)),
+  ATAN2(propagateNull(MathFunctions::getAngle)),
+  DEGREES(MathFunctions.createFunction(angle -> angle * (180 / Math.PI) + 0.0)),
+  RADIANS(MathFunctions.createFunction(angle -> angle * (Math.PI / 180) + 0.0)),
   BIT_AND(Arithmetic.createBitOperator((left, right) -> left & right)),
   BIT_OR(Arithmetic.createBitOperator((left, right) -> left | right)),
   BIT_XOR(Arithmetic.createBitOperator((left, right) -> left ^ right)),
@@ -146,6 +158,8 @@ public enum Operator {
   REVERSE(acceptBytes((_, values) -> new StringBuilder((String) values[0]).reverse().toString())),
   STRCMP(propagateNull(StringFunctions::compare)),
   ASCII(propagateNull(StringFunctions::getFirstByte)),
+  ORD(propagateNull(StringFunctions::getFirstCharacterCode)),
+  CHAR(StringFunctions::evaluateCharacterCodes),
   /** The name of a MessageDigest algorithm, then the bytes. */
   DIGEST(propagateNull(StringFunctions::computeDigest)),
   HEX(propagateNull(StringFunctions::formatHex)),
@@ -154,6 +168,9 @@ public enum Operator {
 
   /** The name of a {@link DateField}, then the date or time. */
   EXTRACT(propagateNull((_, values) -> DateField.valueOf((String) values[0]).getValue(values[1]))),
+  /** EXTRACT of a time field from a TIME. Unlike HOUR() and the others, it keeps the sign. */
+  EXTRACT_SIGNED(propagateNull(DateFunctions::getSignedField)),
+  MAKEDATE(evaluateAllOperands(DateFunctions::createDate)),
   /** The name of an {@link IntervalUnit}, the amount and the date. */
   DATE_ADD(DateFunctions::evaluateAddition),
   TIMESTAMPDIFF(propagateNull(DateFunctions::getDifference)),

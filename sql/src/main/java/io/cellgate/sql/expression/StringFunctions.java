@@ -9,6 +9,9 @@ import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
+import java.io.ByteArrayOutputStream;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -131,6 +134,28 @@ final class StringFunctions {
   static Object getFirstByte(Call call, Object[] values) {
     byte[] bytes = (byte[]) values[0];
     return bytes.length == 0 ? 0L : Byte.toUnsignedLong(bytes[0]);
+  }
+
+  /** ORD of text: the UTF-8 bytes of its first character, as one big-endian number. */
+  static Object getFirstCharacterCode(Call call, Object[] values) {
+    return new BigInteger(1, getPrefix((String) values[0], 1).getBytes(StandardCharsets.UTF_8))
+        .longValue();
+  }
+
+  /** CHAR: the low 32 bits of each operand that is not NULL, without leading zero bytes. */
+  static Object evaluateCharacterCodes(Call call, Row row, @Nullable Object[] parameters) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    for (int index = 0; index < call.operands().size(); index++) {
+      if (call.evaluateOperand(index, row, parameters) instanceof Number number) {
+        int code = number.intValue();
+        for (int shift = 24; shift >= 0; shift -= Byte.SIZE) {
+          if (shift == 0 || code >>> shift != 0) {
+            bytes.write(code >>> shift);
+          }
+        }
+      }
+    }
+    return bytes.toByteArray();
   }
 
   static Object computeDigest(Call call, Object[] values) {

@@ -213,6 +213,7 @@ final class OperandParser {
           "CONVERT",
           "VALUES",
           "POSITION",
+          "CHAR",
           "TRIM",
           "SUBSTRING",
           "SUBSTR",
@@ -225,7 +226,7 @@ final class OperandParser {
         tokens.expect(")");
         yield call;
       }
-      case "DEFAULT", "CHAR", "WEIGHT_STRING", "JSON_TABLE" ->
+      case "DEFAULT", "WEIGHT_STRING", "JSON_TABLE" ->
           throw tokens.createUnsupportedError("the function ");
       case "ROW" -> {
         tokens.advance();
@@ -249,6 +250,10 @@ final class OperandParser {
       case "VALUES" -> new Expression.InsertedValue(parseColumn().name(), false);
       case "POSITION" ->
           new Expression.Call("LOCATE", List.of(expressions.parseArithmetic(), parseAfter("IN")));
+      case "CHAR" -> {
+        Expression bytes = new Expression.Call(name, tokens.readList(expressions::parseExpression));
+        yield tokens.accept("USING") ? parseConversionTarget(bytes) : bytes;
+      }
       case "TRIM" -> parseTrim();
       case "SUBSTRING", "SUBSTR", "MID" -> parseSubstring();
       case "EXTRACT" ->
@@ -301,11 +306,16 @@ final class OperandParser {
   private Expression parseCast(String separator) {
     Expression operand = expressions.parseExpression();
     if (tokens.expectAny(separator, separator.equals(",") ? "USING" : separator).equals("USING")) {
-      return new Expression.Cast(
-          operand,
-          new TypeName("CHAR", List.of(), List.of(), false, tokens.readLowerCaseName(), null));
+      return parseConversionTarget(operand);
     }
     return new Expression.Cast(operand, new TypeParser(tokens).parseCastType());
+  }
+
+  /** Reads the character set after USING. */
+  private Expression parseConversionTarget(Expression operand) {
+    return new Expression.Cast(
+        operand,
+        new TypeName("CHAR", List.of(), List.of(), false, tokens.readLowerCaseName(), null));
   }
 
   private Expression parseTrim() {

@@ -104,7 +104,10 @@ public final class Parser {
 
   private static Statement parseExplain(Tokens tokens, QueryParser queries) {
     tokens.advance();
-    if (tokens.isAt("FORMAT", "=") || tokens.isAt("FOR")) {
+    if (tokens.accept("FORMAT", "=") && !tokens.acceptAny("TRADITIONAL", "TREE")) {
+      throw SqlError.unsupported("an EXPLAIN FORMAT other than TRADITIONAL or TREE");
+    }
+    if (tokens.isAt("FOR")) {
       throw tokens.createUnsupportedError("EXPLAIN ");
     }
     if (tokens.accept("ANALYZE")) {

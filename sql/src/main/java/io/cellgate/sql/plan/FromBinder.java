@@ -165,7 +165,7 @@ final class FromBinder {
       slots.addLocking(bound, locking);
     }
     if (context.depth() > 0) {
-      slots.getSubqueryTables().add(new SubqueryTable(stored.definition().id(), null));
+      slots.getSubqueryTables().add(new SubqueryTable(stored.definition().id(), alias, null));
     }
     target.members.add(new JoinGroup.Stored(bound));
     return NameScope.ofTable(bound);
@@ -183,7 +183,7 @@ final class FromBinder {
       if (context.depth() == 0) {
         removeJoinedTables(block.group, tables);
       }
-      tables.replaceAll(table -> new SubqueryTable(table.tableId(), viewName));
+      tables.replaceAll(table -> new SubqueryTable(table.tableId(), table.alias(), viewName));
     } else {
       tables.clear();
     }

@@ -224,7 +224,7 @@ final class InsertPlanner {
           new SourceValues(
               showsColumns ? requireNonNull(query).from() : null,
               query == null ? context : QueryBinder.addCommonTables(query, context));
-      sourceValues.addInsertTarget(table.definition());
+      sourceValues.addInsertTarget(table.definition(), insert.rows().size());
     }
     return sourceValues;
   }

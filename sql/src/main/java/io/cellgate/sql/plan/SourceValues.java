@@ -24,7 +24,10 @@ final class SourceValues {
   private final List<Select.Item> items = new ArrayList<>();
   private final List<Target> targets = new ArrayList<>();
 
-  private record Target(long tableId, String alias, String verb) {}
+  /**
+   * @param insertedRowCount that of an INSERT ... VALUES, else 0
+   */
+  private record Target(long tableId, String alias, String verb, int insertedRowCount) {}
 
   /** It binds {@code from} only to resolve names and types. */
   SourceValues(@Nullable TableSource from, QueryContext context) {
@@ -56,14 +59,17 @@ final class SourceValues {
 
   /** Makes a subquery that reads {@code table} an error, as it is in MySQL. */
   void addTarget(TableDefinition table, String alias, String verb) {
-    targets.add(new Target(table.id(), alias, verb));
+    targets.add(new Target(table.id(), alias, verb, 0));
     checkTargetsNotRead();
   }
 
-  /** The SELECT of an INSERT may read {@code table}, unlike the subqueries that are bound later. */
-  void addInsertTarget(TableDefinition table) {
+  /**
+   * The SELECT of an INSERT may read {@code table}. The subqueries that are bound later may only do
+   * so under an alias, and if {@code valuesRowCount} is 1.
+   */
+  void addInsertTarget(TableDefinition table, int valuesRowCount) {
     context.slots().getSubqueryTables().clear();
-    addTarget(table, table.name(), "INSERT");
+    targets.add(new Target(table.id(), table.name(), "INSERT", valuesRowCount));
   }
 
   /** MySQL lets a subquery of a joined view read a DELETE's target, if it becomes a semijoin. */
@@ -106,7 +112,18 @@ final class SourceValues {
   private void checkTargetsNotRead() {
     for (SubqueryTable table : context.slots().getSubqueryTables()) {
       for (Target target : targets) {
-        if (target.tableId == table.tableId()) {
+        if (target.tableId != table.tableId()) {
+          continue;
+        }
+        if (target.insertedRowCount > 0
+            && table.viewName() == null
+            && !table.alias().equals(target.alias)) {
+          if (target.insertedRowCount > 1) {
+            // In MySQL, the subquery of each row sees the rows before it.
+            throw SqlError.unsupported(
+                "an INSERT of several rows whose subquery reads its table; insert one row per statement");
+          }
+        } else {
           throw table.viewName() == null
               ? SqlError.TARGET_TABLE_IN_SUBQUERY.toException(
                   "You can't specify target table '" + target.alias + "' for update in FROM clause")

@@ -114,6 +114,8 @@ class ParserTest {
         "COMMIT RELEASE",
         "XA START 'a'",
         "CALL p()",
+        "EXPLAIN FORMAT=JSON SELECT 1",
+        "CREATE TABLE t AS TABLE u",
         "SHOW MASTER STATUS",
         "EXPLAIN ANALYZE DELETE FROM t",
         "CREATE VIEW v AS SELECT 1 WITH CHECK OPTION",
