@@ -13,6 +13,8 @@ A replica that suspects its primary now campaigns and votes at once. The winner 
 
 The winner also waits until its clock is a lease above its last entry, which replaces the jump of its clock. A promise lasts 900 ms, for the drift in [M603](bugs/M603-position-jump-hides-suspension.md).
 A release is sent only on a newer term. A primary that steps down for a clock alarm or a fork sends none, since its clock may be behind what it served.
+Seed 6298 had a revert of under 1 s, which raises no alarm. The primary had closed a position after a jump of its clock, forgot both, and released its lease; its successor then wrote below that position.
+So a release names its sender's last entry, and a replica that has later or other entries of that term ignores it. A revert that no entry shows remains part of [L1](bugs/L1-undetected-revert.md).
 
 Empty entries can now lie below a closed position. They change no row. `SHOW CUT` can give two log indexes for one position, which differ by such entries only.
 

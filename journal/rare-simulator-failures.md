@@ -33,3 +33,7 @@ The code has both, with 256 probes to limit memory. That raises the load at whic
 - Seed 49451 failed: a move to a slow node waited 30 s for readiness and 5 s for the handover. A readiness timeout of 20 s broke
   `MembershipTest.learnerThatStopsAnsweringIsNotPromoted`, and was dropped. The wait gained nothing, since the learner was promoted after it anyway. Promotion now waits only for
   the learner to apply its log. The seed no longer replays, so `ReplicaMoveScenarioTest.moveDoesNotWaitUntilASlowNodeRecovers` has the case.
+- Seeds 384 and 421: a copy waited for a commit that needed it. See [copying replicas](copying-replicas.md).
+- Seed 6298: a reverted primary released its lease. See [early elections](early-election.md).
+- Seed 3836 was an error of the check. A resumed node had closed a channel, and the multiplexer discarded a later frame of it unread. The simulator counted that frame as evidence of the suspension, and so
+  reported the node's lease; the node had answered nothing, since `confirmLease` refused. Such frames are no evidence now. Both seeds pass on their commit with only these two changes.

@@ -111,12 +111,20 @@ public final class Consensus {
           election.startVote(log.getTerm() + 1, VoteKind.TRANSFER, now);
         }
       }
-      case LeaseRelease release -> releasedTerm = Math.max(releasedTerm, release.term());
+      case LeaseRelease release -> onLeaseRelease(release);
       case ProgressRequest request -> {
         if (primary != null) {
           primary.requestProgress(request.position(), request.needsEntry());
         }
       }
+    }
+  }
+
+  /** A primary that lacks entries of its term was reverted, and has forgotten what it closed. */
+  private void onLeaseRelease(LeaseRelease release) {
+    if (log.findLastIndex(release.term(), Long.MAX_VALUE) <= release.last().index()
+        && !log.hasForkAt(release.last())) {
+      releasedTerm = Math.max(releasedTerm, release.term());
     }
   }
 
@@ -206,7 +214,7 @@ public final class Consensus {
   private void releaseLease() {
     for (int voter : replica.getMembership().voters) {
       if (voter != replica.index) {
-        host.send(voter, new LeaseRelease(log.getTerm()));
+        host.send(voter, new LeaseRelease(log.getTerm(), log.getLast()));
       }
     }
   }

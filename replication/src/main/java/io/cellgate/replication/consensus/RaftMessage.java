@@ -46,7 +46,7 @@ public sealed interface RaftMessage extends Message {
       case TIMEOUT_NOW -> new TimeoutNow(term, EntryId.readFrom(reader));
       case FORK_REPORT -> ForkReport.readFrom(term, reader);
       case DISCARD_BRANCH -> new DiscardBranch(term);
-      case LEASE_RELEASE -> new LeaseRelease(term);
+      case LEASE_RELEASE -> new LeaseRelease(term, EntryId.readFrom(reader));
       case PROGRESS_REQUEST -> new ProgressRequest(term, reader.readLong(), reader.readBoolean());
     };
   }
@@ -317,12 +317,14 @@ public sealed interface RaftMessage extends Message {
 
   /**
    * The primary of {@code term} has stepped down, and all earlier leases had ended. It served no
-   * position above the clock that arrives with this message.
+   * position above the clock that arrives with this message, unless it was reverted.
+   *
+   * @param last the last entry of its log
    */
-  record LeaseRelease(long term) implements RaftMessage {
+  record LeaseRelease(long term, EntryId last) implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      writeHeader(writer, Type.LEASE_RELEASE, term);
+      last.writeTo(writeHeader(writer, Type.LEASE_RELEASE, term));
     }
   }
 

@@ -97,8 +97,17 @@ final class EarlyElectionTest {
   @CsvSource({"1, 0", "2, 1"})
   void onlyTheReleaseOfThePreviousTermEndsTheDeferral(long releasedTerm, int expectedCount) {
     winElection();
-    node.receive(OLD_PRIMARY, new LeaseRelease(releasedTerm));
+    node.receive(OLD_PRIMARY, new LeaseRelease(releasedTerm, node.log.getId(1)));
     assertThat(node.announcedTerms).hasSize(expectedCount);
+  }
+
+  @Test
+  void releaseOfARevertedPrimaryDoesNotEndTheDeferral() {
+    winElection();
+    EntryId otherBranch = new LogEntry(2, 1, 2, new byte[0]).getId();
+    node.receive(OLD_PRIMARY, new LeaseRelease(2, EntryId.NONE));
+    node.receive(OLD_PRIMARY, new LeaseRelease(2, otherBranch));
+    assertThat(node.announcedTerms).isEmpty();
   }
 
   @ParameterizedTest

@@ -11,6 +11,7 @@ import io.cellgate.transport.Service;
 import io.cellgate.transport.multiplex.ChannelFrame;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ final class SimulatedConnection implements Connection {
 
   /** The packets that reached this end's side of a partition. */
   private final ArrayDeque<Runnable> heldPackets = new ArrayDeque<>(0);
+
+  /** The channels that this end has closed. The multiplexer discards their frames unread. */
+  private final BitSet closedChannelIds = new BitSet(0);
 
   /** Null at the accepting end until the open arrives. */
   private @Nullable SimulatedProcess process;
@@ -94,6 +98,10 @@ final class SimulatedConnection implements Connection {
     Message body = message instanceof ChannelFrame frame ? frame.body() : message;
     boolean opensOrCloses =
         message instanceof ChannelFrame frame && frame.kind() != ChannelFrame.Kind.DATA;
+    int channelId = message instanceof ChannelFrame frame ? frame.channelId() : 0;
+    if (message instanceof ChannelFrame frame && frame.kind() == ChannelFrame.Kind.CLOSE) {
+      closedChannelIds.set(channelId);
+    }
     long duplicateDelay = opensOrCloses ? -1 : network.drawDuplicateDelay(service, body);
     boolean hasPosition =
         !opensOrCloses
@@ -104,9 +112,9 @@ final class SimulatedConnection implements Connection {
     if (duplicateDelay >= 0) {
       byte[] duplicate = writer.toByteArray();
       scheduler.schedule(
-          duplicateDelay, () -> transmitMessage(duplicate, duplicate.length, sendTime));
+          duplicateDelay, () -> transmitMessage(duplicate, duplicate.length, channelId, sendTime));
     }
-    transmitMessage(writer.getBuffer(), writer.getSize(), sendTime);
+    transmitMessage(writer.getBuffer(), writer.getSize(), channelId, sendTime);
     network.notifySend(sender, remoteMachine, body);
   }
 
@@ -186,10 +194,10 @@ final class SimulatedConnection implements Connection {
     closed = true;
   }
 
-  private void transmitMessage(byte[] bytes, int length, long sendTime) {
+  private void transmitMessage(byte[] bytes, int length, int channelId, long sendTime) {
     scheduler.addToDigest(Arrays.hashCode(bytes));
     bytesInFlight += length;
-    transmitPacket(() -> peer.receiveMessage(bytes, length, sendTime), length);
+    transmitPacket(() -> peer.receiveMessage(bytes, length, channelId, sendTime), length);
   }
 
   private void transmitPacket(Runnable packet) {
@@ -230,7 +238,7 @@ final class SimulatedConnection implements Connection {
     owner.deliver(() -> handler = acceptor.apply(this));
   }
 
-  private void receiveMessage(byte[] bytes, int length, long sendTime) {
+  private void receiveMessage(byte[] bytes, int length, int channelId, long sendTime) {
     if (closed) {
       return;
     }
@@ -239,8 +247,9 @@ final class SimulatedConnection implements Connection {
         .deliver(() -> {
           peer.bytesInFlight -= length;
           if (!closed) {
+            boolean isDiscarded = closedChannelIds.get(channelId);
             requireNonNull(handler).onMessage(new ByteReader(bytes, 0, length));
-            if (sendTime != NO_POSITION) {
+            if (sendTime != NO_POSITION && !isDiscarded) {
               localMachine.recordMessage(sendTime);
             }
             // A handler that kept the buffer reads garbage, as it would in production.
