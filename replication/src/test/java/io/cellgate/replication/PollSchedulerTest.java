@@ -4,18 +4,10 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.Counters;
-import io.cellgate.core.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
-import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,55 +22,8 @@ final class PollSchedulerTest {
           loop, SHARD_COUNT, ReplicationOptions.DEFAULT.busyPollsPerSecond(), counters);
   private final List<Long> pollTimes = new ArrayList<>();
 
-  private static final class ManualLoop implements EventLoop {
-    private record Task(long time, long sequence, Runnable action) {}
-
-    private final PriorityQueue<Task> tasks =
-        new PriorityQueue<>(Comparator.comparingLong(Task::time).thenComparingLong(Task::sequence));
-    private final RandomGenerator random = new SplittableRandom(1);
-    private long now;
-    private long lastSequence;
-
-    void runFor(long nanos) {
-      long end = now + nanos;
-      while (!tasks.isEmpty() && tasks.element().time() <= end) {
-        Task task = tasks.remove();
-        now = task.time();
-        task.action().run();
-      }
-      now = end;
-    }
-
-    @Override
-    public long nanoTime() {
-      return now;
-    }
-
-    @Override
-    public void execute(Runnable action) {
-      schedule(0, action);
-    }
-
-    @Override
-    public Cancellable schedule(long delayNanos, Runnable action) {
-      Task task = new Task(now + delayNanos, ++lastSequence, action);
-      tasks.add(task);
-      return () -> tasks.remove(task);
-    }
-
-    @Override
-    public <T> void executeBlocking(Callable<T> work, Consumer<T> callback) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      return random;
-    }
-  }
-
   private long recordPoll() {
-    pollTimes.add(loop.now);
+    pollTimes.add(loop.nanoTime());
     return Long.MAX_VALUE;
   }
 
@@ -87,8 +32,8 @@ final class PollSchedulerTest {
   }
 
   private void requestPollsFor(long nanos) {
-    long end = loop.now + nanos;
-    for (int count = 0; loop.now < end; count++) {
+    long end = loop.nanoTime() + nanos;
+    for (int count = 0; loop.nanoTime() < end; count++) {
       scheduler.requestPoll(count % SHARD_COUNT);
       loop.runFor(MICROSECONDS.toNanos(50));
     }
@@ -142,7 +87,7 @@ final class PollSchedulerTest {
       scheduler.requestPoll(3);
       loop.runFor(0);
     }
-    assertThat(pollTimes).containsExactly(loop.now, loop.now);
+    assertThat(pollTimes).containsExactly(loop.nanoTime(), loop.nanoTime());
   }
 
   @ParameterizedTest
@@ -155,18 +100,20 @@ final class PollSchedulerTest {
       scheduler.setPoll(
           shard,
           () -> {
-            assertThat(loop.now - dueTimes[shard]).isBetween(0L, PollScheduler.BUSY_INTERVAL_NANOS);
-            dueTimes[shard] = loop.now + loop.random.nextLong(MILLISECONDS.toNanos(300));
+            assertThat(loop.nanoTime() - dueTimes[shard])
+                .isBetween(0L, PollScheduler.BUSY_INTERVAL_NANOS);
+            dueTimes[shard] =
+                loop.nanoTime() + loop.getRandom().nextLong(MILLISECONDS.toNanos(300));
             return dueTimes[shard];
           });
     }
     for (int count = 0; count < 20_000; count++) {
-      int shard = loop.random.nextInt(SHARD_COUNT);
-      dueTimes[shard] = Math.min(dueTimes[shard], loop.now);
+      int shard = loop.getRandom().nextInt(SHARD_COUNT);
+      dueTimes[shard] = Math.min(dueTimes[shard], loop.nanoTime());
       scheduler.requestPoll(shard);
-      loop.runFor(MICROSECONDS.toNanos(loop.random.nextInt(maxRequestGapMicros)));
+      loop.runFor(MICROSECONDS.toNanos(loop.getRandom().nextInt(maxRequestGapMicros)));
     }
     assertThat(Arrays.stream(dueTimes))
-        .allMatch(dueTime -> dueTime > loop.now - PollScheduler.BUSY_INTERVAL_NANOS);
+        .allMatch(dueTime -> dueTime > loop.nanoTime() - PollScheduler.BUSY_INTERVAL_NANOS);
   }
 }

@@ -201,6 +201,17 @@ final class ConsensusTest {
   }
 
   @Test
+  void followerIgnoresClosedPositionOfAnEarlierTerm() {
+    receiveLog(2, 1, 0, createProof(1), 2);
+    node.syncLog();
+
+    node.consensus.onClosedPosition(1, new ClosedPosition(1, 900), node.nanoTime());
+    node.consensus.onClosedPosition(2, new ClosedPosition(1, 500), node.nanoTime());
+
+    assertThat(node.replica.getClosedPosition().position()).isEqualTo(500);
+  }
+
+  @Test
   void majorityDoesNotCommitAnEntryOfAnEarlierTerm() {
     winElection();
     sendAcknowledgement(1);

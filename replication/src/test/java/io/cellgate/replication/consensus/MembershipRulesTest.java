@@ -118,6 +118,8 @@ final class MembershipRulesTest {
       node.advanceMillis(250);
       node.syncLog();
       acknowledge(RecoveryState.VERIFIED, 0, 1, 2);
+      // A primary that does not apply its entries would hand over for that reason.
+      node.replica.pullEntry(node.replica.getCommitted().index());
     }
     assertThat(node.takeSent(TimeoutNow.class)).hasSize(1);
   }
