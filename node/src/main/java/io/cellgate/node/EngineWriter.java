@@ -1,5 +1,7 @@
 package io.cellgate.node;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.primary.PrimaryTerm;
 import io.cellgate.node.read.RetainedSnapshots;
@@ -43,6 +45,9 @@ final class EngineWriter {
    */
   private static final double MAX_HISTORY_FACTOR = 3;
 
+  /** The history that a bulk load leaves. Memory over this time bounds its rate. */
+  private static final long SHORT_HISTORY_NANOS = MILLISECONDS.toNanos(300);
+
   private final NodeContext context;
   private final Engine engine;
   private final RetainedSnapshots retainedSnapshots;
@@ -56,6 +61,7 @@ final class EngineWriter {
   private boolean evicting;
   private boolean flushing;
   private long lastFlushNanoTime;
+  private long shortHistoryExpiryNanoTime;
 
   EngineWriter(
       NodeContext context,
@@ -72,6 +78,7 @@ final class EngineWriter {
     this.unflushedLog = context.loop().openAccount(context.loop().getBudgets().unflushedLog());
     this.backlogMemory = context.loop().openAccount(context.loop().getBudgets().evictionBacklog());
     this.fragmentMemory = context.loop().openAccount(context.loop().getBudgets().fragments());
+    this.shortHistoryExpiryNanoTime = context.loop().nanoTime();
     // The replicas of a node start together, and must not flush together.
     double phase = context.spec().shard() * GOLDEN_RATIO % 1;
     this.lastFlushNanoTime =
@@ -111,6 +118,10 @@ final class EngineWriter {
 
   void retainHistory(long snapshot) {
     historyLeases.add(snapshot);
+  }
+
+  void shortenHistory() {
+    shortHistoryExpiryNanoTime = context.loop().nanoTime() + HistoryLeases.LEASE_NANOS;
   }
 
   /**
@@ -202,6 +213,10 @@ final class EngineWriter {
     long memoryBytes = context.state().getVersions().getMemoryBytes();
     if (memoryBytes > context.historyMemory().getLimitBytes(MAX_HISTORY_FACTOR)) {
       return closedPosition;
+    }
+    if (shortHistoryExpiryNanoTime - context.loop().nanoTime() > 0
+        && memoryBytes > context.historyMemory().getLimitBytes(0.5)) {
+      return closedPosition - SHORT_HISTORY_NANOS;
     }
     long start = closedPosition - context.limits().historyNanos();
     // Primaries limit the writes of all shards in the same seconds. Replicas that catch up are each

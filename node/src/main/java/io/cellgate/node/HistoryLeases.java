@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 
 /** The snapshots of transactions that may come to this replica later, as routers announce them. */
 final class HistoryLeases {
-  private static final long LEASE_NANOS = 4 * ReplicaRequest.RetainHistory.INTERVAL_NANOS;
+  static final long LEASE_NANOS = 4 * ReplicaRequest.RetainHistory.INTERVAL_NANOS;
   private static final int MAX_LEASES = 16_384;
 
   private record Lease(long snapshot, long expiryNanoTime) {}

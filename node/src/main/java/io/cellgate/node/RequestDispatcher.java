@@ -124,6 +124,7 @@ final class RequestDispatcher {
                     retain.readerId(), retain.index(), retain.position(), retain.leaseNanos());
         case ReplicaRequest.AcquireJobPermit permit -> backgroundWork.grantPermit(call, permit);
         case ReplicaRequest.RetainHistory retain -> engineWriter.retainHistory(retain.snapshot());
+        case ReplicaRequest.ShortenHistory _ -> engineWriter.shortenHistory();
         case ReplicaRequest.Committed committed ->
             context.state().recordCommit(committed.commitId(), committed.commitPosition());
         case ReplicaRequest.NotCommitted absent ->

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -165,8 +166,9 @@ public final class Restore {
         "Restoring backup %s from %s into %s shards.%n",
         backup.id(), backup.fileCounts().size(), target.getShardCount());
     output.flush();
-    writer.clearEntries();
+    Future<?> bulkLoad = target.startBulkLoad();
     try {
+      writer.clearEntries();
       TransferProgress transfer = new TransferProgress(output, "Restored", backup.entryBytes());
       writer.loadBackup(archive, backup, transfer);
       transfer.printProgress();
@@ -178,6 +180,8 @@ public final class Restore {
       writer.clearEntries();
       writer.endRestore();
       throw e;
+    } finally {
+      bulkLoad.cancel(false);
     }
   }
 

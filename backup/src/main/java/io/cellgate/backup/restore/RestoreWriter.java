@@ -111,12 +111,7 @@ final class RestoreWriter {
     ParallelTasks.runForAll(
         backup.listFiles(),
         Math.min(Archive.getFileConcurrency(), 8 * shardCount),
-        file -> {
-          ByteReader entries = archive.readData(backup, file);
-          int byteCount = entries.getRemaining();
-          loadEntries(file.shard(), entries);
-          progress.addBytes(byteCount);
-        });
+        file -> loadEntries(file.shard(), archive.readData(backup, file), progress));
   }
 
   /** Returns the table entry that follows the catalog entries, or null if there is none. */
@@ -139,7 +134,9 @@ final class RestoreWriter {
     }
   }
 
-  private void loadEntries(int sourceShard, ByteReader entries) throws InterruptedException {
+  private void loadEntries(int sourceShard, ByteReader entries, TransferProgress progress)
+      throws InterruptedException {
+    int unreportedBytes = entries.getRemaining();
     Map<Integer, WriteRequests> requestsByShard = new HashMap<>();
     Deque<List<ShardRequest>> fullBatches = new ArrayDeque<>();
     Write next = readCatalogEntries(sourceShard, entries);
@@ -157,6 +154,8 @@ final class RestoreWriter {
           });
       while (!fullBatches.isEmpty()) {
         target.commitRequests(fullBatches.remove());
+        progress.addBytes(unreportedBytes - entries.getRemaining());
+        unreportedBytes = entries.getRemaining();
       }
       next = entries.getRemaining() > 0 ? Write.readFrom(entries) : null;
     }
@@ -165,6 +164,7 @@ final class RestoreWriter {
         target.commitRequests(requests.takeBatch());
       }
     }
+    progress.addBytes(unreportedBytes);
   }
 
   /** Buffers all {@code changes} of the next position. */

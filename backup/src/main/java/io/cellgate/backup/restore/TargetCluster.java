@@ -1,5 +1,6 @@
 package io.cellgate.backup.restore;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.backup.ParallelTasks;
@@ -16,6 +17,7 @@ import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.core.topology.RouterSpec;
 import io.cellgate.core.topology.Topology;
+import io.cellgate.export.cut.NodeClient;
 import io.cellgate.router.cache.ResultStore;
 import io.cellgate.router.client.RoutedCluster;
 import io.cellgate.router.routing.ClusterMonitor;
@@ -30,6 +32,7 @@ import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
+import io.cellgate.transport.protocol.ReplicaRequest;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -37,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -64,9 +68,10 @@ public final class TargetCluster implements AutoCloseable {
           1,
           error -> failureListeners.forEach(listener -> listener.accept(error)));
   private final NettyEventLoop loop = loops.getLoops().getFirst();
-  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
   private final AtomicLong position = new AtomicLong();
   private final ClusterAdmin admin;
+  private final NodeClient nodes;
   private final Cluster cluster;
   private final long clusterId;
   private final Duration timeout;
@@ -93,11 +98,25 @@ public final class TargetCluster implements AutoCloseable {
     this.clusterId = topology.getClusterId();
     this.timeout = timeout;
     this.admin = new ClusterAdmin(view, credentials);
+    this.nodes =
+        new NodeClient(
+            topology,
+            ClusterAdmin.createOperatorCredentials(view),
+            () -> admin.getConfig().getTopology());
     var _ = timer.scheduleWithFixedDelay(admin::refreshConfig, 2, 2, SECONDS);
   }
 
   int getShardCount() {
     return cluster.getShardCount();
+  }
+
+  /** Lets replicas shorten their history until the result is cancelled. See journal/backup.md. */
+  Future<?> startBulkLoad() {
+    return timer.scheduleWithFixedDelay(
+        () -> nodes.sendToAll(_ -> new ReplicaRequest.ShortenHistory()),
+        0,
+        ReplicaRequest.RetainHistory.INTERVAL_NANOS,
+        NANOSECONDS);
   }
 
   /** Returns a token that covers every transaction so far. */
@@ -179,6 +198,7 @@ public final class TargetCluster implements AutoCloseable {
   @Override
   public void close() {
     timer.close();
+    nodes.close();
     admin.close();
     loops.close();
   }

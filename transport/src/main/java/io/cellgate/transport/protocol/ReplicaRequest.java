@@ -128,6 +128,19 @@ public sealed interface ReplicaRequest extends Request {
     }
   }
 
+  /**
+   * Announces a bulk load that no client reads, for a few {@link RetainHistory#INTERVAL_NANOS}. The
+   * replica then shortens its history rather than make writes wait for memory. Not answered.
+   */
+  record ShortenHistory() implements ReplicaRequest {
+    static final int TAG = 112;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG);
+    }
+  }
+
   /** Keeps a snapshot readable for a transaction that may still come here. Not answered. */
   record RetainHistory(long snapshot) implements ReplicaRequest {
     /** The request is in force for a few of these intervals. */

@@ -79,6 +79,7 @@ public sealed interface Request extends Message
       case ReplicaRequest.RetainLog.TAG ->
           new ReplicaRequest.RetainLog(
               reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
+      case ReplicaRequest.ShortenHistory.TAG -> new ReplicaRequest.ShortenHistory();
       case GetClock.TAG -> new GetClock();
       case InDoubt.TAG -> InDoubt.readFields(reader);
       case Committed.TAG -> new Committed(TransactionId.readFrom(reader), reader.readLong());
