@@ -41,14 +41,11 @@ record EntryRouter(EntryPlacement placement, int sourceShardCount, int targetSha
     // Each shard owns one range of hashes, so only these shards share any with the source shard.
     int firstShard = sourceShard * targetShardCount / sourceShardCount;
     int lastShard = ((sourceShard + 1) * targetShardCount - 1) / sourceShardCount;
-    byte[] value = write.value();
-    if (value == null) {
+    OptionalLong hash = placement.computeHash(write.key(), write.value());
+    if (hash.isEmpty() && write.value() == null) {
       // The key of a unique index does not always have the shard key.
       IntStream.rangeClosed(firstShard, lastShard).forEach(onShard);
-      return;
-    }
-    OptionalLong hash = placement.computeHash(write.key(), value);
-    if (hash.isEmpty()) {
+    } else if (hash.isEmpty()) {
       onShard.accept(firstShard);
     } else if (ShardHash.getShard(hash.getAsLong(), sourceShardCount) == sourceShard) {
       onShard.accept(ShardHash.getShard(hash.getAsLong(), targetShardCount));

@@ -8,6 +8,7 @@ import io.cellgate.backup.archive.BackupManifest;
 import io.cellgate.backup.stream.ShardChange;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Page;
@@ -247,7 +248,16 @@ final class RestoreWriter {
         rounds.get(round).addAll(batches.get(round));
       }
     }
-    target.commitBatches(rounds);
+    try {
+      target.commitBatches(rounds);
+    } catch (DatabaseException e) {
+      throw e.hasCode(ClusterError.TRANSACTION_TOO_LARGE)
+          ? new BackupException(
+              "the catalog, or a transaction of the source, is too large for one transaction of this cluster (%s). Restore into a new cluster, whose nodes need a larger heap if it is the catalog"
+                  .formatted(e.getMessage()),
+              e)
+          : e;
+    }
     discardedRanges.clear();
     pendingBytes = 0;
   }

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the {@link ShardHash} of stored rows and index entries from their keys, so that they can
@@ -22,10 +24,10 @@ public final class EntryPlacement {
   private record IndexId(long tableId, long indexId) {}
 
   /**
-   * @param isInValue whether the entry's value is the key that has the hashed column
-   * @param types of that key's columns, through the hashed one
+   * @param isInValue whether only the entry's value, which is a row's key, has the hashed column
+   * @param types of the columns of that key, through the hashed one
    */
-  private record Layout(boolean isInValue, boolean canChangeHash, List<SqlType> types) {}
+  private record Layout(boolean isInValue, List<SqlType> types) {}
 
   /** Dropped indexes stay, since a write can commit above the DDL that it preceded. */
   private final Map<IndexId, Layout> layouts = new ConcurrentHashMap<>();
@@ -43,35 +45,49 @@ public final class EntryPlacement {
   /** Adds or updates the key layouts of {@code table}. */
   public void addTable(TableDefinition table, int nextIndexId) {
     nextIndexIds.put(table.id(), nextIndexId);
-    List<Integer> keyColumns = table.getPrimaryKey().columns();
-    List<SqlType> rowTypes =
-        keyColumns.subList(0, keyColumns.indexOf(table.shardKeyColumn()) + 1).stream()
-            .map(table::getColumnType)
-            .toList();
+    List<SqlType> rowTypes = listTypesThroughShardKey(table, table.getPrimaryKey());
     for (IndexDefinition index : table.indexes()) {
-      layouts.put(
-          new IndexId(table.id(), index.id()),
-          new Layout(
-              !index.isPrimary(),
-              index.unique() && !index.columns().contains(table.shardKeyColumn()),
-              rowTypes));
+      layouts.put(new IndexId(table.id(), index.id()), createLocalLayout(table, index, rowTypes));
       if (index.isGlobal(table)) {
         SqlType type = index.getColumn(table, index.columns().getFirst()).type();
-        layouts.put(new IndexId(table.id(), -index.id()), new Layout(false, false, List.of(type)));
+        layouts.put(new IndexId(table.id(), -index.id()), new Layout(false, List.of(type)));
       }
     }
     PendingDefinition pending = table.pending();
     if (pending != null) {
-      layouts.putIfAbsent(
-          new IndexId(table.id(), pending.jobId()), new Layout(false, false, rowTypes));
+      layouts.putIfAbsent(new IndexId(table.id(), pending.jobId()), new Layout(false, rowTypes));
       if (pending.target().id() != table.id()) {
         addTable(pending.target(), nextIndexId);
       }
     }
   }
 
-  /** Returns the hash that decides the entry's shard, or nothing if any shard can hold it. */
-  public OptionalLong computeHash(byte[] key, byte[] value) {
+  private static Layout createLocalLayout(
+      TableDefinition table, IndexDefinition index, List<SqlType> rowTypes) {
+    List<SqlType> types = listTypesThroughShardKey(table, index);
+    if (index.columns().contains(table.shardKeyColumn())) {
+      return new Layout(false, types);
+    }
+    return index.unique()
+        ? new Layout(true, rowTypes)
+        : new Layout(false, Stream.concat(types.stream(), rowTypes.stream()).toList());
+  }
+
+  /** Lists the types of all columns if {@code index} lacks the shard key. */
+  private static List<SqlType> listTypesThroughShardKey(
+      TableDefinition table, IndexDefinition index) {
+    int shardKeyIndex = index.columns().indexOf(table.shardKeyColumn());
+    return index.columns().stream()
+        .limit(shardKeyIndex < 0 ? index.columns().size() : shardKeyIndex + 1)
+        .map(column -> index.getColumn(table, column).type())
+        .toList();
+  }
+
+  /**
+   * Returns the hash that decides the entry's shard. Returns nothing if any shard can hold the
+   * entry, or if the hash depends on {@code value} and that is null.
+   */
+  public OptionalLong computeHash(byte[] key, byte @Nullable [] value) {
     ByteReader reader = new ByteReader(key);
     IndexId index = readIndexId(reader);
     if (key[reader.getOffset()] == VIOLATION_SUFFIX) {
@@ -82,6 +98,9 @@ public final class EntryPlacement {
       throw createUnknownIndexError(index);
     }
     if (layout.isInValue) {
+      if (value == null) {
+        return OptionalLong.empty();
+      }
       reader = new ByteReader(value);
       readIndexId(reader);
     }
@@ -94,7 +113,7 @@ public final class EntryPlacement {
   /** Returns whether two values of {@code key} can have different hashes. */
   public boolean canChangeHash(byte[] key) {
     Layout layout = layouts.get(readIndexId(new ByteReader(key)));
-    return layout != null && layout.canChangeHash;
+    return layout != null && layout.isInValue;
   }
 
   /**
