@@ -45,6 +45,9 @@ public final class Export {
   /** A holder that has restarted replaces no lost holder until its next renewal. */
   private static final Duration MAX_RENEWAL_INTERVAL = Duration.ofSeconds(1);
 
+  /** Hundreds of threads that start together run uncompiled code on every core of the machine. */
+  private static final Duration SHARD_START_INTERVAL = Duration.ofMillis(30);
+
   private static final long MAX_BUFFER_BYTES = 64 << 20;
 
   private final NodeClient client;
@@ -321,14 +324,22 @@ public final class Export {
     ExecutorService executor = Executors.newCachedThreadPool();
     try {
       CompletionService<ShardExporter> results = new ExecutorCompletionService<>(executor);
+      int runningCount = 0;
       for (ShardExporter exporter : exporters) {
         var _ =
             results.submit(() -> {
               exporter.exportTables();
               return exporter;
             });
+        Future<ShardExporter> finished =
+            results.poll(SHARD_START_INTERVAL.toMillis(), MILLISECONDS);
+        if (finished == null) {
+          runningCount++;
+        } else {
+          finished.get();
+        }
       }
-      for (int count = 0; count < exporters.size(); count++) {
+      for (; runningCount > 0; runningCount--) {
         results.take().get();
       }
     } catch (ExecutionException e) {

@@ -36,9 +36,6 @@ final class EngineWriter {
   /** An engine that has received only empty entries is flushed this many times less often. */
   private static final int IDLE_FLUSH_FACTOR = 5;
 
-  /** The fractions of its multiples are evenly spread, however many there are. */
-  private static final double GOLDEN_RATIO = 1.618033988749895;
-
   /**
    * Above this multiple of the history budget, versions of any age are evicted. Primaries admit no
    * write above twice the budget, but what they have admitted can reach a follower all at once.
@@ -80,9 +77,9 @@ final class EngineWriter {
     this.fragmentMemory = context.loop().openAccount(context.loop().getBudgets().fragments());
     this.shortHistoryExpiryNanoTime = context.loop().nanoTime();
     // The replicas of a node start together, and must not flush together.
-    double phase = context.spec().shard() * GOLDEN_RATIO % 1;
     this.lastFlushNanoTime =
-        context.loop().nanoTime() - (long) (phase * context.limits().flushIntervalNanos());
+        context.loop().nanoTime()
+            - (long) (context.getTimerPhase() * context.limits().flushIntervalNanos());
   }
 
   void recordApplied(LogEntry entry) {

@@ -48,6 +48,7 @@ final class HolderMonitor {
 
   private long configurationStartNanoTime;
   private long roundStartNanoTime;
+  private long lastIdleNanoTime;
   private boolean hasAcceptedOffer;
   private boolean isAwaitingPromotion;
 
@@ -64,6 +65,7 @@ final class HolderMonitor {
     this.cuts = cuts;
     this.links = links;
     this.roundStartNanoTime = context.loop().nanoTime();
+    this.lastIdleNanoTime = roundStartNanoTime;
   }
 
   boolean permitsPromotion(long configurationVersion) {
@@ -86,10 +88,10 @@ final class HolderMonitor {
     if (isIdle()) {
       // The links are about to close, which would pass for unreachable peers.
       replies = null;
+      lastIdleNanoTime = context.loop().nanoTime();
     } else if (current == null) {
       ShardConfiguration next = findConfiguration();
-      boolean isActive = isAwaitingPromotion || hasAcceptedOffer || !next.equals(configuration);
-      if (elapsedNanos >= (isActive ? ACTIVE_INTERVAL_NANOS : getCheckIntervalNanos())) {
+      if (isRoundDue(next, elapsedNanos)) {
         startRound(next);
       }
     } else if (hasAllReplies(current) || elapsedNanos >= ROUND_TIMEOUT_NANOS) {
@@ -97,6 +99,16 @@ final class HolderMonitor {
       current.put(context.spec(), getOwnList.get());
       finishRound(current);
     }
+  }
+
+  private boolean isRoundDue(ShardConfiguration next, long elapsedNanos) {
+    boolean isActive = isAwaitingPromotion || hasAcceptedOffer;
+    long intervalNanos =
+        isActive || !next.equals(configuration) ? ACTIVE_INTERVAL_NANOS : getCheckIntervalNanos();
+    long delayNanos =
+        isActive || next.move() != null ? 0 : RetainedSnapshot.getCheckDelayNanos(context);
+    return elapsedNanos >= intervalNanos + delayNanos
+        && context.loop().nanoTime() - lastIdleNanoTime >= delayNanos;
   }
 
   private long getCheckIntervalNanos() {

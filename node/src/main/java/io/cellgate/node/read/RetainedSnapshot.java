@@ -1,10 +1,12 @@
 package io.cellgate.node.read;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.node.service.Call;
+import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.MetadataKey;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.replication.RecoveryEpoch;
@@ -29,8 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One retained snapshot of this replica. It starts as a {@link SnapshotView} and can become a
- * checkpoint. That of a slow scan starts as a {@link HistoryView} and can become a {@link
- * SnapshotView}.
+ * checkpoint. That of a slow scan or an export starts as a {@link HistoryView} and can become a
+ * {@link SnapshotView}.
  */
 final class RetainedSnapshot {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetainedSnapshot.class);
@@ -39,6 +41,7 @@ final class RetainedSnapshot {
   private static final int FORMAT_VERSION = 4;
 
   private static final long MIN_CLOCK_MARGIN_NANOS = SECONDS.toNanos(60);
+  private static final long CHECK_SPREAD_NANOS_PER_REPLICA = MILLISECONDS.toNanos(20);
 
   final RetentionOptions retention;
   final long position;
@@ -55,6 +58,9 @@ final class RetainedSnapshot {
 
   /** Until this time, the engine is kept at or below the cut, so that it can become durable. */
   long checkpointDeadlineNanoTime;
+
+  /** From this time, a checkpoint for which a request waits needs no permit. */
+  long queueTimeoutNanoTime;
 
   /** False for a checkpoint from before {@link MetadataKey#CHECKPOINT_END}. */
   boolean hasEndMarker = true;
@@ -234,6 +240,15 @@ final class RetainedSnapshot {
    */
   static long getCheckIntervalNanos(Collection<RetainedSnapshot> cuts) {
     return SECONDS.toNanos(cuts.stream().allMatch(cut -> cut.isNamed() && cut.replicated) ? 5 : 1);
+  }
+
+  /**
+   * Returns this replica's addition to that interval. All replicas of a node get a cut at once, and
+   * their checks must not occupy the event loop together.
+   */
+  static long getCheckDelayNanos(NodeContext context) {
+    int replicaCount = context.loop().getBudgets().getReplicaCount();
+    return (long) (context.getTimerPhase() * (replicaCount - 1) * CHECK_SPREAD_NANOS_PER_REPLICA);
   }
 
   boolean isDurable() {

@@ -6,7 +6,9 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.service.Call;
+import io.cellgate.node.service.ConcurrencyLimit;
 import io.cellgate.node.service.MemoryBudget;
+import io.cellgate.node.service.NodeBudgets;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.node.state.ShardState;
@@ -33,11 +35,13 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -47,8 +51,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The cuts that this replica keeps readable beyond its history, each under a lease. A cut starts in
- * memory. It becomes a checkpoint at once if it must be durable, else at its first renewal. That of
- * a slow scan only reads the history, and becomes an engine snapshot when the history ends. Any
+ * memory. It queues for a checkpoint at once if it must be durable, else at its first renewal. That
+ * of a slow scan only reads the history, and becomes an engine snapshot when the history ends. Any
  * failure here releases a cut, and none stops the node. See journal/export.md.
  */
 public final class RetainedSnapshots {
@@ -62,6 +66,9 @@ public final class RetainedSnapshots {
 
   /** Extends that window for a checkpoint that queues behind those of other replicas. */
   private static final long MAX_CHECKPOINT_QUEUE_NANOS = SECONDS.toNanos(20);
+
+  /** Eviction stops waiting for a checkpoint at 0.75 of the history budget. */
+  private static final double MAX_QUEUED_HISTORY_SHARE = 0.5;
 
   private static final String LEASE_EXPIRED = "its lease expired";
   private static final int MAX_ENDED_CUTS = 16;
@@ -88,8 +95,11 @@ public final class RetainedSnapshots {
   private final ChangedKeys changedKeys;
   private final SnapshotDiskBudget diskBudget;
   private final MemoryBudget.Account overlayMemory;
+
+  /** The limits in whose queues this replica waits for a checkpoint's permit. */
+  private final Set<ConcurrencyLimit> requestedLimits = new HashSet<>();
+
   private boolean creatingCheckpoint;
-  private boolean awaitingCheckpointPermit;
 
   /** The applied epoch with which all cuts have been compared, or -1. */
   private long recoveryEpoch = -1;
@@ -144,8 +154,8 @@ public final class RetainedSnapshots {
   }
 
   /**
-   * Returns how far the next eviction may go toward {@code position}. It stops at the cut of each
-   * slow scan, where a snapshot of the engine then replaces the history.
+   * Returns how far the next eviction may go toward {@code position}. It stops at each cut that
+   * reads the history, where a snapshot of the engine then replaces the history.
    */
   public long prepareEviction(long position) {
     releaseInvalidCuts();
@@ -177,6 +187,7 @@ public final class RetainedSnapshots {
         release(cut, LEASE_EXPIRED);
       }
     }
+    createNextCheckpoint();
   }
 
   /** Retains the cut of {@code request}, at or below which nothing is in doubt, and answers. */
@@ -201,7 +212,9 @@ public final class RetainedSnapshots {
               position,
               versions.findLogIndex(position),
               getAppliedEpoch(),
-              isScan ? new HistoryView(versions, position) : versions.retain(position),
+              isScan || request.durable()
+                  ? new HistoryView(versions, position)
+                  : versions.retain(position),
               now);
       cut.checkpointDeadlineNanoTime = isScan ? now : now + CHECKPOINT_WINDOW_NANOS;
       cut.startWrittenBytes = context.state().getWrittenBytes();
@@ -480,9 +493,11 @@ public final class RetainedSnapshots {
   private void requestCheckpoint(RetainedSnapshot cut) {
     if (!cut.checkpointRequested && canCreateCheckpoint(cut)) {
       cut.checkpointRequested = true;
-      if (cut.waitingCalls.isEmpty()) {
-        cut.checkpointDeadlineNanoTime += MAX_CHECKPOINT_QUEUE_NANOS;
-      }
+      // The timeouts of a node's replicas differ, so that they do not all leave the queue at once.
+      long spreadNanos = MAX_CHECKPOINT_QUEUE_NANOS - CHECKPOINT_WINDOW_NANOS;
+      cut.queueTimeoutNanoTime =
+          cut.checkpointDeadlineNanoTime + (long) (context.getTimerPhase() * spreadNanos);
+      cut.checkpointDeadlineNanoTime += MAX_CHECKPOINT_QUEUE_NANOS;
     }
     createNextCheckpoint();
   }
@@ -497,35 +512,57 @@ public final class RetainedSnapshots {
     return creatingCheckpoint
         ? null
         : cuts.values().stream()
-            .filter(cut -> cut.checkpointRequested && cut.view instanceof SnapshotView)
+            .filter(cut -> cut.checkpointRequested && !cut.isDurable())
             .filter(this::canCreateCheckpoint)
             .min(Comparator.comparing(cut -> cut.waitingCalls.isEmpty()))
             .orElse(null);
   }
 
-  /** A SQL snapshot asks all shards at once, so its checkpoints queue for a permit of the node. */
+  /** A cut is retained on all shards at once, so its checkpoints queue for a permit of the node. */
   private void createNextCheckpoint() {
     RetainedSnapshot cut = findNextCheckpointCut();
-    if (cut != null && !cut.waitingCalls.isEmpty()) {
+    if (cut == null) {
+      return;
+    }
+    if (mustSkipQueue(cut)) {
       startCheckpoint(Cancellable.NONE);
-    } else if (cut != null && !awaitingCheckpointPermit) {
-      awaitingCheckpointPermit = true;
-      ReplicaScope scope = context.loop();
-      scope.acquirePermit(
-          scope.getBudgets().deferredCheckpoints(),
-          permit -> {
-            awaitingCheckpointPermit = false;
-            startCheckpoint(permit);
-          });
+      return;
+    }
+    NodeBudgets budgets = context.loop().getBudgets();
+    ConcurrencyLimit limit =
+        cut.waitingCalls.isEmpty() ? budgets.deferredCheckpoints() : budgets.awaitedCheckpoints();
+    if (requestedLimits.add(limit)) {
+      context
+          .loop()
+          .acquirePermit(
+              limit,
+              permit -> {
+                requestedLimits.remove(limit);
+                startCheckpoint(permit);
+              });
     }
   }
 
+  /** Returns whether a request would fail because eviction may soon pass {@code cut}. */
+  private boolean mustSkipQueue(RetainedSnapshot cut) {
+    return !cut.waitingCalls.isEmpty()
+        && (context.loop().nanoTime() - cut.queueTimeoutNanoTime >= 0
+            || context.state().getVersions().getMemoryBytes()
+                >= context.historyMemory().getLimitBytes(MAX_QUEUED_HISTORY_SHARE));
+  }
+
   private void startCheckpoint(Cancellable permit) {
+    releaseInvalidCuts();
     RetainedSnapshot cut = findNextCheckpointCut();
-    if (cut == null || !(cut.view instanceof SnapshotView view)) {
+    if (cut == null) {
       permit.cancel();
       return;
     }
+    SnapshotView view =
+        cut.view instanceof SnapshotView retained
+            ? retained
+            : context.state().getVersions().retain(cut.position);
+    cut.view = view;
     creatingCheckpoint = true;
     context
         .loop()

@@ -52,7 +52,9 @@ final class SnapshotDiskBudget {
       account.setUsedBytes(0);
       return;
     }
-    if (checking || now - lastCheckNanoTime < RetainedSnapshot.getCheckIntervalNanos(cuts)) {
+    long intervalNanos =
+        RetainedSnapshot.getCheckIntervalNanos(cuts) + RetainedSnapshot.getCheckDelayNanos(context);
+    if (checking || now - lastCheckNanoTime < intervalNanos) {
       return;
     }
     lastCheckNanoTime = now;

@@ -28,7 +28,8 @@ import io.cellgate.replication.consensus.RateLimiter;
  * @param transactionLoads what read-write transactions miss, apart so that no read delays them
  * @param commandEncodings large commands that are being encoded, whose copies are in no budget
  * @param commandDecodings the same for those that are being decoded
- * @param deferredCheckpoints checkpoints of retained snapshots for which no request waits
+ * @param awaitedCheckpoints checkpoints of retained snapshots for which a request waits
+ * @param deferredCheckpoints those for which none waits
  * @param stateImports replicas that receive their shard's whole state
  * @param wideProbeSteps deadlock probes that pass from one waiter to many holders
  * @param permittedProbeSteps those of them that got a permit and have not used it
@@ -61,6 +62,7 @@ public record NodeBudgets(
     ConcurrencyLimit flushes,
     ConcurrencyLimit snapshotScans,
     ConcurrencyLimit snapshotCopies,
+    ConcurrencyLimit awaitedCheckpoints,
     ConcurrencyLimit deferredCheckpoints,
     ConcurrencyLimit stateImports,
     ConcurrencyLimit wideProbeSteps,
@@ -77,6 +79,7 @@ public record NodeBudgets(
   private static final int MAX_FLUSHES = 2;
   private static final int MAX_SNAPSHOT_SCANS = 8;
   private static final int MAX_SNAPSHOT_COPIES = 8;
+  private static final int MAX_AWAITED_CHECKPOINTS = 2;
   private static final int MAX_STATE_IMPORTS = 8;
   private static final long WIDE_PROBE_EDGES_PER_SECOND = 25_000;
   private static final long STATE_SEND_BYTES_PER_SECOND = 64 << 20;
@@ -118,6 +121,7 @@ public record NodeBudgets(
         new ConcurrencyLimit(MAX_FLUSHES),
         new ConcurrencyLimit(MAX_SNAPSHOT_SCANS),
         new ConcurrencyLimit(MAX_SNAPSHOT_COPIES),
+        new ConcurrencyLimit(MAX_AWAITED_CHECKPOINTS),
         new ConcurrencyLimit(1),
         new ConcurrencyLimit(MAX_STATE_IMPORTS),
         new ConcurrencyLimit(1),
@@ -126,5 +130,10 @@ public record NodeBudgets(
         new ConcurrencyLimit(1),
         new RateLimiter(memoryBytes / MEDIUM_WRITE_FILL_SECONDS, nanoTime),
         new RateLimiter(STATE_SEND_BYTES_PER_SECOND, nanoTime));
+  }
+
+  /** Returns the number of running replicas, each of which has one account of {@link #history}. */
+  public int getReplicaCount() {
+    return history.getAccountCount();
   }
 }

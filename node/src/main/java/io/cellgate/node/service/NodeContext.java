@@ -24,6 +24,14 @@ public record NodeContext(
     NodeLimits limits,
     Counters counters,
     boolean startedVerified) {
+  /** The fractions of its multiples are evenly spread, however many there are. */
+  private static final double GOLDEN_RATIO = 1.618033988749895;
+
+  /** Returns a value from 0 to 1 that spreads the periodic work of a node's replicas over time. */
+  public double getTimerPhase() {
+    return spec.shard() * GOLDEN_RATIO % 1;
+  }
+
   /**
    * Returns the lowest cut that no earlier process can have served from another history. A replica
    * that started unverified may have been restored with its whole shard, and lack writes of that
