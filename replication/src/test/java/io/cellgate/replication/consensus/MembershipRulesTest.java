@@ -119,7 +119,9 @@ final class MembershipRulesTest {
       node.syncLog();
       acknowledge(RecoveryState.VERIFIED, 0, 1, 2);
       // A primary that does not apply its entries would hand over for that reason.
-      node.replica.pullEntry(node.replica.getCommitted().index());
+      if (node.replica.getCommitted().index() > 0) {
+        node.replica.pullEntry(node.replica.getCommitted().index());
+      }
     }
     assertThat(node.takeSent(TimeoutNow.class)).hasSize(1);
   }
