@@ -29,7 +29,12 @@ public final class AccessControl {
   private static @Nullable DatabaseException findDenial(
       StatementTemplate template, SessionState state) {
     Statement statement = template.getStatement();
-    AccessLevel required = getRequiredLevel(statement, state.getUser());
+    AccessLevel required =
+        statement instanceof DdlStatement ddl
+                && new TemporaryTableDdl(state, template.getDatabase())
+                    .changesOnlyTemporaryTables(ddl)
+            ? AccessLevel.READ_WRITE
+            : getRequiredLevel(statement, state.getUser());
     if (required == null) {
       return null;
     }

@@ -62,6 +62,17 @@ record TemporaryTableDdl(SessionState state, @Nullable String database) {
     };
   }
 
+  /** Such a statement needs no more rights than the creation of its tables. */
+  boolean changesOnlyTemporaryTables(DdlStatement statement) {
+    return !state.temporaryTables.isEmpty()
+        && switch (statement) {
+          case DdlStatement.TruncateTable(TableName table) -> isTemporary(table);
+          case DdlStatement.DropTables drop -> drop.tables().stream().allMatch(this::isTemporary);
+          case DdlStatement.AlterTable alter -> isTemporary(alter.table());
+          default -> false;
+        };
+  }
+
   /** Throws error 1352 if the query of a view reads a temporary table. */
   private void checkView(DdlStatement.CreateView create) {
     for (TableName name : create.query().listTableNames()) {

@@ -89,6 +89,12 @@ class TemporaryTableTest extends SessionFixture {
     execute(writer, "CREATE TEMPORARY TABLE copied SELECT * FROM totals");
     assertFails(writer, "CREATE TABLE permanent SELECT * FROM totals", 1142);
     assertFails(writer, "DROP TEMPORARY TABLE totals", 1051);
+    assertFails(writer, "DROP TABLE copied, totals", 1142);
+    assertFails(writer, "TRUNCATE totals", 1142);
+    assertFails(writer, "ALTER TABLE copied RENAME TO permanent", 1235);
+    execute(writer, "CREATE INDEX i ON copied (amount)", "TRUNCATE copied", "DROP TABLE copied");
+    execute(writer, "CREATE TEMPORARY TABLE totals (id INT)", "DROP TABLE totals");
+    assertFails(writer, "DROP TABLE totals", 1142);
     assertFails(
         server.connectAs("reader", "secret"), "CREATE TEMPORARY TABLE copied (id INT)", 1142);
   }
