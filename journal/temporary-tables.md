@@ -9,3 +9,8 @@
 
 Dropping the table inside a transaction that wrote it would fail the commit, and Hibernate does just that. So `DROP TEMPORARY TABLE` only forgets the name. Each router
 periodically drops its tables that no connection holds, which also covers disconnects, crashes and DDL with an unknown outcome.
+
+A backup cannot skip these tables, which was the first plan: a restored `CREATE TABLE ... SELECT` would be empty. Instead their database name has the cluster's id, and
+every router drops those of another cluster once the restore allows DDL again. Only that rule has a test; no test restores such a table. No stored form changes.
+
+Each `CREATE TEMPORARY TABLE` is a DDL transaction on all shards. Its cost was not measured.
