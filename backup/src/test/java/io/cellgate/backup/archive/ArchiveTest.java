@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +44,22 @@ class ArchiveTest {
         .isEqualTo(250);
     assertThat(archive.readNextSegment(longer, shorter.segmentCount(), 250).position())
         .isEqualTo(300);
+  }
+
+  @Test
+  void namesAFileWithAnyChangedByteOrTruncation() throws Exception {
+    ArchiveFiles files = new ArchiveFiles(store);
+    files.writeFile("file", new ByteWriter().writeString("row ".repeat(100)));
+    byte[] original = Files.readAllBytes(directory.resolve("file"));
+    for (int offset = 0; offset < original.length; offset++) {
+      byte[] changed = original.clone();
+      changed[offset] ^= (byte) (1 << (offset % Byte.SIZE));
+      for (byte[] content : List.of(changed, Arrays.copyOf(original, offset))) {
+        Files.write(directory.resolve("file"), content);
+        assertThatThrownBy(() -> files.readFile("file"))
+            .hasMessageContaining("file is corrupted or truncated");
+      }
+    }
   }
 
   @Test

@@ -90,6 +90,11 @@ public final class ByteReader {
     return new String(buffer, skip(length), length, UTF_8);
   }
 
+  /** Reads the length of an array whose elements follow, and take at least one byte each. */
+  public int readArrayLength() {
+    return Objects.checkIndex(readVarInt(), getRemaining() + 1);
+  }
+
   public <T> List<T> readList(Function<ByteReader, T> readElement) {
     int count = readVarInt();
     List<T> elements = new ArrayList<>(Math.min(count, getRemaining()));

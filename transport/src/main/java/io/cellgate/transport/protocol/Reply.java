@@ -52,7 +52,7 @@ public sealed interface Reply extends Message {
   }
 
   private static int[] readKeyHashes(ByteReader reader) {
-    int[] keyHashes = new int[reader.readVarInt()];
+    int[] keyHashes = new int[reader.readArrayLength()];
     Arrays.setAll(keyHashes, _ -> reader.readInt());
     return keyHashes;
   }
