@@ -234,7 +234,7 @@ class RouterLimitsIT {
   @Test
   void fullRouterRaisesADocumentedAlertAndStaysReady() throws IOException {
     connectUntilRefused();
-    String page = Files.readString(Path.of("../docs/monitoring.md"));
+    String rules = Files.readString(Path.of("../prometheus/alerts.yml"));
 
     ClusterStatus.Router status = cluster.getStatus().routers().getFirst();
 
@@ -242,7 +242,7 @@ class RouterLimitsIT {
     assertThat(status.process().counters())
         .anySatisfy((name, count) -> {
           assertThat(count).isPositive();
-          assertThat(page.contains("| `rate(cellgate_" + name + "[1m]) > 0` |")).isTrue();
+          assertThat(rules.contains("expr: rate(cellgate_" + name + "[1m]) > 0\n")).isTrue();
         });
   }
 
