@@ -59,3 +59,14 @@ It compared random schemas, writes and `ALTER TABLE`s with MySQL 8.4 on real pro
 | Any `ALTER TABLE` gave a table with a shard key and no primary key a `PRIMARY KEY` on its first column | The hidden key of row id and shard key was taken for a declared one |
 | A key change that converted a column with a prefix index stopped the router, and would have stopped each router that resumed it | The job also added its new indexes to the source table, unfinished. An unexpected exception in DDL is now an error of its statement |
 | An upsert changed another row than in MySQL | MySQL checks unique keys with a prefix after the others |
+
+After these fixes, on four shards:
+
+| Check | Result |
+|---|---|
+| 10,500 random statements on 100 schemas, and 4,600 that alter one table | The same rows as MySQL. Three `ALTER`s differ: MySQL refuses two, and gives a re-added key column an undeclared prefix in one |
+| Nine writers at three isolation levels, with 692 key changes | None of 1,413 cuts had an orphan, a duplicate primary key or a lost row |
+| A router killed during the copy of 65,536 rows, under writes | Another completed the job 28 s later, with every row |
+| A node down during that copy | Error 9004, and the job completed 3 s after the node's start, with every row |
+
+A parent's lock without its global entry allows no orphan: deleting the parent or changing its key locks that entry before it searches for children.
