@@ -105,7 +105,7 @@ public final class Values {
   }
 
   public static @Nullable Object[] readAll(ByteReader reader) {
-    @Nullable Object[] values = new Object[reader.readVarInt()];
+    @Nullable Object[] values = new Object[reader.readArrayLength()];
     for (int index = 0; index < values.length; index++) {
       values[index] = read(reader);
     }
