@@ -1,5 +1,7 @@
 package io.cellgate.server.process;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.util.List;
@@ -22,27 +24,44 @@ final class OldGenerationLimit {
   /** During a burst, the limit is this many times higher. */
   private static final int BURST_FACTOR = 3;
 
+  /** A router that used more CPU between two checks is busy, and a pause would delay many reads. */
+  private static final long BUSY_CPU_NANOS = MILLISECONDS.toNanos(500);
+
   private final List<MemoryPoolMXBean> pools =
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> POOL_NAMES.contains(pool.getName()))
           .toList();
 
   private final long slackBytes;
+  private final boolean isRouter;
+  private long lastCpuNanos;
   private long lastUsedBytes;
   private int remainingBurstChecks;
 
   /** A node's default heap gives the least slack. More makes a router's 80 ms collections rarer. */
   OldGenerationLimit(long maxHeapBytes, boolean isRouter) {
+    this.isRouter = isRouter;
     this.slackBytes = Math.clamp(maxHeapBytes / (isRouter ? 64 : 128), 16L << 20, 96L << 20);
   }
 
   void collectIfExceeded() {
+    if (isRouter) {
+      recordCpuTime(ResourceUsage.getCpuNanos());
+    }
     for (MemoryPoolMXBean pool : pools) {
       if (shouldCollect(pool.getUsage().getUsed(), pool.getCollectionUsage().getUsed())) {
         System.gc();
         lastUsedBytes = pool.getUsage().getUsed();
       }
     }
+  }
+
+  /** Treats a busy period as a burst. The clients of a lost site fill the slack within seconds. */
+  void recordCpuTime(long cpuNanos) {
+    if (cpuNanos - lastCpuNanos > BUSY_CPU_NANOS) {
+      remainingBurstChecks = BURST_CHECK_COUNT;
+    }
+    lastCpuNanos = cpuNanos;
   }
 
   /** A burst's objects are still live, so a collection would free little and delay its commit. */

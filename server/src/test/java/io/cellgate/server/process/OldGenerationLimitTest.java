@@ -36,6 +36,22 @@ class OldGenerationLimitTest {
   }
 
   @Test
+  void busyRouterIsCollectedOnceItIsIdle() {
+    OldGenerationLimit routerLimit = new OldGenerationLimit(2L << 30, /* isRouter= */ true);
+    long usedBytes = 64 << 20;
+    long cpuNanos = 0;
+    for (int check = 0; check < 10; check++) {
+      cpuNanos += 1_000_000_000;
+      routerLimit.recordCpuTime(cpuNanos);
+      assertThat(routerLimit.shouldCollect(usedBytes, 0)).isFalse();
+    }
+    routerLimit.recordCpuTime(cpuNanos);
+    assertThat(routerLimit.shouldCollect(usedBytes, 0)).isFalse();
+    routerLimit.recordCpuTime(cpuNanos);
+    assertThat(routerLimit.shouldCollect(usedBytes, 0)).isTrue();
+  }
+
+  @Test
   void burstIsCollectedAtThreeTimesTheLimit() {
     assertThat(limit.shouldCollect(3 * LIMIT_BYTES + 1, LIVE_BYTES)).isTrue();
   }
