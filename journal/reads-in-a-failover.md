@@ -114,3 +114,51 @@ so it may be a survivor. `commit_wait` prevents that, and was not measured here.
 | 200 s, faults drawn from site partitions, pauses and kills, node crashes, transfers and late RESOLVEs | Passed. The longest write outage was 1.9 s |
 | Eight pauses of 200 ms, of a node or of a site's nodes | Passed. 7 detections of silence, and no election |
 | Eight busy loops on the same cores, just after the start | No silence, and no election other than 3 transfers. **It failed the availability check**: 70 to 84% were served, mostly because the client's connections were all busy. The old build was not run |
+
+## What slow reads waited for
+
+With no fault, read-only transactions had a p99 of 38 to 54 ms, and routers stopped holding replies for an unknown reason. A temporary build recorded a histogram of each kind of wait in routers and nodes, the collectors' pauses and each loop's CPU.
+Quiet 32-core AMD EPYC, `benchmarks/measure-mix 256 --read-rate 100000`, six nodes, no TLS, **one run for each column or row** unless stated.
+
+### A primary did not close its own position
+
+Batches closed a shard's position on its followers every 5 ms, but on its primary only entries and a timer of 100 ms did. A node pushes the minimum of all its replicas, so the pushes were older than the slow reports, and never had an effect.
+Holds then cost more than `HoldPolicy` allows. Without them a transaction's cut lay above some shards' closed positions. A primary now closes its own position every 20 ms under load.
+
+| | Before | After | And nodes with `-Xmn24m` |
+|---|---|---|---|
+| Age of a node's pushed position: p50, p90, ms | 93, 130 | 55, 64 | 53, 59 |
+| Share of the time that routers held replies | A third | All | All |
+| Reads a second that waited for a closed position | 2,234 | 39 | 29 |
+| Node's collector pause, p50, ms | 19 | 16 | 4 |
+| Read-only transaction p99, ms | 50 | 32 | 19 to 22 in nine seconds of ten, and 40 |
+| Token read p99, ms | 33 | 26 | 18 to 23 |
+| Write p50, p99, ms | 94, 127 | 94, 123 | p99 109 to 124 |
+
+The last column is from the 10 s before a partition, in the slower of two sites. Leaving primaries out of the minimum would cost nothing, and was not built: a site's only replica serves reads while it is primary for a few seconds.
+
+| Wrong guess | Measurement |
+|---|---|
+| Transactions wait for rows in doubt | 730 to 810 reads a second do, but for 2 to 3 ms at the median and 4 to 5 at the p90 |
+| The lookup of an outcome starts too late | 46 lookups a second waited for their cut before the change, and none after it |
+| ZGC on nodes removes the rest | Transactions 28 ms and token reads 45 ms; after a site kill, 651 ms in the worst second against 204 |
+
+### After a site loss
+
+**A full collection.** About 5 s after a kill, each of three runs had a router pause of 134 to 187 ms, and a second with a point read p99 of 162 to 264 ms. `OldGenerationLimit` asks for a collection once the old generation has outgrown its slack, and a burst has ended; the moved connections are such a burst.
+A router that uses over half a core now counts as being in a burst, so the limit is three times higher. Four kills then had no pause above 42 ms while the site was down. Both partitions still had one of about 100 ms, on an unknown router. The collection is postponed, and not removed.
+
+**The first two seconds are not fixed.** The routers accept 5,000 to 8,500 connections within 0.5 to 1.5 s. The busiest router loop goes from 50% to 80 to 98% busy, its timers are 20 to 80 ms late, and young collections take up to 42 ms.
+The busiest loop of the load generator is saturated for 2 s too. Node loops stay below 87%. Few reads wait for a position.
+
+| Fault, nodes with `-Xmn24m` | Variant | p99 without a token: worst, median second, ms |
+|---|---|---|
+| Kill | Default | 424, 29 |
+| | [New connections run in slices](alternatives/new-connection-slices.patch) | 725, 29; the host was busier |
+| | Slices; routers without JIT traps, with four collector threads and 768 MiB young | 317, 20 |
+| | Slices; routers and nodes without JIT traps, routers with four collector threads | 373, 21 |
+| Partition | Default | 173, 17 |
+| | Slices | 233, 18 |
+
+Slices gained nothing, [as before](site-loss-at-peak.md#new-connections-in-spare-time), and are not in the product. They bound only a connection's input, and not accepting it, the replies that it causes or the collector's work.
+In a partition the clients move later, and the first second still has a point read p99 of 100 to 131 ms, of which the recorded waits explain about half. The rest was not found. Untried: more router threads, and pools that open fewer connections at once.
