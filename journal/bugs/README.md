@@ -133,7 +133,7 @@ Of 353 files, 288 are fixed, 22 are open, 4 were not reproduced, and 39 break no
 | [B18](B18-shared-nodes-not-run-at-full-load.md) | Shared nodes have never run at 400,000 reads/s | breaks no promise |  |
 | [B19](B19-no-upgrade-steps.md) | The deployment manual has no upgrade steps | fixed | `CompatibilityIT` |
 | [T1](T1-site-loss-scenario-loosened.md) | The site-loss scenario allowed six slow reads | fixed | `ResilienceScenarioTest` |
-| [T4](T4-simulated-scans-limited.md) | Simulated SQL statements were limited to 8 shards after a failure | open | `SeedRunTest` |
+| [T4](T4-simulated-scans-limited.md) | Simulated SQL statements were limited to 8 shards after a failure | open | `WaitingRequestsScenarioTest` |
 | [T5](T5-differential-test-loosened.md) | The differential test gained exclusions after each failing run | fixed | `DifferentialIT`, `MySqlDefectIT` |
 | [T6](T6-corrupted-file-test-changed.md) | `CorruptedFileIT` was changed after a failure | breaks no promise |  |
 | [T7](T7-power-loss-run-excuses-time.md) | The power-loss run passes only with the time without power excused | breaks no promise |  |

@@ -1,6 +1,6 @@
 # T4: Simulated SQL statements were limited to 8 shards after a failure
 
-Verdict: open. Test: `SeedRunTest.longSnapshotsOf256ShardsOnSixNodesStayWithinTheEventLimit`
+Verdict: open. Test: `WaitingRequestsScenarioTest.probeGoesToNoShardWithoutALockWait`
 
 Known issue: with 256 shards on six nodes, some simulator seeds stop at the limit of 100,000 events a second for one process, and SQL on a secondary index is not simulated in that layout. No promise is known to be affected. Simulate 256 shards with `--nodes-per-site 0`.
 
@@ -35,6 +35,18 @@ Changing the simulator's task delay by 0.1 to 0.4 µs shows what any change of t
 All these runs passed every other check to their end. An earlier guess was that long snapshots are retried in a loop. They took 1.5 attempts on average in seeds 7 and 12, and the rest are new sessions of open-loop clients.
 The check counts a process whatever it hosts, and each message of each replica as an event. To pass it, a node would need one message for many shards. That is speed work, and was not tried.
 
-Seed 7 stays within the limit at 89331305, although no fix aimed at it. It is now an ordinary test, and seed 12, which still exceeds the limit, is the expected failure.
+Seed 7 stays within the limit at 89331305, although no fix aimed at it. It is now an ordinary test.
+
+A count by origin at 601bb8dd showed two more causes in seed 12, whose busiest second had 402,000 events:
+
+| Source | Events | State |
+|---|---|---|
+| Each `GetLastPosition` that waited for a confirmed lease had its own timer of 10 ms | 142,000 | Fixed: `LastPositionService` has one per replica. `roundsThatWaitForAConfirmedLeaseShareOneTimer` counts 5,150 events without it |
+| Deadlock probes. A router sends each to every shard that has not answered the statement, whatever it waits for | 199,000 | Open. The router would have to learn which shards wait for a lock |
+
+After the first fix, seeds 1, 3, 7 and 12 stay within the limit, seed 12 with 89,000 events. That is another schedule, and does not show that the probes are bounded.
+Seed 12 was the expected failure, but any change of timing could make it pass or fail. It left the suite, and the open cause has a deterministic test instead.
+
+Seed 4 stops for a limit of its own: its disk queue holds 4 reads, so each scan of 256 shards on cold rows gets 9002.
 
 Seed 5 stops for another reason: its CREATE TABLE exceeds the seed's limit of 8,192 bytes for a cross-shard transaction, and gets 1197.

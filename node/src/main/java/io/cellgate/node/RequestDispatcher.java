@@ -7,6 +7,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.primary.PrimaryTerm;
 import io.cellgate.node.read.ChangeService;
+import io.cellgate.node.read.LastPositionService;
 import io.cellgate.node.read.LogPage;
 import io.cellgate.node.read.ReadService;
 import io.cellgate.node.read.SnapshotReads;
@@ -36,6 +37,7 @@ final class RequestDispatcher {
   private final SliceQueue primaryQueue;
   private final RequestMemory requestMemory;
   private final ReadService reads;
+  private final LastPositionService lastPositions;
   private final SnapshotReads snapshotReads;
   private final EngineWriter engineWriter;
   private final BackgroundWork backgroundWork;
@@ -59,6 +61,7 @@ final class RequestDispatcher {
     this.primaryQueue = node.primaryQueue();
     this.requestMemory = requestMemory;
     this.reads = reads;
+    this.lastPositions = new LastPositionService(context);
     this.snapshotReads = snapshotReads;
     this.engineWriter = engineWriter;
     this.backgroundWork = new BackgroundWork(node, context.log().getBackgroundThrottle());
@@ -107,7 +110,7 @@ final class RequestDispatcher {
         case SnapshotRequest request ->
             snapshotReads.handle(call, request, primaryTerm.get() != null);
         case ReplicaRequest.GetChanges request -> call.reply(changeService.listChanges(request));
-        case ReplicaRequest.GetLastPosition _ -> reads.sendLastPosition(call, loop.nanoTime());
+        case ReplicaRequest.GetLastPosition _ -> lastPositions.submitCall(call);
         case ReplicaRequest.GetClock _ ->
             call.reply(
                 reads.isReadable() ? new Reply.CurrentClock() : new Reply.Unavailable(false));

@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixed, quick set of seeds. bin/simulate runs any other range. */
 final class SeedRunTest {
@@ -56,19 +55,6 @@ final class SeedRunTest {
   @Test
   void clusterOf256ShardsOnSixNodesPasses() {
     assertPassed(SeedRun.run(1, 256, 2, null));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "T4: many statements over all shards take a node of 213 replicas over the event limit",
-      withExceptions = AssertionError.class)
-  void longSnapshotsOf256ShardsOnSixNodesStayWithinTheEventLimit() {
-    SeedRun.Result result = SeedRun.run(12, 256, 2, null);
-    if (result.failure() != null && !result.failure().toString().contains("events in one second")) {
-      throw new IllegalStateException("Seed 12 failed for another reason", result.failure());
-    }
-    assertPassed(result);
   }
 
   @Test

@@ -20,7 +20,6 @@ import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.ReadOptions;
-import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
@@ -67,8 +66,6 @@ public final class ReadService {
 
   /** A lookup asks every participant, so a read of a wider transaction waits for its RESOLVE. */
   private static final int MAX_LOOKUP_PARTICIPANTS = 16;
-
-  private static final long PROOF_POLL_NANOS = MILLISECONDS.toNanos(10);
 
   /** A pinned request. While it waits it holds no thread, only entries in the two sets. */
   private static final class PendingRead {
@@ -118,21 +115,6 @@ public final class ReadService {
 
   public void submit(Call call, CutRequest request) {
     enqueueRead(new PendingRead(call, request, context.loop().nanoTime(), ++lastSequence));
-  }
-
-  /**
-   * Answers {@link ReplicaRequest.GetLastPosition}. The commit position would be too low: a
-   * follower can learn of a commit before the primary does.
-   */
-  public void sendLastPosition(Call call, long arrivalNanoTime) {
-    long position = context.log().getLastAppended().position();
-    if (context.confirmLease(arrivalNanoTime)) {
-      call.reply(new Reply.LastPosition(position));
-    } else if (context.log().hasLease()) {
-      context.loop().schedule(PROOF_POLL_NANOS, () -> sendLastPosition(call, arrivalNanoTime));
-    } else {
-      call.reply(new Reply.Unavailable(false));
-    }
   }
 
   /** Returns whether this replica is verified and holds a proof that is within the 5 s bound. */
