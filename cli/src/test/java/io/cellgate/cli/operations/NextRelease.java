@@ -75,12 +75,12 @@ final class NextRelease {
         "sql",
         "catalog/Account",
         Map.of(
-            "writer.writeByte(FORMAT_VERSION)",
+            "boolean hasScopes =",
             """
             if (io.cellgate.core.version.ClusterVersion.PROCESS.isActive(%d)) {
               writer.writeByte(FORMAT_VERSION + 1).writeLong(%d);
             }
-            writer.writeByte(FORMAT_VERSION)
+            boolean hasScopes =
             """
                 .formatted(VERSION, STORED_SELECT_LIMIT),
             "int version = reader.readByte();",
