@@ -118,8 +118,8 @@ cellgate runs and MySQL skips. After a forced recovery with data loss, every glo
 ## Views
 
 `CREATE [OR REPLACE] VIEW`, `ALTER VIEW`, `DROP VIEW`, `RENAME TABLE` and `SHOW CREATE VIEW` work as in MySQL, and dumps include views. `*` stands for the columns
-that exist at creation. Metadata shows the query as it was written, and the column types of that time. `ALGORITHM` and `SQL SECURITY` are accepted and not stored: all grants
-cover every table. Error 1235 is for writing through a view, `WITH CHECK OPTION`, a locking clause or `DISTINCT *` in a view, and a view on `information_schema`.
+that exist at creation. Metadata shows the query as it was written, and the column types of that time. `ALGORITHM` and `SQL SECURITY` are accepted and not stored: every view
+acts as `INVOKER`. Error 1235 is for writing through a view, `WITH CHECK OPTION`, a locking clause or `DISTINCT *` in a view, and a view on `information_schema`.
 
 Each statement resolves the names in a view's text again. So adding or renaming a column is error 1235 if that would change what a view means, as with a `NATURAL` join or an
 unqualified name; qualify or list the view's columns first. If a table or view is replaced by one whose columns would change the meaning,
