@@ -8,6 +8,7 @@
 | `--no-admin` | | Send no admin request, so that the cluster can be of another release. Server CPU is then reported only if all its processes are on this machine |
 | `--timeout` | 10s | A request fails this long after its intended start |
 | `--connection-factor X` | 1 | Multiplies the number of connections, about 38 per 1,000 reads/s |
+| `--router-choices N` | 1 | Each request goes to the least busy of N random routers |
 | `--router-latency` | 0ms | Adds connections for this much more latency per round trip to a router. It needs fewer logins than the factor, which also multiplies those of writes |
 | `--driver mariadb\|mysql` | mariadb | MariaDB's connector or Connector/J, for loading and reconciling |
 | `--driver-property KEY=VALUE` | | A JDBC property. With a TLS cluster, the default driver verifies routers against its `ca.crt`; Connector/J needs `sslMode`. The traffic uses only `user` and `password` |

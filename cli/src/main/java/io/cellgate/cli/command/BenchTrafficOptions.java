@@ -50,11 +50,20 @@ final class BenchTrafficOptions {
       description = "Client threads per site; 0 means one per 16,000 to 24,000 requests/s.")
   private int threadCount;
 
+  @Option(
+      names = "--router-choices",
+      paramLabel = "N",
+      defaultValue = "1",
+      description =
+          "Each request goes to the least busy of N random routers, so that a slow router gets fewer.")
+  private int routerChoiceCount;
+
   KeySkew getKeySkew() {
     return keySkew;
   }
 
   TrafficOptions createOptions() {
-    return new TrafficOptions(poolMode, readKeys, strongReadShare, readsPerWrite, threadCount);
+    return new TrafficOptions(
+        poolMode, readKeys, strongReadShare, readsPerWrite, threadCount, routerChoiceCount);
   }
 }

@@ -214,7 +214,14 @@ final class ClientLoop {
   }
 
   private void submitRequest(Arrival arrival) {
-    selectPool(arrival.poolSpec(), random.nextInt(Integer.MAX_VALUE)).submitRequest(arrival);
+    ConnectionPool pool = selectPool(arrival.poolSpec(), random.nextInt(Integer.MAX_VALUE));
+    for (int choice = 1; choice < context.options().traffic().routerChoiceCount(); choice++) {
+      ConnectionPool other = selectPool(arrival.poolSpec(), random.nextInt(Integer.MAX_VALUE));
+      if (other.getRequestCount() < pool.getRequestCount()) {
+        pool = other;
+      }
+    }
+    pool.submitRequest(arrival);
   }
 
   private ConnectionPool selectPool(PoolSpec spec, int clientNumber) {

@@ -50,7 +50,12 @@ final class ConnectionPool {
   }
 
   boolean hasRequests() {
-    return runningCount > 0 || !waiting.isEmpty();
+    return getRequestCount() > 0;
+  }
+
+  /** Returns the number of requests that run or wait for a connection. */
+  int getRequestCount() {
+    return runningCount + waiting.size();
   }
 
   /** Logs in before the run, and returns the connection, which is then idle. */

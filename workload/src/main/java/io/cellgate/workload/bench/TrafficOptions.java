@@ -6,17 +6,20 @@ package io.cellgate.workload.bench;
  * @param strongReadShare the share of point reads that use {@code read_mode = 'strong'}
  * @param readsPerWrite SELECT statements for each write
  * @param threadCount the event loops of each client site, or 0 to derive them from the rate
+ * @param routerChoiceCount a request goes to the least busy of this many random routers
  */
 public record TrafficOptions(
     PoolMode poolMode,
     ReadKeys readKeys,
     double strongReadShare,
     double readsPerWrite,
-    int threadCount) {
+    int threadCount,
+    int routerChoiceCount) {
   public static final TrafficOptions DEFAULT =
-      new TrafficOptions(PoolMode.SHARED, ReadKeys.ALL, 0, 16, 0);
+      new TrafficOptions(PoolMode.SHARED, ReadKeys.ALL, 0, 16, 0, 1);
 
   private static final int MAX_THREAD_COUNT = 256;
+  private static final int MAX_ROUTER_CHOICE_COUNT = 16;
 
   /** Whether the classes of the mix share their connections to a router. */
   public enum PoolMode {
@@ -46,5 +49,9 @@ public record TrafficOptions(
         threadCount >= 0 && threadCount <= MAX_THREAD_COUNT,
         "the thread count must be from 0 to " + MAX_THREAD_COUNT,
         threadCount);
+    BenchmarkOptions.requireArgument(
+        routerChoiceCount >= 1 && routerChoiceCount <= MAX_ROUTER_CHOICE_COUNT,
+        "the router choice count must be from 1 to " + MAX_ROUTER_CHOICE_COUNT,
+        routerChoiceCount);
   }
 }
