@@ -162,3 +162,19 @@ The busiest loop of the load generator is saturated for 2 s too. Node loops stay
 
 Slices gained nothing, [as before](site-loss-at-peak.md#new-connections-in-spare-time), and are not in the product. They bound only a connection's input, and not accepting it, the replies that it causes or the collector's work.
 In a partition the clients move later, and the first second still has a point read p99 of 100 to 131 ms, of which the recorded waits explain about half. The rest was not found. Untried: more router threads, and pools that open fewer connections at once.
+
+### Both changes, alternated
+
+`benchmarks/measure-mix 256 --read-rate 100000 --warmup 27s --duration 32s --scenario site-kill --fault-duration 12s`, with the JVM options of 502e073e. "After" is 42396b69 with the postponed collection.
+**The host was noisy:** it withheld 80 to 240 CPU seconds in each run, against 1 to 42 above. The noisiest run, of 502e073e, ended without a report, and its output was not kept. No other run refused a survivor's read or gave a wrong answer.
+
+| In run order, ms | 502e073e | After |
+|---|---|---|
+| Before the kill, median second: read-only transaction p99 | 61; 57 | 25; 26; 32 |
+| Token read p99, likewise | 15; 32 | 21; 22; 22 |
+| Write p50, likewise | 96; 97 | 97; 97; 100 |
+| Site down: p99 without a token, worst second | 946; 561 | 326; 721; 569 |
+| The same, median second | 56; 45 | 23; 30; 61 |
+| Every shard writes after | 1,530; 1,340 | 1,290; 1,380; 1,350 |
+
+Only the transactions' gain exceeds the noise. **The goal of 25 ms in every second of a site loss is still missed.**
