@@ -49,4 +49,4 @@ The survivors were congested in most intervals, so the share was probably at its
 The load of the first catch-up run (`--buyers 200000 --read-rate 25000 --write-rate 25000`, here with `--downtime 28 --duration 18`) collapses before the node returns. Over 1% of requests failed from the first
 measured second; in all, 681,120 failed, and 11 writes/s succeeded. 28e42ed3 had not finished the same run at its timeout of 110 s, and printed no latency.
 
-The export still has no baseline. Its checkpoints could pass through a `BackgroundQueue`.
+The checkpoints of an export now have [a queue of their own](export-start.md).

@@ -30,8 +30,10 @@ With `--rate 100 --seed 701583707`, site b is down for 50 s. These single runs s
 | f3b41511 | 70 to 90 | About 4,100 | 29% | 11% | 71 s |
 | 59013f20 | 75 to 185 | About 5,600 | 17% | 6% | 101 s |
 
-The later commits exceed the limit of 30 s for an outage, so this is probably a regression. It is not fixed, and has no test.
+The later commits exceed the limit of 30 s for an outage, so this was probably a regression.
 
 In a sample of d2039dc9, the nodes' blocking threads used 4.0 cores, and each event loop got 0.08. Their most frequent stacks create checkpoints of retained cuts, up to 24 at once per node.
 Primaries then lose their quorums or hand over. An unconfirmed cause: before a321c601, the budget of file descriptors kept most cuts of long snapshots in memory.
-A limit per node on concurrent checkpoints of those cuts has not been tried.
+
+Those checkpoints now [queue for a permit of the node](../export-start.md), which `CheckpointQueueScenarioTest` checks. With that, the same command passed on a quiet 32-core machine
+in one run, with every autocommit write served. Neither six shared cores nor the default rate was run again.

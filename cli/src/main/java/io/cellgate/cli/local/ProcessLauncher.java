@@ -186,7 +186,12 @@ public final class ProcessLauncher {
             "CELLGATE_JAVA_OPTIONS",
             UnlockedProcesses.formatClusterIdOption(config),
             (options, option) -> options + " " + option);
-    if (!process.isRouter()) {
+    if (process.isRouter()) {
+      // bin/cellgate gives the routers of a small cluster less memory.
+      builder
+          .environment()
+          .put("CELLGATE_SHARD_COUNT", Integer.toString(config.getTopology().getShardCount()));
+    } else {
       // bin/cellgate sizes the JVM by it, and would otherwise start another JVM to find it.
       builder
           .environment()

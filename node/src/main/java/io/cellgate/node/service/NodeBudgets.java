@@ -79,7 +79,6 @@ public record NodeBudgets(
   private static final int MAX_FLUSHES = 2;
   private static final int MAX_SNAPSHOT_SCANS = 8;
   private static final int MAX_SNAPSHOT_COPIES = 8;
-  private static final int MAX_AWAITED_CHECKPOINTS = 2;
   private static final int MAX_STATE_IMPORTS = 8;
   private static final long WIDE_PROBE_EDGES_PER_SECOND = 25_000;
   private static final long STATE_SEND_BYTES_PER_SECOND = 64 << 20;
@@ -121,7 +120,7 @@ public record NodeBudgets(
         new ConcurrencyLimit(MAX_FLUSHES),
         new ConcurrencyLimit(MAX_SNAPSHOT_SCANS),
         new ConcurrencyLimit(MAX_SNAPSHOT_COPIES),
-        new ConcurrencyLimit(MAX_AWAITED_CHECKPOINTS),
+        new ConcurrencyLimit(1),
         new ConcurrencyLimit(1),
         new ConcurrencyLimit(MAX_STATE_IMPORTS),
         new ConcurrencyLimit(1),
