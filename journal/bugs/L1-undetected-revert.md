@@ -14,3 +14,6 @@ A commit on four replicas, or an election by four, would tolerate it, but either
 A follower that loses its disk after the revert no longer accepts the reverted primary's closed positions ([P401](P401-unverified-follower-accepts-closed-position.md)).
 
 Known issue: If a machine is reverted with its memory by under 1 s, or so that no clock shows it, and then reaches a router or replica that has missed or lost its last writes, reads there can miss those writes. They are lost if fewer than three other replicas still hold them. Reboot a reverted machine instead of resuming it.
+
+Simulator seed 1028982 met this bug once. A move had just removed `shard-0-a-0`, which missed entry 37, and then accepted a closed position above it from the reverted primary.
+`PrimaryReverter` is meant to avoid that case, and its check of the other replicas passed without the removed one. The simulator is unchanged.
