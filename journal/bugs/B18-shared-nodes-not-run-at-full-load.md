@@ -1,8 +1,7 @@
-# B18: Shared nodes have never run at 400,000 reads/s
+# B18: Shared nodes have not held 400,000 reads/s
 
-Verdict: breaks no promise.
+Verdict: breaks no promise. No test: it needs about 100 machines.
 
-Found by a model, by reading the measurements. It is an unproven capacity and no reproduced fault. One machine cannot run that load: at 10,000 reads per CPU second the servers alone need 40 cores.
-
-The README gives 397,000 reads/s only for release 711bf83, with one replica per node on 1,280 nodes. For shared nodes, the default, it gives 100,000 reads/s on 256 shards and a site loss at 12,000 reads/s, both at commit f43a3da2.
-It does not claim that shared nodes, or any later code, hold 400,000 reads/s or a site loss at that load. Nobody has measured either, and the core counts in [Sizing](../../docs/deployment.md#sizing) are for the old layout.
+48 nodes on overcommitted virtual machines answered at most 214,000 reads/s, and timed out in a site loss at 200,000. With a patch that was not kept, they held 144,000 through exports, a lagging replica and a site's power loss. No answer was wrong.
+Their event loops saturate sooner as router threads are added, since each has its own connection to every node. Under that overload an export can fail to retain its cut.
+[full-size-proof.md](../full-size-proof.md) has the runs.

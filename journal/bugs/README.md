@@ -130,7 +130,7 @@ Of 353 files, 288 are fixed, 22 are open, 4 were not reproduced, and 39 break no
 | [B15](B15-no-shedding-during-recovery.md) | During a recovery, overload gives timeouts and not 9002 | open | `AdmissionControlTest` |
 | [B16](B16-conflicts-where-innodb-commits.md) | Error 1213 where InnoDB commits | breaks no promise |  |
 | [B17](B17-failed-build-keeps-clauses.md) | An ALTER TABLE whose index build fails keeps its other clauses | fixed | `IndexBuildTest` |
-| [B18](B18-shared-nodes-not-run-at-full-load.md) | Shared nodes have never run at 400,000 reads/s | breaks no promise |  |
+| [B18](B18-shared-nodes-not-run-at-full-load.md) | Shared nodes have not held 400,000 reads/s | breaks no promise |  |
 | [B19](B19-no-upgrade-steps.md) | The deployment manual has no upgrade steps | fixed | `CompatibilityIT` |
 | [T1](T1-site-loss-scenario-loosened.md) | The site-loss scenario allowed six slow reads | fixed | `ResilienceScenarioTest` |
 | [T4](T4-simulated-scans-limited.md) | Simulated SQL statements were limited to 8 shards after a failure | open | `WaitingRequestsScenarioTest` |
