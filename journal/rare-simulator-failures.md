@@ -37,3 +37,4 @@ The code has both, with 256 probes to limit memory. That raises the load at whic
 - Seed 6298: a reverted primary released its lease. See [early elections](early-election.md).
 - Seed 3836 was an error of the check. A resumed node had closed a channel, and the multiplexer discarded a later frame of it unread. The simulator counted that frame as evidence of the suspension, and so
   reported the node's lease; the node had answered nothing, since `confirmLease` refused. Such frames are no evidence now. Both seeds pass on their commit with only these two changes.
+- Those two were the only failures of seeds 1 to 12,500, on 0e93d8e7 with the fix of copies. After their fixes, seeds 12,501 to 21,000 and 500,001 to 501,000 passed, on 601bb8dd, 795ee911 and ce5edcc5.
