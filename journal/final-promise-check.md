@@ -63,7 +63,7 @@ Digests had no password or literal, and neither had 2,077 lines of the slow log,
 Names outside a grant are visible in two places, which were not changed:
 
 - `SHOW CREATE VIEW` and `information_schema.views` give the text of a granted view, with the tables and columns behind it.
-- Error 1451 names the child table, its constraint and its columns.
+- Error 1451 named the child table, its constraint and its columns. `ScopedAccess.redactError` omits them now.
 
 ## Not checked
 

@@ -7,6 +7,7 @@ import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.workload.client.Statements;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -72,6 +73,32 @@ class RevocationIT {
     execute("DROP USER ann");
     assertFails(() -> Statements.execute(reader, POINT_READ), 1142);
     assertFails(() -> logIn("first"), 1045);
+  }
+
+  @Test
+  void tableGrantLimitsStatementsThatAnotherRouterHasPrepared() throws SQLException {
+    execute("CREATE TABLE hidden (id INT PRIMARY KEY)", "CREATE VIEW v AS SELECT id FROM hidden");
+    String url = cluster.getJdbcUrl(TestCluster.Driver.MARIADB, "b", database);
+    try (Connection connection =
+            DriverManager.getConnection(
+                url + "?sslMode=disable&useServerPrepStmts=true", "ann", "first");
+        PreparedStatement tableRead = connection.prepareStatement(POINT_READ);
+        PreparedStatement viewRead = connection.prepareStatement("SELECT id FROM v")) {
+      assertThat(tableRead.execute()).isTrue();
+      assertThat(viewRead.execute()).isTrue();
+
+      execute(
+          "GRANT SELECT ON " + database + ".t TO ann",
+          "GRANT SELECT ON " + database + ".v TO ann",
+          "REVOKE SELECT ON *.* FROM ann");
+      assertThat(tableRead.execute()).isTrue();
+      assertFails(viewRead::execute, 1142);
+      assertFails(() -> Statements.execute(connection, "SELECT id FROM hidden"), 1142);
+      assertFails(() -> Statements.execute(connection, "SHOW CREATE TABLE hidden"), 1146);
+
+      execute("REVOKE SELECT ON " + database + ".t FROM ann");
+      assertFails(tableRead::execute, 1142);
+    }
   }
 
   @Test

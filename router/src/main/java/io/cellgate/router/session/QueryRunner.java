@@ -350,7 +350,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     }
     return interruption != null && failure.hasCode(ClusterError.INTERRUPTED)
         ? interruption
-        : failure;
+        : ScopedAccess.redactError(failure, state);
   }
 
   private void startAttempt() {

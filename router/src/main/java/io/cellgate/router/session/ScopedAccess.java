@@ -68,6 +68,15 @@ final class ScopedAccess {
     return grants.getGlobalLevel() == AccessLevel.NONE ? catalog.restrictTo(grants) : catalog;
   }
 
+  /** Omits the child table from error 1451, since the account may have no right on it. */
+  static DatabaseException redactError(DatabaseException error, SessionState state) {
+    return error.hasCode(SqlError.ROW_IS_REFERENCED)
+            && state.getGrants().getGlobalLevel() == AccessLevel.NONE
+        ? SqlError.ROW_IS_REFERENCED.toException(
+            "Cannot delete or update a parent row: a foreign key constraint fails")
+        : error;
+  }
+
   static DatabaseException createDatabaseError(String database, SessionState state) {
     return SqlError.DATABASE_ACCESS_DENIED.toException(
         "Access denied for user '%s' to database '%s'".formatted(state.getUser(), database));

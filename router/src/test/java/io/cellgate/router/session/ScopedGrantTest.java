@@ -5,6 +5,7 @@ import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.Sql.queryRow;
 import static io.cellgate.router.session.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -86,6 +87,20 @@ class ScopedGrantTest extends SessionFixture {
       })
   void otherAccessIsDenied(String statement) throws SQLException {
     assertFails(ann, statement, 1142);
+  }
+
+  @Test
+  void foreignKeyErrorNamesNoHiddenTable() throws SQLException {
+    execute(
+        connection,
+        "INSERT INTO notes VALUES (1, NULL)",
+        "CREATE TABLE audits (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES notes (id))",
+        "INSERT INTO audits VALUES (1)");
+    assertThatThrownBy(() -> execute(connection, "DELETE FROM notes"))
+        .hasMessageContaining("audits");
+    assertThatThrownBy(() -> execute(ann, "DELETE FROM notes"))
+        .hasMessageContaining("parent row")
+        .hasMessageNotContaining("audits");
   }
 
   @Test
