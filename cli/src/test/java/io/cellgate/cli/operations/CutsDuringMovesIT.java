@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Named cuts outlast the removal of all nodes that hold them. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -62,8 +64,11 @@ class CutsDuringMovesIT {
     assertThat(listHolderIds()).hasSize(3).doesNotContainAnyElementsOf(holderIds);
   }
 
-  @Test
-  void lastHolderThatIsReplacedWhileItIsDownHandsOverItsCutsAfterARestart() throws SQLException {
+  /** A primary sends entries to a removed replica for 10 s, so only an early restart catches up. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12})
+  void lastHolderThatIsReplacedWhileItIsDownHandsOverItsCutsAfterARestart(int downtimeSeconds)
+      throws Exception {
     List<String> holderIds = createCuts(3);
     String lastHolderId = holderIds.getFirst();
     cluster.kill(holderIds.toArray(String[]::new));
@@ -85,6 +90,7 @@ class CutsDuringMovesIT {
                 .noneMatch(replica -> replica.node().equals(lastHolderId)));
     assertThat(cluster.runCommand("cluster", "moves", "--no-wait").requireSuccess())
         .contains(lastHolderId + " is down and may hold cuts");
+    Thread.sleep(Duration.ofSeconds(downtimeSeconds));
     cluster.getLauncher().startProcesses(List.of(lastHolderId));
     cluster.runCommand("cluster", "moves").requireSuccess();
 

@@ -122,11 +122,18 @@ final class HolderMonitor {
    * topology.
    */
   private ShardConfiguration findConfiguration() {
-    List<ReplicaSpec> members = topology.get().getReplicas(context.spec().shard());
-    return members.contains(context.spec())
-        ? context.log().getCommittedConfiguration()
-        : new ShardConfiguration(
-            -1, members.stream().limit(ShardConfiguration.VOTER_COUNT).toList(), null);
+    return isRetired()
+        ? new ShardConfiguration(
+            -1, listMembers().stream().limit(ShardConfiguration.VOTER_COUNT).toList(), null)
+        : context.log().getCommittedConfiguration();
+  }
+
+  boolean isRetired() {
+    return !listMembers().contains(context.spec());
+  }
+
+  private List<ReplicaSpec> listMembers() {
+    return topology.get().getReplicas(context.spec().shard());
   }
 
   private static boolean hasLearner(ShardConfiguration configuration) {

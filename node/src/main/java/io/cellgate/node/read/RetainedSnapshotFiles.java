@@ -12,7 +12,8 @@ import java.util.function.Consumer;
 /**
  * Provides the files of this replica's durable cuts to a {@link RetainedSnapshotReceiver}.
  *
- * @param isServable false while a forced recovery may have invalidated the cuts
+ * @param isServable false while the replica may still learn that a forced recovery invalidated the
+ *     cuts
  */
 record RetainedSnapshotFiles(RetainedSnapshots cuts, BooleanSupplier isServable)
     implements FileExport.Provider {
