@@ -43,3 +43,11 @@ processes, and recovers cuts from a last holder that was replaced while it was d
 
 Three runs replaced all six nodes of a cluster with 6 shards and 10 cuts, through 9 faults: kills and 5 s pauses of two nodes, and one `cluster down` and `up`. The load average was above 100 on 32 cores.
 No cut was lost or "Unknown", and all 1,453 answers were right. The run with the full restart had one error 9006 for unreachable holders; its time was not recorded.
+
+## A retired holder that restarts late
+
+`CutsDuringMovesIT` hung once in a run of the whole suite: the removal of the last holder never ended. A replica gave out its cuts' files only after it had caught up, because a forced recovery might have invalidated them.
+A retired replica catches up only during the 10 s in which its former primary still sends it entries. The test had always restarted it within that time, until an election on a busy machine ended the period early. So after any real outage the cut stayed unreadable and the node could not be removed.
+
+A retired replica now gives out its files at once. The receiver compares recovery epochs, so it refuses an invalid cut, or releases it when it applies the recovery. That argument is from reading; no test combines a retired holder with a forced recovery.
+The test now also restarts the holder after 12 s. Without the fix that case timed out; with it, ten of ten runs beside other load passed.
