@@ -46,7 +46,12 @@ public final class SelectedColumns {
 
   private static DdlStatement.ColumnSpec specifyColumn(
       ResultColumn result, DdlStatement.CreateTable create) {
-    ColumnDefinition column = defineColumn(result);
+    boolean isInPrimaryKey =
+        create.keys().stream()
+            .filter(key -> key.kind() == DdlStatement.KeyKind.PRIMARY)
+            .flatMap(key -> key.parts().stream())
+            .anyMatch(part -> part.namesColumn(result.name()));
+    ColumnDefinition column = defineColumn(result, isInPrimaryKey);
     if (result.origin() == null
         && (column.type().kind() == TypeKind.TEXT || column.type().kind() == TypeKind.BLOB)
         && create.keys().stream()
@@ -62,7 +67,7 @@ public final class SelectedColumns {
         .getFirst();
   }
 
-  private static ColumnDefinition defineColumn(ResultColumn result) {
+  private static ColumnDefinition defineColumn(ResultColumn result, boolean isInPrimaryKey) {
     ResultColumn.Origin origin = result.origin();
     ColumnDefinition source =
         origin == null
@@ -76,10 +81,13 @@ public final class SelectedColumns {
       defaultKind = DefaultKind.VALUE;
       defaultValue = source.convertValue(0L);
     }
+    if (isInPrimaryKey && defaultKind == DefaultKind.VALUE && defaultValue == null) {
+      defaultKind = DefaultKind.NONE;
+    }
     return new ColumnDefinition(
         result.name(),
         source.type(),
-        result.nullable(),
+        result.nullable() && !isInPrimaryKey,
         defaultKind,
         defaultValue,
         false,

@@ -1,0 +1,195 @@
+package io.cellgate.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.cellgate.cli.harness.CommandResult;
+import io.cellgate.cli.harness.Queries;
+import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.harness.Waiting;
+import io.cellgate.cli.local.LocalCluster;
+import io.cellgate.cli.local.PortAllocator;
+import io.cellgate.server.config.PortSource;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** Backs up to a SeaweedFS server on loopback, and restores each type of shard key from it. */
+class S3BackupIT {
+  private static final String KEY_ID = "test-key";
+  private static final String SECRET = "test-secret";
+  private static final Path SERVER =
+      Path.of(System.getProperty("cellgate.weed", "../.tools/seaweedfs/bin/weed")).toAbsolutePath();
+  private static final Map<String, String> VALUE_FORMATS_BY_TYPE =
+      Map.of(
+          "BIGINT UNSIGNED",
+          "184467440737095515%s",
+          "DECIMAL(9,2)",
+          "-%s.5",
+          "DOUBLE",
+          "%s.25",
+          "DATETIME(3)",
+          "'20%s-01-02 03:04:05.678'",
+          "VARBINARY(9)",
+          "x'00%s00'",
+          "CHAR(9) COLLATE utf8mb4_bin",
+          "'Ä %s'");
+
+  @TempDir private Path directory;
+  private final PortSource ports = PortAllocator.reserveBlocks();
+  private final int s3Port = ports.nextPort("127.0.0.1");
+
+  @Test
+  void restoresTheBackupThatPruningKeeps() throws Exception {
+    assumeTrue(
+        System.getenv("CI") != null || Files.isExecutable(SERVER),
+        "SeaweedFS is not installed; run .ci/install");
+    Process server = startServer();
+    LocalCluster.Options options =
+        LocalCluster.Options.DEFAULT.withLinkRoundTrip(Duration.ofMillis(2));
+    try (TestCluster source = TestCluster.start(options.withShardCount(2));
+        TestCluster target = TestCluster.start(options.withShardCount(3));
+        Connection writer = source.connect("a")) {
+      createBucket();
+      String[] backup = {
+        "backup", "--output=s3://bucket/night ly", "--data-dir=" + source.getDataDirectory()
+      };
+      String input = "--input=s3://bucket/night ly/";
+      runCommand(backup);
+      List<String> queries = new ArrayList<>();
+      for (Map.Entry<String, String> type : VALUE_FORMATS_BY_TYPE.entrySet()) {
+        String table = "t" + queries.size();
+        String values =
+            IntStream.range(10, 50)
+                .mapToObj(type.getValue()::formatted)
+                .collect(Collectors.joining("),(", "(", ")"));
+        Queries.execute(
+            writer,
+            "CREATE TABLE %s (id %s PRIMARY KEY)".formatted(table, type.getKey()),
+            "INSERT INTO " + table + " VALUES " + values);
+        queries.add("SELECT id FROM %s WHERE id IN (%s) ORDER BY id".formatted(table, values));
+      }
+      runCommand(backup);
+      assertThat(runCommand("backup", "prune", input, "--keep=1"))
+          .contains("Deleted backup 000001");
+      assertThat(runCommand("backup", "verify", input))
+          .contains("000002-")
+          .doesNotContain("000001-");
+      runCommand("restore", input, "--data-dir=" + target.getDataDirectory());
+      try (Connection reader = target.connect("a")) {
+        for (String query : queries) {
+          assertThat(Queries.queryRows(reader, query))
+              .hasSize(40)
+              .isEqualTo(Queries.queryRows(writer, query));
+        }
+      }
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  private Process startServer() throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                SERVER.toString(),
+                "server",
+                "-s3",
+                "-dir=" + directory,
+                "-ip=127.0.0.1",
+                "-ip.bind=127.0.0.1",
+                "-master.telemetry=false",
+                "-master.volumeSizeLimitMB=16",
+                "-volume.max=32",
+                "-volume.minFreeSpace=0",
+                "-filer.localSocket=filer.sock",
+                "-s3.localSocket=s3.sock",
+                "-s3.port.iceberg=0",
+                "-s3.port=" + s3Port));
+    Stream.of(
+            "master.port",
+            "master.port.grpc",
+            "volume.port",
+            "volume.port.grpc",
+            "filer.port",
+            "filer.port.grpc",
+            "s3.port.grpc")
+        .forEach(option -> command.add("-" + option + "=" + ports.nextPort("127.0.0.1")));
+    ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
+    builder.environment().clear();
+    builder
+        .environment()
+        .putAll(Map.of("AWS_ACCESS_KEY_ID", KEY_ID, "AWS_SECRET_ACCESS_KEY", SECRET));
+    return builder
+        .redirectErrorStream(true)
+        .redirectOutput(directory.resolve("server.log").toFile())
+        .start();
+  }
+
+  private void createBucket() {
+    try (S3Client client =
+        S3Client.builder()
+            .endpointOverride(URI.create("http://127.0.0.1:" + s3Port))
+            .forcePathStyle(true)
+            .region(Region.US_EAST_1)
+            .defaultsMode(DefaultsMode.STANDARD)
+            .credentialsProvider(
+                StaticCredentialsProvider.create(AwsBasicCredentials.create(KEY_ID, SECRET)))
+            .build()) {
+      Waiting.waitUntil(
+          "the server has the bucket",
+          () ->
+              !client.listBuckets().buckets().isEmpty()
+                  || client
+                      .createBucket(request -> request.bucket("bucket"))
+                      .sdkHttpResponse()
+                      .isSuccessful());
+      Waiting.waitUntil(
+          "the server accepts writes",
+          () ->
+              client
+                  .putObject(
+                      request -> request.bucket("bucket").key("probe"),
+                      RequestBody.fromBytes(new byte[65536]))
+                  .sdkHttpResponse()
+                  .isSuccessful());
+    }
+  }
+
+  private String runCommand(String... arguments) {
+    ProcessBuilder builder = new ProcessBuilder(CommandResult.createCommand(arguments));
+    builder.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "AWS_ENDPOINT_URL",
+                "http://127.0.0.1:" + s3Port,
+                "AWS_REGION",
+                "us-east-1",
+                "AWS_ACCESS_KEY_ID",
+                KEY_ID,
+                "AWS_SECRET_ACCESS_KEY",
+                SECRET,
+                "AWS_EC2_METADATA_DISABLED",
+                "true"));
+    return CommandResult.run(builder).requireSuccess();
+  }
+}
