@@ -81,3 +81,9 @@ It is now a limit of its own, which most seeds set to 16 bytes.
 
 A router hedges a snapshot's freeze like any read, and recorded only the copy that answered first. The other kept the cut for its 30 s lease, which
 delayed its eviction and counted toward its 64 cuts. Late answers are now recorded too. Test: `frozenCutIsReleasedOnTheCopyThatLostAHedge`.
+
+## Named cuts stay on one replica
+
+`VerifyIT` failed once: after site a was wiped, no replica of a shard held both cuts of an incremental export, although each cut had holders. Site b had just returned, and its logs showed one cut copied to each of its two replicas.
+A replica receives one cut at a time and refused the second offer, so the source tried the site's other replica. A busy replica now answers the offer of a named cut without starting it, and the source repeats it.
+The logs did not show why site c held no replica with both cuts, so that case may remain. Two cuts that are split over every site's replicas give a clear error, and a full export still works.

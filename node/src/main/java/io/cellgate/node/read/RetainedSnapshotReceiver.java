@@ -22,6 +22,7 @@ import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
+import io.cellgate.transport.protocol.SnapshotKind;
 import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -99,9 +100,13 @@ final class RetainedSnapshotReceiver {
       current.offeringIds.add(offer.sourceId());
       current.offerNanoTime = context.loop().nanoTime();
     } else if (!cuts.hasCut(snapshotId)) {
-      if (current != null
-          || deletingFiles
-          || context.loop().getBudgets().snapshotCopies().isExhausted()
+      boolean isBusy =
+          current != null
+              || deletingFiles
+              || context.loop().getBudgets().snapshotCopies().isExhausted();
+      // An incremental export reads two named cuts on one replica. After a refusal the source would
+      // try another; after this reply it repeats its offer.
+      if ((isBusy && offer.retention().kind() != SnapshotKind.NAMED)
           || cuts.findExceededQuota(offer.retention()) != null
           || refusalEndNanoTimes.containsKey(snapshotId)) {
         call.fail(
@@ -111,9 +116,11 @@ final class RetainedSnapshotReceiver {
                 + " cannot receive the retained snapshot now");
         return;
       }
-      Transfer started = new Transfer(offer);
-      transfer = started;
-      started.startDownload();
+      if (!isBusy) {
+        Transfer started = new Transfer(offer);
+        transfer = started;
+        started.startDownload();
+      }
     }
     call.reply(new Reply.Reached(offer.logIndex(), offer.recoveryEpoch()));
   }

@@ -43,6 +43,21 @@ final class NamedCutScenarioTest extends Scenario {
     releaseCut(cluster.getReplicas(0));
   }
 
+  /**
+   * An incremental export needs two cuts on one replica. Site b has two that could receive them.
+   */
+  @Test
+  void cutsThatASiteLacksAreCopiedToOneOfItsReplicas() {
+    for (int index = 1; index <= 3; index++) {
+      retainCut(cutId + index, "cut" + index, List.of(holders.getFirst(), holders.getLast()));
+    }
+    runForMillis(30_000);
+
+    assertThat(List.of(countCuts(getReplica(0, 1)), countCuts(getReplica(0, 3))))
+        .containsExactlyInAnyOrder(0L, 4L);
+    releaseCut(cluster.getReplicas(0));
+  }
+
   @Test
   void holderThatMissedTheReleaseDropsTheCutAfterItsRestart() {
     holders.getLast().getNode().crash();
