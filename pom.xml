@@ -123,6 +123,29 @@
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
           </systemPropertyVariables>
         </configuration>
+        <!-- The cluster version of a JVM only rises, so the tests of an unfinalized cluster have their own. -->
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <excludedGroups>oldestClusterVersion</excludedGroups>
+              <systemPropertyVariables>
+                <cellgate.requiresNewestVersion>true</cellgate.requiresNewestVersion>
+              </systemPropertyVariables>
+            </configuration>
+          </execution>
+          <execution>
+            <id>oldest-cluster-version</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>oldestClusterVersion</groups>
+              <forkCount>1</forkCount>
+              <reportNameSuffix>oldest-cluster-version</reportNameSuffix>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

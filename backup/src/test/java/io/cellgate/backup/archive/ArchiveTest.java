@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.backup.store.ObjectStore;
 import io.cellgate.backup.stream.StreamCursor;
+import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.version.ClusterVersion;
 import java.nio.ByteBuffer;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,6 +62,16 @@ class ArchiveTest {
             .hasMessageContaining("file is corrupted or truncated");
       }
     }
+  }
+
+  @Test
+  @Tag("oldestClusterVersion")
+  void fileOfAnUnfinalizedClusterHasTheOldestVersion() throws Exception {
+    new ArchiveFiles(store).writeFile("file", new ByteWriter().writeLong(1));
+
+    ByteReader file = new ByteReader(Files.readAllBytes(directory.resolve("file")));
+    file.skip(5);
+    assertThat(file.readInt()).isEqualTo(ClusterVersion.OLDEST);
   }
 
   @Test

@@ -16,14 +16,22 @@ public final class ClusterVersion {
   /** The first version that negotiates. Data of earlier releases starts at it. */
   public static final int FIRST = 7;
 
+  /** The version after that of release 7db1afcd. */
+  public static final int VERSION_8 = 8;
+
   /** The oldest version that this build can write. */
   public static final int OLDEST = 7;
 
   /** The newest version that this build can read. */
-  public static final int NEWEST = 7;
+  public static final int NEWEST = 8;
 
-  /** That of this JVM. It is global so that any encoder can consult it. */
-  public static final ClusterVersion PROCESS = new ClusterVersion(OLDEST, NEWEST);
+  /**
+   * That of this JVM. It is global so that any encoder can consult it. Unit tests and the simulator
+   * have no handshake to raise it, so they set the property.
+   */
+  public static final ClusterVersion PROCESS =
+      new ClusterVersion(
+          Boolean.getBoolean("cellgate.requiresNewestVersion") ? NEWEST : OLDEST, NEWEST);
 
   /** Makes a state durable before it takes effect. */
   public interface Store {
@@ -43,8 +51,13 @@ public final class ClusterVersion {
 
   /** Returns whether the formats and messages of {@code version} may be written. */
   public boolean isActive(int version) {
+    return version <= getActiveVersion();
+  }
+
+  /** Returns the newest version whose formats and messages may be written. */
+  public int getActiveVersion() {
     VersionState current = state;
-    return version <= Math.max(current.oldest(), current.active());
+    return Math.max(current.oldest(), current.active());
   }
 
   public synchronized void setStore(Store newStore) {
