@@ -12,6 +12,7 @@ import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
+import io.cellgate.sql.schema.OrphanedEntries;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Numbers;
@@ -48,6 +49,7 @@ final class MaxIdScan {
             .orElse(table.getPrimaryKey());
     boolean isSorted = index.columns().getFirst() == column;
     KeyRange range = KeyRange.ofPrefix(Keys.getIndexPrefix(table.id(), index.id()));
+    boolean mayHaveOrphans = OrphanedEntries.canOccurIn(table, index);
     StoredRow row = new StoredRow(table);
     long maximum = 0;
     byte[] nextEnd = null;
@@ -57,6 +59,8 @@ final class MaxIdScan {
       for (int cost = 0; nextEnd == null && cursor.advance(); ) {
         if (cursor.isTombstone()) {
           cost += Cursor.TOMBSTONE_COST;
+        } else if (mayHaveOrphans && OrphanedEntries.isOrphaned(table, index, cursor.getKey())) {
+          cost++;
         } else {
           byte[] rowBytes =
               index.isPrimary() ? cursor.getValue() : requireNonNull(view.get(cursor.getValue()));

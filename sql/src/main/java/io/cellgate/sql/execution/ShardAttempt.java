@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The reads that one {@link WriteAttempt} still needs from one shard, and its writes there. */
@@ -137,7 +138,7 @@ final class ShardAttempt implements RemoteStore {
   }
 
   @Override
-  public NavigableMap<byte[], byte[]> readRange(RangeRead read) {
+  public NavigableMap<byte[], byte[]> readRange(RangeRead read, Predicate<byte[]> isOrphaned) {
     KeyRange range = read.range();
     ByteKey start = new ByteKey(range.start());
     RangePage known = reads.findRange(start);
@@ -147,7 +148,9 @@ final class ShardAttempt implements RemoteStore {
     // Acting on each partial result of a long range would take quadratic time.
     if (!isPartlyRead || !read.needsAll()) {
       if (known != null) {
-        known.entries().forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
+        known.entries().stream()
+            .filter(entry -> !isOrphaned.test(entry.getKey()))
+            .forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
       }
       range
           .selectFrom(getSortedWrites())

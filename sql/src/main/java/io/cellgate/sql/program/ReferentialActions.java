@@ -13,6 +13,7 @@ import io.cellgate.sql.schema.GeneratedColumns;
 import io.cellgate.sql.schema.GlobalEntry;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
+import io.cellgate.sql.schema.OrphanedEntries;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
@@ -102,9 +103,9 @@ final class ReferentialActions {
           row.store.ensureExclusiveLock(row.primaryKey)
               ? row.store.lockKey(row.primaryKey, true)
               : null;
-      // The action on an earlier child can have deleted this one, or set its reference to NULL.
+      // The action on an earlier child can have deleted this one, or changed its reference.
       StoredRow childRow = rowBytes == null ? null : new StoredRow(child).reset(rowBytes);
-      if (childRow != null && edge.link().readChildValues(child, childRow) != null) {
+      if (childRow != null && hasReference(edge, childRow, values)) {
         changeChild(edge, action, childRow, newRow);
       }
       hasMissingRow |= childRow == null;
@@ -113,6 +114,15 @@ final class ReferentialActions {
       // SET NULL on its shard key can have moved a child that was already listed.
       applyAction(edge, values, newRow, visitedKeys);
     }
+  }
+
+  private static boolean hasReference(ForeignKeyGraph.Edge edge, Row childRow, Object[] values) {
+    TableDefinition child = edge.child().definition();
+    ForeignKeyLink link = edge.link();
+    Object[] childValues = link.readChildValues(child, childRow);
+    return childValues != null
+        && Arrays.equals(
+            link.locateParent(child, childValues).key(), link.locateParent(child, values).key());
   }
 
   private void changeChild(
@@ -208,11 +218,12 @@ final class ReferentialActions {
                 shards.getStore(
                     edge.link().computeHash(child, values, isGlobal ? 0 : shardKeyPart)))
             : shards.getAllStores();
+    boolean mayHaveOrphans = !isGlobal && OrphanedEntries.canOccurIn(child, index);
     Map<byte[], ChildRow> rowsByEntry = new TreeMap<>(KeyRange.KEY_ORDER);
     for (RemoteStore store : stores) {
       store.requireVersion(edge.child());
       store
-          .readRange(read)
+          .readRange(read, key -> mayHaveOrphans && OrphanedEntries.isOrphaned(child, index, key))
           .forEach((key, value) ->
               rowsByEntry.put(
                   key,

@@ -1,6 +1,7 @@
 package io.cellgate.sql.program;
 
 import java.util.NavigableMap;
+import java.util.function.Predicate;
 
 /** One shard as the router reaches it, with the reads that foreign keys need. */
 public interface RemoteStore extends EntryStore {
@@ -19,6 +20,8 @@ public interface RemoteStore extends EntryStore {
   /**
    * Returns the current entries that {@code read} selects, by key. It can omit some if the write
    * will be computed again.
+   *
+   * @param isOrphaned true for the key of a stored entry that belongs to no row
    */
-  NavigableMap<byte[], byte[]> readRange(EntryProgram.RangeRead read);
+  NavigableMap<byte[], byte[]> readRange(EntryProgram.RangeRead read, Predicate<byte[]> isOrphaned);
 }

@@ -107,7 +107,9 @@ public final class EntryPlacement {
     for (int column = 0; column < layout.types.size() - 1; column++) {
       OrphanedEntries.skipValue(reader, layout.types.get(column));
     }
-    return OptionalLong.of(hashKeyValue(reader, layout.types.getLast()));
+    return OrphanedEntries.isAtUnknownMember(reader, layout.types.getLast())
+        ? OptionalLong.empty()
+        : OptionalLong.of(hashKeyValue(reader, layout.types.getLast()));
   }
 
   /** Returns whether two values of {@code key} can have different hashes. */

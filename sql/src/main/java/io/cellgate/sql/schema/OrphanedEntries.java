@@ -31,13 +31,18 @@ public final class OrphanedEntries {
           return false;
         }
         SqlType type = table.getColumnType(column);
-        if (type.kind() == TypeKind.ENUM && key[key.length - reader.getRemaining()] == MINUS_ONE) {
+        if (isAtUnknownMember(reader, type)) {
           return true;
         }
         skipValue(reader, type);
       }
     }
     return false;
+  }
+
+  /** Returns whether the next value of {@code reader}, of {@code type}, is the member index -1. */
+  static boolean isAtUnknownMember(ByteReader reader, SqlType type) {
+    return type.kind() == TypeKind.ENUM && reader.getBuffer()[reader.getOffset()] == MINUS_ONE;
   }
 
   private static boolean hasEnum(TableDefinition table, IndexDefinition index) {

@@ -10,6 +10,7 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.sql.program.ExportProgram;
 import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.schema.EntryPlacement;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.schema.TextRows;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -80,5 +82,62 @@ class OrphanedEntryTest {
       ids.add(TextRows.readValue(rows, table.getColumnType(0)));
     }
     return ids;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ON DELETE CASCADE", "ON DELETE SET NULL", "ON DELETE RESTRICT"})
+  void referentialActionSkipsTheFormerChild(String action) {
+    TestDatabase database = createOrdersWithOrphanedEntries(action, 1);
+    database.run("UPDATE orders SET buyer_id = 4");
+
+    database.run("DELETE FROM buyers WHERE id = 2");
+
+    assertThat(database.run("SELECT id, buyer_id FROM orders")).containsExactly("1 | 4");
+  }
+
+  @Test
+  void restrictFindsAChildBehindAPageOfOrphanedEntries() {
+    TestDatabase database = createOrdersWithOrphanedEntries("ON DELETE RESTRICT", 100);
+    database.run("DELETE FROM orders WHERE id < 100");
+
+    database.assertFails("DELETE FROM buyers WHERE id = 2", 1451);
+    database.run("DELETE FROM orders");
+    database.run("DELETE FROM buyers WHERE id = 2");
+  }
+
+  @Test
+  void anyShardCanHoldAnEntryWithAnUnknownShardKey() {
+    TestDatabase database = new TestDatabase(1, PageLimits.ON_PRIMARIES);
+    database.run(
+        "CREATE TABLE t (state ENUM('new'), id INT, k INT, PRIMARY KEY (state, id), KEY (k))");
+    TableDefinition table = database.catalogCache.getCatalog().findTable("app", "t");
+    EntryPlacement placement = new EntryPlacement();
+    placement.addTable(table, 10);
+
+    byte[] key =
+        Keys.encodeKey(table, table.indexes().getLast(), Row.of(new Object[] {"unknown", 1L, 1L}));
+
+    assertThat(placement.computeHash(key, new byte[0])).isEmpty();
+  }
+
+  /** Buyer 2 has {@code orderCount} orders, each of which also has an orphaned entry. */
+  private static TestDatabase createOrdersWithOrphanedEntries(String action, int orderCount) {
+    TestDatabase database = new TestDatabase(1, PageLimits.ON_PRIMARIES);
+    database.run("CREATE TABLE buyers (id INT PRIMARY KEY)");
+    database.run(
+        "CREATE TABLE orders (id INT PRIMARY KEY, buyer_id INT, state ENUM('paid'), KEY (buyer_id, state), FOREIGN KEY (buyer_id) REFERENCES buyers (id) %s)"
+            .formatted(action));
+    database.run("INSERT INTO buyers VALUES (2), (4)");
+    TableDefinition table = database.catalogCache.getCatalog().findTable("app", "orders");
+    for (long id = 1; id <= orderCount; id++) {
+      database.run("INSERT INTO orders VALUES (%d, 2, 'paid')".formatted(id));
+      Row row = Row.of(new Object[] {id, 2L, "unknown"});
+      NavigableMap<byte[], byte[]> entries = new TreeMap<>(database.cluster.getEntries(0));
+      entries.put(
+          Keys.encodeKey(table, table.indexes().getLast(), row),
+          Keys.encodeKey(table, table.getPrimaryKey(), row));
+      database.cluster.replaceEntries(0, entries);
+    }
+    return database;
   }
 }
