@@ -8,6 +8,7 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
+import io.cellgate.sql.expression.VolatileValues;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.ShardSet;
 import io.cellgate.sql.program.WriteResult;
@@ -39,6 +40,7 @@ final class RouterWrite {
   private final boolean isStrict;
   private final Computation computation;
   private final Map<Integer, ShardReads> readsByShard = new HashMap<>();
+  private final VolatileValues volatileValues = new VolatileValues();
   private @Nullable RunningAttempt running;
   private long lockedBytes;
 
@@ -88,7 +90,9 @@ final class RouterWrite {
     ByteWriter output = new ByteWriter();
     Warnings warnings = new Warnings().setStrict(isStrict);
     try {
-      boolean defersCommit = warnings.callCollecting(() -> computation.writeRows(attempt, output));
+      boolean defersCommit =
+          volatileValues.callReplaying(
+              () -> warnings.callCollecting(() -> computation.writeRows(attempt, output)));
       warnings.writeTrailer(output);
       if (attempt.needsSeveralBatches() && attempt.hasAssumptions()) {
         // Undoing so many writes would cost more than a round of reads.
@@ -145,6 +149,10 @@ final class RouterWrite {
     }
 
     private void addReply(int shard, Page reply) {
+      if (execution.isCommitted()) {
+        // No attempt follows, and a refusal of memory would fail a committed statement.
+        return;
+      }
       assumptionsHold &= reply.continuation() == null;
       outputsByShard.computeIfAbsent(shard, _ -> new ByteWriter()).writeRaw(reply.output());
       lockedBytes += reply.output().length;

@@ -217,8 +217,9 @@ public enum Operator {
   REGEXP_SUBSTR(propagateNull(RegularExpressions::getSubstring)),
   REGEXP_REPLACE(propagateNull(RegularExpressions::replaceMatches)),
 
-  RAND((_, _, _) -> ThreadLocalRandom.current().nextDouble()),
-  UUID((_, _, _) -> VolatileFunctions.generateUuid()),
+  RAND((call, _, _) ->
+      VolatileValues.getNextValue(call, () -> ThreadLocalRandom.current().nextDouble())),
+  UUID((call, _, _) -> VolatileValues.getNextValue(call, VolatileFunctions::generateUuid)),
   /** Its first operand. The others only tell the planner which tables it must read before. */
   FIRST_OPERAND((call, row, parameters) -> call.evaluateOperand(0, row, parameters)),
 
