@@ -16,7 +16,7 @@ final class MembershipView {
   private boolean isOutgoing;
   private boolean isRemoved;
   private @Nullable ReplicaSpec primary;
-  private int primaryNumber = -1;
+  private long primaryNumber = -1;
 
   MembershipView(ReplicaSpec spec, ReplicatedLog log, Topology topology) {
     this.spec = spec;
@@ -37,7 +37,7 @@ final class MembershipView {
   }
 
   /** Returns the {@link Topology#getReplicaNumber} of the primary, or -1. */
-  int getPrimaryNumber() {
+  long getPrimaryNumber() {
     ReplicaSpec current = log.findPrimary();
     if (!Objects.equals(current, primary)) {
       primary = current;

@@ -39,12 +39,12 @@ final class NodeReporter {
 
   private static final class Source {
     final int shard;
-    final int replicaNumber;
+    final long replicaNumber;
     final ShardState state;
     final Supplier<ReplicaReport> createReport;
     ReplicaReport lastReport = ReplicaReport.DOWN;
 
-    Source(int shard, int replicaNumber, ShardState state, Supplier<ReplicaReport> createReport) {
+    Source(int shard, long replicaNumber, ShardState state, Supplier<ReplicaReport> createReport) {
       this.state = state;
       this.shard = shard;
       this.replicaNumber = replicaNumber;
@@ -70,7 +70,7 @@ final class NodeReporter {
   }
 
   void addReplica(
-      int shard, int replicaNumber, ShardState state, Supplier<ReplicaReport> createReport) {
+      int shard, long replicaNumber, ShardState state, Supplier<ReplicaReport> createReport) {
     // A replica that starts again replaces its predecessor.
     removeReplica(shard);
     sources.add(new Source(shard, replicaNumber, state, createReport));
@@ -166,7 +166,7 @@ final class NodeReporter {
       ReplicaReport report = source.createReport.get();
       onlyProgress &= hasSameRole(report, source.lastReport);
       source.lastReport = report;
-      report.writeTo(message.writeVarInt(source.shard).writeVarInt(source.replicaNumber));
+      report.writeTo(message.writeVarInt(source.shard).writeVarLong(source.replicaNumber));
     }
     // Every router hears both trackers, so they take turns at relaying progress.
     Collections.rotate(trackers, 1);

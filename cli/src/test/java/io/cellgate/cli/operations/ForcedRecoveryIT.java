@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cellgate.cli.harness.DataLoss;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
+import io.cellgate.core.topology.ReplicaSpec;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -57,6 +58,37 @@ class ForcedRecoveryIT {
         execute(connection, "INSERT INTO orders (note) VALUES (1), (2)");
       }
       assertThat(queryRows(first, "SELECT COUNT(DISTINCT id) FROM orders")).containsExactly("8");
+    }
+  }
+
+  @Test
+  void replicasMoveAfterAForcedRecoveryAndTheClusterRestarts() throws SQLException {
+    try (TestCluster cluster = TestCluster.start(1)) {
+      Notes.createTable(() -> cluster.connect("a"));
+      List<ReplicaSpec> replicas = cluster.getConfig().getReplicas(0);
+      DataLoss.stopSurvivors(cluster, replicas.get(3).id(), replicas.get(4).id())
+          .discardLaterWrites();
+
+      ReplicaSpec outgoing = replicas.getFirst();
+      cluster
+          .runCommand("cluster", "add-node", "--site", outgoing.site(), "--no-wait")
+          .requireSuccess();
+      cluster
+          .runCommand("cluster", "remove-node", "--id", outgoing.nodeId(), "--no-wait")
+          .requireSuccess();
+      Waiting.waitUntil(
+          "the replica has moved",
+          () ->
+              cluster.getStatus().replicas().stream()
+                  .noneMatch(replica -> replica.id().equals(outgoing.id())));
+      assertThat(cluster.getConfig().getReplicas(0))
+          .anyMatch(replica -> replica.getSerialNumber() > Integer.MAX_VALUE);
+      cluster.runCommand("cluster", "moves").requireSuccess();
+
+      cluster.kill(cluster.getConfig().getProcessIds().toArray(String[]::new));
+      cluster.startStopped();
+      cluster.waitUntilServing();
+      Notes.assertServing(() -> cluster.connect("c"));
     }
   }
 

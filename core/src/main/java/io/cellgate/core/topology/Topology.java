@@ -75,11 +75,12 @@ public final class Topology {
 
   /**
    * Returns the number that names {@code replica} within its shard in reports. No move changes it.
+   * It exceeds an int for a replica that was added after a forced recovery.
    */
-  public int getReplicaNumber(ReplicaSpec replica) {
+  public long getReplicaNumber(ReplicaSpec replica) {
     List<ReplicaSpec> initialReplicas = getInitialReplicas(replica.shard());
     int index = initialReplicas.indexOf(replica);
-    return index >= 0 ? index : Math.toIntExact(initialReplicas.size() + replica.getSerialNumber());
+    return index >= 0 ? index : initialReplicas.size() + replica.getSerialNumber();
   }
 
   public long getClusterId() {

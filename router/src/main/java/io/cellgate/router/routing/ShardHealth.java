@@ -38,7 +38,7 @@ final class ShardHealth {
   private static final long LIVE_PRIMARY_REPORT_AGE_NANOS = MILLISECONDS.toNanos(200);
 
   private static final class ReplicaState {
-    final int number;
+    final long number;
     final boolean local;
     ReplicaReport report = ReplicaReport.DOWN;
     boolean reportedDown;
@@ -54,7 +54,7 @@ final class ShardHealth {
     long lastCurrentNanoTime;
     long primaryGraceEndNanoTime;
 
-    ReplicaState(int number, boolean local, long nanoTime) {
+    ReplicaState(long number, boolean local, long nanoTime) {
       this.number = number;
       this.local = local;
       this.reportNanoTime = nanoTime;
@@ -92,7 +92,7 @@ final class ShardHealth {
     specs = topology.getReplicas(shard);
     List<ReplicaState> states = new ArrayList<>();
     for (ReplicaSpec spec : specs) {
-      int number = topology.getReplicaNumber(spec);
+      long number = topology.getReplicaNumber(spec);
       int index = findIndex(number);
       states.add(
           index >= 0
@@ -107,7 +107,7 @@ final class ShardHealth {
     return replicas.subList(0, Math.min(replicas.size(), ShardRoute.VOTER_COUNT));
   }
 
-  private int findIndex(int replicaNumber) {
+  private int findIndex(long replicaNumber) {
     for (int index = 0; index < replicas.size(); index++) {
       if (replicas.get(index).number == replicaNumber) {
         return index;
@@ -121,7 +121,7 @@ final class ShardHealth {
    *
    * @param isRelayed false for a report of this router's own tracker
    */
-  void record(int replicaNumber, ReplicaReport report, boolean isRelayed, long nanoTime) {
+  void record(long replicaNumber, ReplicaReport report, boolean isRelayed, long nanoTime) {
     int replicaIndex = findIndex(replicaNumber);
     if (replicaIndex < 0) {
       return;

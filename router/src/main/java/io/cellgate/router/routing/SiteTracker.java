@@ -32,7 +32,7 @@ final class SiteTracker {
   /** Receives the report of the replica with that {@link Topology#getReplicaNumber}. */
   @FunctionalInterface
   interface ReportListener {
-    void onReport(int shard, int replicaNumber, ReplicaReport report);
+    void onReport(int shard, long replicaNumber, ReplicaReport report);
   }
 
   private final PositionClock clock;
@@ -66,7 +66,7 @@ final class SiteTracker {
     this.topology = topology;
     ReportListener relay =
         (shard, replicaNumber, report) -> {
-          report.writeTo(unpublished.writeVarInt(shard).writeVarInt(replicaNumber));
+          report.writeTo(unpublished.writeVarInt(shard).writeVarLong(replicaNumber));
           listener.onReport(shard, replicaNumber, report);
         };
     nodes =
@@ -134,11 +134,11 @@ final class SiteTracker {
   }
 
   /** Replica numbers are not checked, because a move can reach the sender before this router. */
-  private record NumberedReport(int shard, int replicaNumber, ReplicaReport report) {
+  private record NumberedReport(int shard, long replicaNumber, ReplicaReport report) {
     static NumberedReport readFrom(ByteReader reader, int shardCount) {
       return new NumberedReport(
           Objects.checkIndex(reader.readVarInt(), shardCount),
-          reader.readVarInt(),
+          reader.readVarLong(),
           ReplicaReport.readFrom(reader));
     }
   }

@@ -64,7 +64,9 @@ public final class MovePlanner {
     shards.forEach(this::restoreSites);
     // The initial placement also weighs the links between nodes, so it stays until something
     // changes.
-    if (!config.getPlacementMap().equals(PlacementMap.EMPTY)) {
+    PlacementMap map = config.getPlacementMap();
+    if (!map.processes().isEmpty()
+        || map.shards().values().stream().anyMatch(shard -> shard.version() > 0)) {
       config.getTopology().getSites().forEach(this::balanceSite);
     }
     return moves;

@@ -106,6 +106,7 @@ final class MoveScheduler {
     String sourceId = primaryNodesByShard.get(shard);
     String targetId = move.target().id();
     return sourceId != null
+        && config.getShard(shard).canAddLearner()
         && !movingShards.contains(shard)
         && hasCapacity(sourceId, sendCounts)
         && hasCapacity(targetId, receiveCounts)

@@ -76,10 +76,12 @@ final class NodePlacement {
     Survey survey = loop.callAndWait(() -> collectSurvey(isComplete, specs));
     ClusterConfig config = view.getConfig();
     Map<Integer, PlacementMap.Shard> changed = new HashMap<>(survey.primaryShards());
+    // A controller of cluster version 7 that learned a recovery epoch would add a learner.
     changed
         .entrySet()
         .removeIf(shard ->
             shard.getValue().version() == 0
+                && (shard.getValue().recoveryEpoch() == 0 || !shard.getValue().canAddLearner())
                 && !config.getPlacementMap().shards().containsKey(shard.getKey()));
     view.merge(new PlacementMap(Map.of(), changed));
     return survey;
@@ -125,9 +127,20 @@ final class NodePlacement {
 
   private void startMove(ReplicaSpec spec, PlacementMap.Shard proposal) {
     Replica replica = node.getReplicas().get(spec.id());
-    if (replica != null
-        && replica.findCommittedConfiguration() != null
-        && replica.getRecoveryEpoch() == proposal.recoveryEpoch()) {
+    if (replica == null || replica.findCommittedConfiguration() == null) {
+      return;
+    }
+    if (proposal.move() != null && !proposal.canAddLearner()) {
+      LOGGER.warn(
+          "Shard {} has had a forced recovery, so its replicas move only after 'cluster finalize-upgrade'",
+          spec.shard());
+    } else if (replica.getRecoveryEpoch() != proposal.recoveryEpoch()) {
+      LOGGER.warn(
+          "Shard {} has recovery epoch {}, and ignores a move that was proposed for epoch {}; in an upgrade, run 'cluster finalize-upgrade'",
+          spec.shard(),
+          replica.getRecoveryEpoch(),
+          proposal.recoveryEpoch());
+    } else {
       String refusal = replica.changeConfiguration(proposal.toConfiguration());
       if (refusal != null) {
         LOGGER.debug("Shard {} refused a move: {}", spec.shard(), refusal);

@@ -19,7 +19,7 @@ import io.cellgate.core.codec.ByteWriter;
 public record ReplicaReport(
     boolean readable,
     long term,
-    int primaryNumber,
+    long primaryNumber,
     long receivedPosition,
     long closedPosition,
     long resolvedPosition,
@@ -34,7 +34,7 @@ public record ReplicaReport(
   public static final ReplicaReport DOWN = new ReplicaReport(false, -1, -1, 0, 0, 0, 0);
 
   public void writeTo(ByteWriter writer) {
-    writer.writeBoolean(readable).writeVarLong(term + 1).writeVarInt(primaryNumber + 1);
+    writer.writeBoolean(readable).writeVarLong(term + 1).writeVarLong(primaryNumber + 1);
     writer.writeLong(receivedPosition);
     writer.writeLong(closedPosition).writeLong(resolvedPosition).writeVarLong(recoveryEpoch);
   }
@@ -43,7 +43,7 @@ public record ReplicaReport(
     return new ReplicaReport(
         reader.readBoolean(),
         reader.readVarLong() - 1,
-        reader.readVarInt() - 1,
+        reader.readVarLong() - 1,
         reader.readLong(),
         reader.readLong(),
         reader.readLong(),
