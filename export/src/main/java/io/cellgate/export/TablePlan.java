@@ -1,6 +1,7 @@
 package io.cellgate.export;
 
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.Expression;
@@ -57,9 +58,14 @@ record TablePlan(ExportProgram program, Map<Integer, List<KeySpan>> spansByShard
                 + "' is a view; export its tables, or read it with SET read_cut");
       }
       TableDefinition table = catalog.getTable(new TableName(database, selection.name()), null);
+      if (catalog.findLock(table.id()) != null) {
+        throw new ExportException(
+            "table '%s' may be incomplete at this cut, because a connection that restores a dump has locked it with LOCK TABLES. Use a cut from after UNLOCK TABLES; any query of the table removes an expired lock"
+                .formatted(table.name()));
+      }
       TablePlan plan = createPlan(job, selection, new GuardedTable(table, catalog.getGuard(table)));
       if (sinceCatalog != null) {
-        plan.checkComparable(sinceCatalog.findTable(database, table.name()));
+        plan.checkComparable(sinceCatalog.findTable(database, table.name()), selection);
       }
       plans.add(plan);
     }
@@ -80,10 +86,13 @@ record TablePlan(ExportProgram program, Map<Integer, List<KeySpan>> spansByShard
 
   /** Returns no names for a table without a primary key. */
   List<String> getKeyNames() {
-    TableDefinition table = program.table();
+    return getKeyNames(program.table());
+  }
+
+  private static List<String> getKeyNames(TableDefinition table) {
     return RowIdColumn.getFirstVisibleColumn(table) > 0
         ? List.of()
-        : table.getPrimaryKey().columns().stream()
+        : table.getDeclaredPrimaryKey().columns().stream()
             .map(column -> KeyPartColumns.describePart(table.columns().get(column)).text())
             .distinct()
             .toList();
@@ -97,10 +106,7 @@ record TablePlan(ExportProgram program, Map<Integer, List<KeySpan>> spansByShard
       ExportJob job, ExportDefinition.Table selection, GuardedTable guarded) {
     TableDefinition table = guarded.definition();
     boolean isIncremental = job.sinceCut() != null;
-    List<Integer> columns =
-        selection.columns().isEmpty()
-            ? RowIdColumn.getVisibleColumns(table)
-            : selection.columns().stream().map(name -> getColumn(table, name)).distinct().toList();
+    List<Integer> columns = selectColumns(table, selection);
     LocalDateTime now =
         LocalDateTime.ofInstant(Instant.parse(job.startTime()), ZoneOffset.UTC)
             .truncatedTo(ChronoUnit.MICROS);
@@ -127,16 +133,25 @@ record TablePlan(ExportProgram program, Map<Integer, List<KeySpan>> spansByShard
             .callCollecting(() -> route.computeSpans(new Object[0], job.cut().shards().size())));
   }
 
-  /** Throws unless the changes, applied to an export of {@code older}, give one of this table. */
-  private void checkComparable(@Nullable TableDefinition older) {
+  private static List<Integer> selectColumns(
+      TableDefinition table, ExportDefinition.Table selection) {
+    return selection.columns().isEmpty()
+        ? RowIdColumn.getVisibleColumns(table)
+        : selection.columns().stream().map(name -> getColumn(table, name)).distinct().toList();
+  }
+
+  /**
+   * Throws unless the changes, applied to an export of {@code older}, give one of this table. Both
+   * exports must have the same columns in the same order, and the same primary key.
+   */
+  private void checkComparable(@Nullable TableDefinition older, ExportDefinition.Table selection) {
     TableDefinition table = program.table();
+    List<Integer> keyColumns = getKeyNames().stream().map(table::findColumn).toList();
     if (older == null || older.id() != table.id()) {
       throw createIncrementalError("it was created, renamed or truncated between the cuts");
-    } else if (getKeyNames().isEmpty()) {
+    } else if (keyColumns.isEmpty()) {
       throw createIncrementalError("it has no primary key");
-    } else if (!program
-        .columns()
-        .containsAll(getKeyNames().stream().map(table::findColumn).toList())) {
+    } else if (!program.columns().containsAll(keyColumns)) {
       throw createIncrementalError("--columns must include its primary key " + getKeyNames());
     } else if (program.columns().contains(table.findColumn(ExportProgram.CHANGE_COLUMN.name()))) {
       throw createIncrementalError("it has a column named " + ExportProgram.CHANGE_COLUMN.name());
@@ -148,11 +163,28 @@ record TablePlan(ExportProgram program, Map<Integer, List<KeySpan>> spansByShard
           int olderIndex = older.findColumn(column.name());
           if (olderIndex < 0
               || older.columns().get(olderIndex).storageIndex() != column.storageIndex()
-              || !older.getColumnType(olderIndex).equals(column.type())) {
+              || !older.getColumnType(olderIndex).equals(column.type())
+              || (program.columns().contains(index)
+                  && older.columns().get(olderIndex).nullable() != column.nullable())) {
             throw createIncrementalError(
                 "its column '" + column.name() + "' was added or changed between the cuts");
           }
         });
+    if (!getColumnIds(older, selectColumns(older, selection))
+        .equals(getColumnIds(table, program.columns()))) {
+      throw createIncrementalError("a column was dropped or moved between the cuts");
+    } else if (!getKeyNames(older).stream().map(table::findColumn).toList().equals(keyColumns)) {
+      throw createIncrementalError("its primary key was changed between the cuts");
+    } else if (!table.getDeclaredPrimaryKey().columns().equals(keyColumns)
+        && !ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+      // A node of cluster version 7 compares only the prefix.
+      throw createIncrementalError(
+          "its primary key has a prefix, which needs 'cluster finalize-upgrade'");
+    }
+  }
+
+  private static List<Integer> getColumnIds(TableDefinition table, List<Integer> columns) {
+    return columns.stream().map(column -> table.columns().get(column).getId()).toList();
   }
 
   private static IntStream findColumns(@Nullable BoundExpression expression) {

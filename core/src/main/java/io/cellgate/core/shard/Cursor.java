@@ -23,6 +23,11 @@ public interface Cursor extends AutoCloseable {
     return false;
   }
 
+  /** Returns the bytes of the values that were read to find that the current key is a tombstone. */
+  default int getComparedBytes() {
+    return 0;
+  }
+
   byte[] getKey();
 
   byte[] getValue();

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +48,16 @@ public record DurableCut(
   /**
    * Returns null if {@code mayWait}, and the replicas that gave no answer may have what is missing.
    */
-  private static @Nullable DurableCut tryFind(
+  static @Nullable DurableCut tryFind(
       Topology topology, Map<ReplicaSpec, Reply.SnapshotList> lists, String name, boolean mayWait) {
+    if (IntStream.range(0, topology.getShardCount())
+        .noneMatch(
+            shard -> CutDirectory.canResolveNames(RecoveryCheck.selectShardLists(shard, lists)))) {
+      if (mayWait) {
+        return null;
+      }
+      throw CutDirectory.createNoMajorityError(name);
+    }
     CutDirectory directory = new CutDirectory(lists.values());
     if (mayWait
         && lists.size() <= topology.getReplicas().size() / 2

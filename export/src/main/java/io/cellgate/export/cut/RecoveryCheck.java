@@ -4,8 +4,8 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.export.ExportException;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
+import io.cellgate.transport.protocol.VoterSets;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,12 +55,7 @@ public final class RecoveryCheck {
   }
 
   private boolean confirmShard(int shard, Map<ReplicaSpec, Reply.SnapshotList> listsByReplica) {
-    Map<String, Reply.SnapshotList> listsById = new HashMap<>();
-    listsByReplica.forEach((replica, list) -> {
-      if (replica.shard() == shard) {
-        listsById.put(replica.id(), list);
-      }
-    });
+    Map<String, Reply.SnapshotList> listsById = selectShardLists(shard, listsByReplica);
     List<Reply.SnapshotList> lists = List.copyOf(listsById.values());
     long cutEpoch = getCutEpoch(shard, lists);
     boolean hasQuorum = hasQuorum(listsById);
@@ -72,14 +67,22 @@ public final class RecoveryCheck {
     return hasQuorum;
   }
 
+  /** Returns the lists of {@code shard} by replica id. */
+  static Map<String, Reply.SnapshotList> selectShardLists(
+      int shard, Map<ReplicaSpec, Reply.SnapshotList> listsByReplica) {
+    Map<String, Reply.SnapshotList> listsById = new HashMap<>();
+    listsByReplica.forEach((replica, list) -> {
+      if (replica.shard() == shard) {
+        listsById.put(replica.id(), list);
+      }
+    });
+    return listsById;
+  }
+
   /** Returns whether the answers include a quorum of the newest configuration among them. */
   static boolean hasQuorum(Map<String, Reply.SnapshotList> listsById) {
-    return listsById.values().stream()
-        .max(
-            Comparator.comparingLong(Reply.SnapshotList::recoveryEpoch)
-                .thenComparingLong(list -> list.voters().configurationVersion()))
-        .filter(newest ->
-            newest.voters().halves().stream().allMatch(half -> hasQuorum(half, listsById)))
+    return VoterSets.findNewest(listsById.values())
+        .filter(voters -> voters.halves().stream().allMatch(half -> hasQuorum(half, listsById)))
         .isPresent();
   }
 

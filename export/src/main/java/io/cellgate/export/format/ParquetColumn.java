@@ -1,5 +1,6 @@
 package io.cellgate.export.format;
 
+import io.cellgate.export.ExportException;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeKind;
@@ -49,6 +50,8 @@ final class ParquetColumn {
         definitionLevels.writeInteger(batch.nulls[row] ? 0 : 1);
       }
       statistics.incrementNumNulls(rowCount - batch.valueCount);
+    } else if (batch.valueCount != rowCount) {
+      throw new ExportException("column '" + type.getName() + "' is NOT NULL, but a row has NULL");
     }
     if (batch.valueCount > 0) {
       encoder.encodeValues(rows, batch, statistics);

@@ -126,6 +126,11 @@ final class ChangedKeys {
     }
   }
 
+  /** Returns the records that the cut {@code id} needs: those of the writes above it. */
+  static KeyRange getRecordsSince(long id) {
+    return new KeyRange(createKeyPrefix(id), KEY_RECORDS.end());
+  }
+
   static byte[] createRecordKey(byte[] prefix, byte[] key) {
     byte[] recordKey = Arrays.copyOf(prefix, PREFIX_LENGTH + key.length);
     System.arraycopy(key, 0, recordKey, PREFIX_LENGTH, key.length);

@@ -49,6 +49,7 @@ record DifferenceReader(long olderId, KeyValueReader older, KeyValueReader newer
     private boolean stopsAtTombstones;
     private byte @Nullable [] key;
     private byte @Nullable [] change;
+    private int comparedBytes;
 
     void openSources(KeyRange range) {
       List<byte[]> prefixes = ChangedKeys.findPrefixes(olderId, older, newer);
@@ -82,11 +83,10 @@ record DifferenceReader(long olderId, KeyValueReader older, KeyValueReader newer
           return false;
         }
         key = lowest;
-        change =
-            readsRecords
-                ? get(lowest)
-                : encodeChange(
-                    sources.getFirst().findValue(lowest), sources.getLast().findValue(lowest));
+        byte[] oldValue = readsRecords ? older.get(lowest) : sources.getFirst().findValue(lowest);
+        byte[] newValue = readsRecords ? newer.get(lowest) : sources.getLast().findValue(lowest);
+        change = encodeChange(oldValue, newValue);
+        comparedBytes = change == null && oldValue != null ? 2 * oldValue.length : 0;
         for (Source source : sources) {
           if (Arrays.equals(source.key, lowest)) {
             source.advance();
@@ -104,6 +104,11 @@ record DifferenceReader(long olderId, KeyValueReader older, KeyValueReader newer
     @Override
     public boolean isTombstone() {
       return change == null;
+    }
+
+    @Override
+    public int getComparedBytes() {
+      return comparedBytes;
     }
 
     @Override

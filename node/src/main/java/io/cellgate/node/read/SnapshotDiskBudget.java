@@ -65,7 +65,9 @@ final class SnapshotDiskBudget {
         measuredCuts.add(cut);
         measurements.add(() ->
             checkpoint.getRetainedBytes()
-                + (cut.isNamed() ? engine.estimateBytes(ChangedKeys.KEY_RECORDS) : 0));
+                + (cut.isNamed()
+                    ? engine.estimateBytes(ChangedKeys.getRecordsSince(cut.getId()))
+                    : 0));
       } else if (cut.view instanceof SnapshotView && !cut.checkpointRequested) {
         // RocksDB does not report what a snapshot retains, so every later write counts.
         long byteCount = context.state().getWrittenBytes() - cut.startWrittenBytes;

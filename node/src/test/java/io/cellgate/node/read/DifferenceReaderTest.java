@@ -120,4 +120,21 @@ class DifferenceReaderTest {
   private static String formatChange(byte[] key, byte[] change) {
     return Arrays.toString(key) + Arrays.toString(change);
   }
+
+  @Test
+  void newCutIsNotChargedForTheRecordsOfOlderCuts() {
+    long olderId = createCut();
+    writeRandomKeys(KEY_COUNT);
+    long newerId = createCut();
+    assertThat(hasRecordsSince(newerId)).isFalse();
+    writeRandomKeys(1);
+    assertThat(hasRecordsSince(newerId)).isTrue();
+    assertThat(hasRecordsSince(olderId)).isTrue();
+  }
+
+  private boolean hasRecordsSince(long cutId) {
+    try (Cursor cursor = engine.scan(ChangedKeys.getRecordsSince(cutId), false)) {
+      return cursor.advance();
+    }
+  }
 }

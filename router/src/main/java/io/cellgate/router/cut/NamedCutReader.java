@@ -24,6 +24,7 @@ import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,7 +52,7 @@ public final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
     this.rankingNanoTime = client.getLoop().nanoTime();
   }
 
-  /** Any shard knows the name. Another one is asked while most replicas give no answer. */
+  /** A majority of any shard knows the name. Another shard is asked while none answers. */
   public static void findCut(ClusterClient client, String name, Callback<NamedCut> callback) {
     findCut(client, name, client.getLoop().nanoTime(), callback);
   }
@@ -59,12 +60,14 @@ public final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
   private static void findCut(
       ClusterClient client, String name, long startNanoTime, Callback<NamedCut> callback) {
     int shard = client.getLoop().getRandom().nextInt(client.getShardCount());
-    listCuts(
+    collectLists(
         client,
         shard,
-        directory -> {
+        listsById -> {
+          CutDirectory directory = createDirectory(client, shard, listsById);
           Optional<RetainedSnapshotStatus> found = directory.findCut(name);
-          if (directory.lists().size() <= client.getLinks(shard).getMembers().size() / 2
+          boolean hasMajority = CutDirectory.canResolveNames(listsById);
+          if (!hasMajority
               && client.getLoop().nanoTime() - startNanoTime
                   < SnapshotRead.RECONNECT_TIMEOUT_NANOS) {
             client
@@ -72,6 +75,8 @@ public final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
                 .schedule(
                     SnapshotRead.RETRY_DELAY_NANOS,
                     () -> findCut(client, name, startNanoTime, callback));
+          } else if (!hasMajority) {
+            callback.onFailure(CutDirectory.createNoMajorityError(name));
           } else if (found.isPresent()) {
             callback.onSuccess(new NamedCutReader(client, found.get()));
           } else {
@@ -172,19 +177,32 @@ public final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
   }
 
   private static void listCuts(ClusterClient client, int shard, Consumer<CutDirectory> callback) {
+    collectLists(
+        client, shard, listsById -> callback.accept(createDirectory(client, shard, listsById)));
+  }
+
+  private static CutDirectory createDirectory(
+      ClusterClient client, int shard, Map<String, Reply.SnapshotList> listsById) {
+    return CutDirectory.createForShard(
+        listsById.values(), client.getMonitor().getRoute(shard).recoveryEpoch());
+  }
+
+  private static void collectLists(
+      ClusterClient client, int shard, Consumer<Map<String, Reply.SnapshotList>> callback) {
     List<ShardLinks.Member> members = client.getLinks(shard).getMembers();
     ReplyCollector.collect(
         members.size(),
         (index, onReply) ->
             members.get(index).link().call(new SnapshotRequest.ListSnapshots(), onReply),
-        replies ->
-            callback.accept(
-                CutDirectory.createForShard(
-                    replies.stream()
-                        .filter(Reply.SnapshotList.class::isInstance)
-                        .map(Reply.SnapshotList.class::cast)
-                        .toList(),
-                    client.getMonitor().getRoute(shard).recoveryEpoch())));
+        replies -> {
+          Map<String, Reply.SnapshotList> listsById = new LinkedHashMap<>();
+          for (int index = 0; index < members.size(); index++) {
+            if (replies.get(index) instanceof Reply.SnapshotList list) {
+              listsById.put(members.get(index).spec().id(), list);
+            }
+          }
+          callback.accept(listsById);
+        });
   }
 
   private final class Session implements ShardSession {

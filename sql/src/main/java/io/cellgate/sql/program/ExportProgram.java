@@ -11,6 +11,7 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.core.shard.ValueChange;
 import io.cellgate.sql.Warnings;
+import io.cellgate.sql.catalog.KeyPartColumns;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.IndexDefinition;
@@ -154,7 +155,11 @@ public record ExportProgram(
     private final int pageBytes;
     private final ByteWriter output;
     private final ColumnRange[] outputColumns = mergeAdjacentColumns(columns);
-    private final ColumnRange[] keyColumns = mergeAdjacentColumns(table.getPrimaryKey().columns());
+    private final ColumnRange[] keyColumns =
+        mergeAdjacentColumns(
+            table.getDeclaredPrimaryKey().columns().stream()
+                .map(column -> KeyPartColumns.getDeclaredColumn(table, column))
+                .toList());
     private final StoredRow row = new StoredRow(table);
     private final StoredRow oldRow = new StoredRow(table);
     private final BooleanSupplier hasProducedTooMuch = ValueBudget.getPageEndTest();
@@ -181,7 +186,7 @@ public record ExportProgram(
           }
           if (cursor.isTombstone()
               || (index != null && OrphanedEntries.isOrphaned(table, index, cursor.getKey()))) {
-            scannedBytes += BYTES_PER_TOMBSTONE;
+            scannedBytes += Math.max(BYTES_PER_TOMBSTONE, cursor.getComparedBytes());
           } else if (source == Source.CHANGES) {
             writeChange(ValueChange.decode(cursor.getValue()));
           } else if (source == Source.ROWS
@@ -221,7 +226,7 @@ public record ExportProgram(
       return value != null && acceptsRow(target.reset(value));
     }
 
-    /** A collation can give one key to different values, such as 'a' and 'A'. Readers do not. */
+    /** A collation or a prefix can give one key to different values. Readers join on the values. */
     private void writeChange(ValueChange change) {
       boolean hasOldRow = lookUpRow(oldRow, change.oldValue());
       boolean hasNewRow = lookUpRow(row, change.newValue());

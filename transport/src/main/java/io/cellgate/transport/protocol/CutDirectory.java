@@ -4,6 +4,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -33,6 +34,22 @@ public record CutDirectory(Collection<Reply.SnapshotList> lists, long minRecover
         lists.stream()
             .mapToLong(Reply.SnapshotList::recoveryEpoch)
             .reduce(knownRecoveryEpoch, Math::max));
+  }
+
+  /**
+   * Returns whether the lists of one shard, by replica id, can resolve a name. A minority that is
+   * cut off does not know that the name has been given to a newer cut.
+   */
+  public static boolean canResolveNames(Map<String, Reply.SnapshotList> listsById) {
+    return VoterSets.findNewest(listsById.values())
+        .filter(voters -> voters.hasMajority(listsById.keySet()))
+        .isPresent();
+  }
+
+  public static DatabaseException createNoMajorityError(String name) {
+    return ClusterError.SNAPSHOT_UNAVAILABLE.toException(
+        "Cut '%s' is unavailable: no majority of a shard's replicas is reachable, so the name may belong to a newer cut"
+            .formatted(name));
   }
 
   public static boolean isValidName(String name) {
