@@ -75,6 +75,18 @@ public final class Warnings {
     return !CURRENT.isBound() || CURRENT.get().isStrict;
   }
 
+  /** Runs {@code work} of the current statement outside strict mode. */
+  public static void runLeniently(Runnable work) {
+    Warnings warnings = CURRENT.get();
+    boolean wasStrict = warnings.isStrict;
+    warnings.isStrict = false;
+    try {
+      work.run();
+    } finally {
+      warnings.isStrict = wasStrict;
+    }
+  }
+
   /** Returns the end of a message about the row that a write is computing, such as " at row 1". */
   public static String describeRow() {
     long number = CURRENT.isBound() ? CURRENT.get().rowNumber : 1;

@@ -108,6 +108,32 @@ class DumpIT {
   }
 
   @Test
+  void mariaDbDumpOfAGeneratedColumnLoads() throws Exception {
+    String database = cluster.createDatabase();
+    cellgate.runScript(
+        "USE %s; CREATE TABLE t (id INT PRIMARY KEY, twice INT AS (id * 2) STORED); INSERT INTO t (id) VALUES (4);"
+            .formatted(database));
+
+    cellgate.restoreDump(
+        cellgate.runProgram(ExternalProgram.MARIADB_DUMP, new byte[0], "--databases " + database));
+
+    assertThat(cellgate.runScript("SELECT * FROM " + database + ".t")).isEqualTo("4\t8\n");
+  }
+
+  @Test
+  void dumpWithALaterShardKeyAndAUniqueKeyLoadsIntoMySql() throws Exception {
+    String database = cluster.createDatabase();
+    cellgate.runScript(
+        "USE %s; CREATE TABLE t (id INT, buyer_id INT, code INT UNIQUE, PRIMARY KEY (id, buyer_id)) PARTITION BY KEY (buyer_id); INSERT INTO t VALUES (1, 2, 3);"
+            .formatted(database));
+
+    mysql.restoreDump(cellgate.createDump("--databases " + database));
+
+    assertThat(mysql.runScript("SELECT code FROM %s.t; DROP DATABASE %1$s".formatted(database)))
+        .isEqualTo("3\n");
+  }
+
+  @Test
   void dumpKeepsFloatingPointValuesExactly() throws Exception {
     String database = cluster.createDatabase();
     String select = "USE " + database + "; SELECT CAST(f AS DOUBLE), d FROM t ORDER BY id;";

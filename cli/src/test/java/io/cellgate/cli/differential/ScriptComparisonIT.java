@@ -24,6 +24,7 @@ class ScriptComparisonIT {
       strings = {
         "definitions",
         "alterations",
+        "replaced_columns",
         "session_settings",
         "framework_functions",
         "queries",

@@ -76,12 +76,14 @@ public final class SessionSettings {
     readShards = CutVariables.parseShards(getText(SystemVariables.READ_SHARDS));
     keepsZeroAutoIncrement =
         getText(SystemVariables.SQL_MODE).contains(VariableValues.NO_AUTO_VALUE_ON_ZERO);
+    checksForeignKeys = getLong(SystemVariables.FOREIGN_KEY_CHECKS) != 0;
     planOptions =
         new PlanOptions(
             getText(SystemVariables.SQL_MODE).contains(VariableValues.ONLY_FULL_GROUP_BY),
             getLong(SystemVariables.SAFE_UPDATES) != 0,
+            hasKeyChecksOff() && !getText(SystemVariables.SQL_MODE).contains("STRICT_"),
             SessionTimeZone.parse(getText(SystemVariables.TIME_ZONE)));
-    checksForeignKeys = getLong(SystemVariables.FOREIGN_KEY_CHECKS) != 0;
+
     maxStalenessNanos = VariableValues.parseDurationNanos(getText(SystemVariables.MAX_STALENESS));
     lockWaitTimeoutNanos = SECONDS.toNanos(getLong(SystemVariables.LOCK_WAIT_TIMEOUT));
     selectTimeoutNanos = MILLISECONDS.toNanos(getLong(SystemVariables.MAX_EXECUTION_TIME));

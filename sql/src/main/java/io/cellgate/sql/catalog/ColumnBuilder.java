@@ -3,6 +3,7 @@ package io.cellgate.sql.catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.DdlStatement.ColumnSpec;
@@ -216,7 +217,10 @@ final class ColumnBuilder {
     if (keepsCapacity && type.kind() == TypeKind.TEXT && neededLength > length) {
       length = Math.min(Integer.MAX_VALUE, (length << Byte.SIZE) | 0xFF);
     }
-    type = new SqlType(type.kind(), (int) length, 0, false, collation, type.enumValues());
+    type =
+        type.kind() == TypeKind.ENUM
+            ? TypeNames.resolveEnum(type.enumValues(), collation)
+            : SqlType.ofString(type.kind(), (int) length, collation);
     if (defaultKind == DefaultKind.VALUE) {
       setLiteralDefault(defaultValue);
     }
@@ -233,12 +237,27 @@ final class ColumnBuilder {
     absentValue = previous.absentValue();
     storageIndex = previous.storageIndex();
     conversions = previous.conversions();
-    if (!ColumnConversion.keepsStoredForm(previous.type(), type)) {
-      ColumnConversion conversion = new ColumnConversion(storageIndex, previous.type(), type);
-      storageIndex = allocateStorageIndex.getAsInt();
-      conversions = Stream.concat(conversions.stream(), Stream.of(conversion)).toList();
+    SqlType sourceType = previous.type();
+    if (ColumnConversion.needsTextStep(sourceType, type)) {
+      // The jobs of version 7 apply only the last conversion of a statement.
+      if (!ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+        throw SqlError.unsupported(
+            "changing the integer column '%s' to an ENUM of numbers before 'cluster finalize-upgrade'; change it to VARCHAR first"
+                .formatted(previous.name()));
+      }
+      appendConversion(sourceType, ColumnConversion.INTEGER_TEXT, allocateStorageIndex);
+      sourceType = ColumnConversion.INTEGER_TEXT;
+    }
+    if (!ColumnConversion.keepsStoredForm(sourceType, type)) {
+      appendConversion(sourceType, type, allocateStorageIndex);
     }
     return this;
+  }
+
+  private void appendConversion(SqlType source, SqlType target, IntSupplier allocateStorageIndex) {
+    ColumnConversion conversion = new ColumnConversion(storageIndex, source, target);
+    storageIndex = allocateStorageIndex.getAsInt();
+    conversions = Stream.concat(conversions.stream(), Stream.of(conversion)).toList();
   }
 
   ColumnDefinition build() {

@@ -37,15 +37,20 @@ final class ColumnEditor {
   /** The clause that names each column of {@code original}, if any. */
   private final Map<Integer, Alteration> clausesByColumn = new HashMap<>();
 
-  private final List<ColumnDefinition> columns = new ArrayList<>();
+  private final List<ColumnDefinition> columns;
 
-  /** {@code collation} is the table's default after the statement. */
+  /**
+   * {@code collation} is the table's default after the statement. {@code columns} is empty, and
+   * gets the result.
+   */
   ColumnEditor(
       TableDefinition original,
+      List<ColumnDefinition> columns,
       Collation collation,
       List<Alteration> clauses,
       IntSupplier allocateStorageIndex) {
     this.original = original;
+    this.columns = columns;
     this.collation = collation;
     this.clauses = clauses;
     this.allocateStorageIndex = allocateStorageIndex;
@@ -59,7 +64,7 @@ final class ColumnEditor {
     }
   }
 
-  List<ColumnDefinition> computeColumns(LocalDateTime statementTime) {
+  ColumnSuccessors computeColumns(LocalDateTime statementTime) {
     assignClauses();
     columns.addAll(original.columns().subList(0, firstVisibleColumn));
     for (int column : RowIdColumn.getVisibleColumns(original)) {
@@ -91,7 +96,13 @@ final class ColumnEditor {
       throw SqlError.DROP_ALL_COLUMNS.toException(
           "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
     }
-    new GeneratedColumnEditor(original, columns).discardStaleValues(allocateStorageIndex);
+    ColumnSuccessors successors = new ColumnSuccessors(original, columns);
+    new GeneratedColumnEditor(
+            original,
+            columns,
+            successors,
+            column -> clausesByColumn.get(column) instanceof DdlStatement.ChangeColumn)
+        .discardStaleValues(allocateStorageIndex);
     boolean hasPrimaryKey =
         !addedKeyParts.isEmpty()
             || RowIdColumn.getVisibleColumns(original).stream()
@@ -102,7 +113,7 @@ final class ColumnEditor {
       columns.addFirst(
           RowIdColumn.DEFINITION.withStorage(allocateStorageIndex.getAsInt(), List.of()));
     }
-    return columns;
+    return successors;
   }
 
   private boolean isInAddedKey(String columnName) {

@@ -67,16 +67,15 @@ public final class ForeignKeyGraph {
         .values()
         .forEach(edges ->
             edges.sort(
-                Comparator.comparingInt(
-                    edge -> edge.child.definition().indexes().indexOf(edge.getChildIndex()))));
+                Comparator.comparingInt(edge ->
+                    IndexOrder.sortIndexes(edge.child.definition())
+                        .indexOf(edge.getChildIndex()))));
     edgesByParentId
         .values()
         .forEach(edges ->
             edges.sort(
                 Comparator.comparingInt((Edge edge) ->
-                        requireNonNull(edge.parent)
-                            .definition()
-                            .indexes()
+                        IndexOrder.sortIndexes(requireNonNull(edge.parent).definition())
                             .indexOf(edge.getParentIndex()))
                     .thenComparing(edge ->
                         edge.child.definition().database() + "/" + edge.link.key().name())));

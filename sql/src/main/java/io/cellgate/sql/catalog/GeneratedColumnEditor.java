@@ -5,6 +5,7 @@ import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +13,20 @@ import org.jspecify.annotations.Nullable;
 final class GeneratedColumnEditor {
   private final TableDefinition original;
   private final List<ColumnDefinition> columns;
+  private final ColumnSuccessors successors;
+  private final IntPredicate isRedefined;
 
-  /** {@code columns} is the mutable result of those clauses. */
-  GeneratedColumnEditor(TableDefinition original, List<ColumnDefinition> columns) {
+  /**
+   * {@code columns} is the mutable result of those clauses. {@code isRedefined} tells whether one
+   * defines a column of {@code original} again.
+   */
+  GeneratedColumnEditor(
+      TableDefinition original,
+      List<ColumnDefinition> columns,
+      ColumnSuccessors successors,
+      IntPredicate isRedefined) {
+    this.successors = successors;
+    this.isRedefined = isRedefined;
     this.original = original;
     this.columns = columns;
   }
@@ -45,7 +57,7 @@ final class GeneratedColumnEditor {
               "renaming the generated column '%s' while its values change; use two statements"
                   .formatted(previous.name()));
         }
-        columns.set(index, column.withStorage(allocateStorageIndex.getAsInt(), List.of()));
+        successors.replaceId(index, allocateStorageIndex.getAsInt());
       }
     }
   }
@@ -57,13 +69,16 @@ final class GeneratedColumnEditor {
     boolean keepsValues = previous.type().equals(column.type());
     for (int sourceIndex : column.getGeneration().findSourceColumns(original.columns())) {
       ColumnDefinition source = original.columns().get(sourceIndex);
-      ColumnDefinition successor =
-          columns.stream()
-              .filter(other -> other.name().equalsIgnoreCase(source.name()))
-              .findFirst()
-              .orElseThrow(() ->
-                  SqlError.COLUMN_USED_BY_GENERATED.toException(
-                      "Column '" + source.name() + "' has a generated column dependency."));
+      ColumnDefinition successor = successors.findSuccessor(source);
+      if (successor == null || !successor.name().equalsIgnoreCase(source.name())) {
+        // A new definition reads the column that has the name now.
+        if (isRedefined.test(original.findColumnById(previous.getId()))
+            && columns.stream().anyMatch(other -> other.name().equalsIgnoreCase(source.name()))) {
+          return false;
+        }
+        throw SqlError.COLUMN_USED_BY_GENERATED.toException(
+            "Column '" + source.name() + "' has a generated column dependency.");
+      }
       keepsValues &=
           successor.storageIndex() == source.storageIndex()
               && successor.type().equals(source.type());

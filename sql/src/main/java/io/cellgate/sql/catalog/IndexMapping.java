@@ -14,9 +14,11 @@ import java.util.function.IntSupplier;
 final class IndexMapping {
   private final TableDefinition original;
   private final TableDefinition altered;
+  private final ColumnSuccessors successors;
 
   /** Only the columns of {@code altered} are read. */
-  IndexMapping(TableDefinition original, TableDefinition altered) {
+  IndexMapping(TableDefinition original, TableDefinition altered, ColumnSuccessors successors) {
+    this.successors = successors;
     this.original = original;
     this.altered = altered;
   }
@@ -57,20 +59,15 @@ final class IndexMapping {
     return findSuccessor(original.shardKeyColumn());
   }
 
-  /** As in MySQL, a new column inherits the indexes of a dropped one of its name. */
   private int findSuccessor(int column) {
     ColumnDefinition definition = original.columns().get(column);
-    int successor = altered.findColumnById(definition.getId());
-    if (successor >= 0) {
-      return successor;
+    ColumnDefinition successor = successors.findSuccessorInIndex(definition);
+    if (successor != null) {
+      return altered.findColumnById(successor.getId());
     }
-    int namesake = altered.findColumn(definition.name());
-    if (namesake < 0 && KeyPartColumns.isPrefix(definition)) {
-      // As in MySQL, the whole column replaces a prefix that no longer applies to it.
-      return findSuccessor(KeyPartColumns.getDeclaredColumn(original, column));
-    }
-    return namesake >= 0 && original.findColumnById(altered.columns().get(namesake).getId()) < 0
-        ? namesake
+    // As in MySQL, the whole column replaces a prefix that no longer applies to it.
+    return KeyPartColumns.isPrefix(definition)
+        ? findSuccessor(KeyPartColumns.getDeclaredColumn(original, column))
         : -1;
   }
 

@@ -14,6 +14,7 @@ import io.cellgate.sql.type.SqlType;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which rows an ALTER TABLE must read, and adds that work to its table as a job. */
@@ -149,8 +150,14 @@ final class JobPlanner {
     return job;
   }
 
+  /** Includes the earlier types, since a job of version 7 can have converted in fewer steps. */
   private static List<SqlType> listTypes(TableDefinition table) {
-    return table.columns().stream().map(ColumnDefinition::type).toList();
+    return table.columns().stream()
+        .flatMap(column ->
+            Stream.concat(
+                column.conversions().stream().map(ColumnConversion::sourceType),
+                Stream.of(column.type())))
+        .toList();
   }
 
   private boolean needsPendingDefinition() {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Expression;
-import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
 import io.cellgate.sql.schema.RowExpression;
@@ -19,8 +18,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The hidden generated columns on which prefix and expression indexes are built. They follow all
@@ -48,7 +45,8 @@ public final class KeyPartColumns {
     if (!isPrefix(column)) {
       return new DdlStatement.KeyPart(text, 0, true);
     }
-    Expression source = ((Expression.Call) Parser.parseExpression(text)).arguments().getFirst();
+    Expression source =
+        ((Expression.Call) column.getGeneration().getSyntax()).arguments().getFirst();
     return new DdlStatement.KeyPart(
         ((Expression.Column) source).name(), column.type().length(), false);
   }
@@ -122,7 +120,8 @@ public final class KeyPartColumns {
    * Carries the {@code hidden} column of {@code original} over to the altered columns. It gets a
    * new id if its values can change.
    */
-  void retainColumn(TableDefinition original, ColumnDefinition hidden) {
+  void retainColumn(
+      TableDefinition original, ColumnSuccessors successors, ColumnDefinition hidden) {
     List<ColumnDefinition> sources =
         hidden.getGeneration().findSourceColumns(original.columns()).stream()
             .map(original.columns()::get)
@@ -130,7 +129,10 @@ public final class KeyPartColumns {
     boolean keepsValues = true;
     ColumnDefinition successor = null;
     for (ColumnDefinition source : sources) {
-      successor = findSuccessor(source);
+      successor =
+          isPrefix(hidden)
+              ? successors.findSuccessorInIndex(source)
+              : successors.findSuccessor(source);
       if (isExpression(hidden)
           && (successor == null || !successor.name().equalsIgnoreCase(source.name()))) {
         throw SqlError.COLUMN_USED_BY_KEY_EXPRESSION.toException(
@@ -192,17 +194,6 @@ public final class KeyPartColumns {
     columns.add(value.createColumn(name, allocateStorageIndex.getAsInt()));
     TableRules.checkColumnCount(columns.size());
     return columns.size() - 1;
-  }
-
-  /** A generated column gets another id when its values change. */
-  private @Nullable ColumnDefinition findSuccessor(ColumnDefinition source) {
-    return Stream.concat(
-            columns.stream().filter(column -> column.getId() == source.getId()),
-            columns.stream()
-                .filter(column ->
-                    column.isGenerated() && column.name().equalsIgnoreCase(source.name())))
-        .findFirst()
-        .orElse(null);
   }
 
   private static boolean hasPrefix(SqlType type, int length) {

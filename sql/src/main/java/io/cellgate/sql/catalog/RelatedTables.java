@@ -11,6 +11,7 @@ import io.cellgate.sql.schema.ForeignKeyLink;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableConstraints;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.SqlType;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -53,6 +54,9 @@ final class RelatedTables {
       }
       TableDefinition parent = findParent(key, table);
       if (parent != null) {
+        if (!isAdded) {
+          requireEqualCollations(key, table, parent);
+        }
         checkParent(key, table, parent, isAdded || parent.id() != table.id() ? null : previous);
       } else if (isAdded && checksForeignKeys) {
         throw SqlError.UNKNOWN_REFERENCED_TABLE.toException(
@@ -67,16 +71,34 @@ final class RelatedTables {
                 "Duplicate foreign key constraint name '" + name + "'"));
     if (previous != null) {
       for (Reference reference : findReferences(previous.definition())) {
-        checkParent(
+        ForeignKey key =
             ConstraintEditor.followParent(
-                reference.key, reference.child, previous.definition(), table),
-            reference.child,
-            table,
-            previous);
+                reference.key, reference.child, previous.definition(), table);
+        requireEqualCollations(key, reference.child, table);
+        checkParent(key, reference.child, table, previous);
       }
     }
     if (previous == null || !hasSameName(previous.definition(), table)) {
       findReferences(table).forEach(reference -> checkLateParent(reference, table));
+    }
+  }
+
+  /**
+   * Without foreign_key_checks, MySQL converts one table at a time. Keys and shard hashes need
+   * equal collations.
+   */
+  private void requireEqualCollations(
+      ForeignKey key, TableDefinition child, TableDefinition parent) {
+    for (int part = 0; !checksForeignKeys && part < key.columns().size(); part++) {
+      int parentColumn = parent.findColumn(key.parentColumns().get(part));
+      SqlType type = child.getColumnType(child.findColumn(key.columns().get(part)));
+      if (parentColumn >= 0
+          && type.getFamily() == parent.getColumnType(parentColumn).getFamily()
+          && type.collation() != parent.getColumnType(parentColumn).collation()) {
+        throw SqlError.unsupported(
+            "different collations in foreign key '%s'; drop it, convert both tables, and add it again"
+                .formatted(key.name()));
+      }
     }
   }
 

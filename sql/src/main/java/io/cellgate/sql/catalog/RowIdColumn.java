@@ -46,7 +46,7 @@ public final class RowIdColumn {
     return table.indexes().stream()
         .skip(getFirstVisibleColumn(table))
         .filter(index -> !index.isHidden())
-        .sorted(RowKeys.createIndexOrder(table))
+        .sorted(IndexOrder.createComparator(table))
         .toList();
   }
 }

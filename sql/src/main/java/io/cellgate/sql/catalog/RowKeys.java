@@ -2,7 +2,6 @@ package io.cellgate.sql.catalog;
 
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -23,16 +22,6 @@ final class RowKeys {
   /** Returns whether {@link #createIndexes} replaces {@code index}, whose id may have changed. */
   static boolean isRowKey(IndexDefinition index) {
     return isReservedName(index.name());
-  }
-
-  /** Returns MySQL's order of keys. Within a rank, unique keys with a prefix are last. */
-  static Comparator<IndexDefinition> createIndexOrder(TableDefinition table) {
-    return Comparator.comparingInt((IndexDefinition index) -> index.getRank(table))
-        .thenComparing(index ->
-            index.unique()
-                && !isRowKey(index)
-                && index.columns().stream()
-                    .anyMatch(column -> KeyPartColumns.isPrefix(index.getColumn(table, column))));
   }
 
   /** Returns the PRIMARY KEY among {@code indexes}, or else the key of the row id. */

@@ -159,10 +159,15 @@ final class TableBuilder {
    * needs a build.
    */
   void alterColumns(List<DdlStatement.Alteration> clauses, LocalDateTime statementTime) {
+    // Keys that these clauses give one rank keep their present order. A job relies on the stored
+    // one.
+    if (pending == null && indexes.stream().allMatch(IndexDefinition::isEstablished)) {
+      sortIndexes();
+    }
     columns.clear();
-    columns.addAll(
-        new ColumnEditor(template, collation, clauses, this::allocateStorageIndex)
-            .computeColumns(statementTime));
+    ColumnSuccessors successors =
+        new ColumnEditor(template, columns, collation, clauses, this::allocateStorageIndex)
+            .computeColumns(statementTime);
     indexes.stream()
         .flatMap(index -> index.columns().stream())
         .filter(column -> column >= 0)
@@ -170,10 +175,10 @@ final class TableBuilder {
         .sorted()
         .map(template.columns()::get)
         .filter(ColumnDefinition::isHidden)
-        .forEach(hidden -> keyParts.retainColumn(template, hidden));
+        .forEach(hidden -> keyParts.retainColumn(template, successors, hidden));
     TableDefinition altered = createDefinition();
     constraints.followColumns(altered);
-    IndexMapping mapping = new IndexMapping(template, altered);
+    IndexMapping mapping = new IndexMapping(template, altered, successors);
     indexes.clear();
     for (IndexDefinition index : altered.indexes()) {
       mapping.mapIndex(index, () -> nextIndexId++).ifPresent(indexes::add);
@@ -491,7 +496,7 @@ final class TableBuilder {
   }
 
   private void sortIndexes() {
-    indexes.sort(RowKeys.createIndexOrder(createDefinition()));
+    indexes.sort(IndexOrder.createComparator(createDefinition()));
   }
 
   private IndexDefinition createIndex(int indexId, String indexName, KeySpec key) {

@@ -176,7 +176,7 @@ final class ViewEditor {
         List.of(),
         false,
         collation,
-        new PlanOptions(false, false, SessionTimeZone.UTC),
+        new PlanOptions(false, false, false, SessionTimeZone.UTC),
         _ -> {
           throw SqlError.VIEW_WITH_VARIABLE.toException(
               "View's SELECT contains a variable or parameter");

@@ -60,10 +60,22 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
         }
         if (assignments.size() < values.length) {
           fillOmittedColumns(columns, assignments, values);
-          GeneratedColumns.fillValues(columns, values);
         }
-        if (insert.program().isStrict()) {
-          TableConstraints.requireChecks(table, Row.of(values));
+        Runnable evaluateExpressions =
+            () -> {
+              if (assignments.size() < values.length) {
+                GeneratedColumns.fillValues(columns, values);
+              }
+              if (insert.program().isStrict()) {
+                TableConstraints.requireChecks(table, Row.of(values));
+              }
+            };
+        if (insert.isLoadingDump()) {
+          // The dumped table can have a row for which an expression warns, as of a division by
+          // zero.
+          Warnings.runLeniently(evaluateExpressions);
+        } else {
+          evaluateExpressions.run();
         }
       } catch (DatabaseException e) {
         if (rows.isEmpty() || !InsertResult.isRowError(e)) {

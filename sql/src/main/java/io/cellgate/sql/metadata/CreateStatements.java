@@ -81,8 +81,8 @@ final class CreateStatements {
     }
     if (table.shardKeyColumn() != table.getPrimaryKey().columns().getFirst()) {
       String clause = "PARTITION BY KEY (" + quoteColumn(table, table.shardKeyColumn()) + ")";
-      // MySQL refuses a partitioning column that is not in the primary key.
-      text.append('\n').append(table.getPrimaryKey().isHidden() ? formatExtension(clause) : clause);
+      // MySQL refuses partitioning beside a foreign key, or a unique key without that column.
+      text.append('\n').append(formatExtension(clause));
     }
     return text.toString();
   }

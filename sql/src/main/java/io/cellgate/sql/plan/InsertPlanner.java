@@ -108,7 +108,8 @@ final class InsertPlanner {
             valuesCalls.size(),
             involvesOtherShards ? Operation.RouterTarget.of(table, foreignKeys) : null,
             source,
-            insert.query() == null ? 0 : columns.size()));
+            insert.query() == null ? 0 : columns.size(),
+            binder.getOptions().isLoadingDump()));
   }
 
   private List<Integer> getInsertedColumns() {
@@ -260,10 +261,14 @@ final class InsertPlanner {
     for (int index = 0; index < values.size(); index++) {
       int column = columns.get(index);
       assignedColumns.set(column);
-      if (assignments.isAssignable(column, values.get(index))) {
-        row.add(
-            new ColumnAssignment(
-                column, assignments.bindValue(column, values.get(index), resolver)));
+      // mariadb-dump writes the values of generated columns too.
+      Expression value =
+          binder.getOptions().isLoadingDump()
+                  && table.definition().columns().get(column).isGenerated()
+              ? new Expression.Default()
+              : values.get(index);
+      if (assignments.isAssignable(column, value)) {
+        row.add(new ColumnAssignment(column, assignments.bindValue(column, value, resolver)));
       }
     }
     for (int column = 0; column < columnCount; column++) {

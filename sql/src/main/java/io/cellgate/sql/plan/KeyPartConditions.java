@@ -23,15 +23,16 @@ final class KeyPartConditions {
   /** The column whose prefix is indexed, or the indexed expression. */
   private final BoundExpression source;
 
+  /** The value of a string expression is a prefix too, in rows that cluster version 7 wrote. */
   private final boolean isPrefix;
 
   private KeyPartConditions(BoundTable table, int column) {
     TableDefinition definition = table.getDefinition();
     ColumnDefinition hidden = definition.columns().get(column);
     hiddenColumn = new ColumnSlot(table.firstSlot() + column, hidden.type());
-    isPrefix = KeyPartColumns.isPrefix(hidden);
+    isPrefix = hidden.type().getFamily().isStringOrBytes();
     source =
-        isPrefix
+        KeyPartColumns.isPrefix(hidden)
             ? new BoundColumn(table, KeyPartColumns.getDeclaredColumn(definition, column))
                 .toExpression()
             : hidden

@@ -75,6 +75,7 @@ public sealed interface Operation {
    *
    * @param source gives the values that {@code rows} read: {@code selectedCount} of a SELECT, and
    *     then those of subqueries and other columns, which {@code program} can read too
+   * @param isLoadingDump see {@link PlanOptions}
    */
   record Insert(
       InsertProgram program,
@@ -83,7 +84,8 @@ public sealed interface Operation {
       int valuesCallCount,
       @Nullable RouterTarget routerTarget,
       @Nullable WriteSource source,
-      int selectedCount)
+      int selectedCount,
+      boolean isLoadingDump)
       implements Operation {
     /**
      * Returns whether it is INSERT ... SELECT, whose one element of {@code rows} applies to each

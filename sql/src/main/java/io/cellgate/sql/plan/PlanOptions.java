@@ -7,8 +7,13 @@ import io.cellgate.sql.expression.SessionTimeZone;
  *
  * @param requiresFullGroupBy whether {@code sql_mode} has ONLY_FULL_GROUP_BY
  * @param requiresSafeUpdates {@code sql_safe_updates}
+ * @param isLoadingDump whether strict mode and the checks of keys are off, as a dump file sets them
  */
 public record PlanOptions(
-    boolean requiresFullGroupBy, boolean requiresSafeUpdates, SessionTimeZone timeZone) {
-  public static final PlanOptions DEFAULT = new PlanOptions(true, false, SessionTimeZone.UTC);
+    boolean requiresFullGroupBy,
+    boolean requiresSafeUpdates,
+    boolean isLoadingDump,
+    SessionTimeZone timeZone) {
+  public static final PlanOptions DEFAULT =
+      new PlanOptions(true, false, false, SessionTimeZone.UTC);
 }

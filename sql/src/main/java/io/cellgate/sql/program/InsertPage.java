@@ -90,6 +90,10 @@ final class InsertPage {
     for (var duplicate = writer.findDuplicate(row, changesDuplicate);
         duplicate != null;
         duplicate = writer.findDuplicate(row, changesDuplicate)) {
+      if (ignoreViolation(writer.findMissingParentBefore(duplicate, row))) {
+        addSkippedRow(newRow, Action.IGNORED, row, false);
+        return;
+      }
       StoredRow existingRow = readRow(duplicate.rowBytes());
       isIdNew &= readId(existingRow) != readId(row);
       if (isGenerated && !isIdNew && newRow.idSource() != IdSource.GENERATED_AND_SHARED) {

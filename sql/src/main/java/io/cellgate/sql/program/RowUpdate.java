@@ -5,6 +5,7 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.GeneratedColumns;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
@@ -68,7 +69,8 @@ public record RowUpdate(
         assignment -> {
           ColumnDefinition column = table.columns().get(assignment.column());
           values[assignment.column()] =
-              column.convertValue(assignment.value().evaluate(row, parameters));
+              GeneratedColumns.convertWrittenValue(
+                  column, assignment.value().evaluate(row, parameters));
         };
     assignments.forEach(assign);
     if (Arrays.deepEquals(values, oldValues)) {

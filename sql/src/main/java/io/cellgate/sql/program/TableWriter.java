@@ -6,6 +6,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.catalog.DuplicateKeyError;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
+import io.cellgate.sql.catalog.IndexOrder;
 import io.cellgate.sql.catalog.JobViolations;
 import io.cellgate.sql.schema.ColumnConversion;
 import io.cellgate.sql.schema.GlobalEntry;
@@ -29,6 +30,7 @@ final class TableWriter {
   private final TableDefinition table;
   private final ShardSet shards;
   private final List<ReferentialActions.Cause> causes;
+  private @Nullable List<IndexDefinition> sortedIndexes;
 
   /** An existing row that has the same values as a new one in a unique index. */
   record Duplicate(IndexDefinition index, byte[] rowBytes) {}
@@ -53,7 +55,7 @@ final class TableWriter {
    * lock on that row is shared unless the caller {@code changesDuplicate}.
    */
   @Nullable Duplicate findDuplicate(Row row, boolean changesDuplicate) {
-    for (IndexDefinition index : table.indexes()) {
+    for (IndexDefinition index : getSortedIndexes()) {
       byte[] value =
           index.unique() && index.readable() ? lockUniqueKey(index, row, changesDuplicate) : null;
       if (value != null) {
@@ -78,6 +80,23 @@ final class TableWriter {
             edge ->
                 !edge.isPending()
                     && (causes.isEmpty() || !edge.link().equals(causes.getLast().edge().link())));
+  }
+
+  /**
+   * InnoDB checks a foreign key before it inserts into that key's index, so a missing parent
+   * precedes a duplicate in the same index or a later one.
+   */
+  @Nullable DatabaseException findMissingParentBefore(Duplicate duplicate, Row row) {
+    List<IndexDefinition> indexes = getSortedIndexes();
+    return new ParentChecks(table, shards)
+        .findViolation(
+            null,
+            row,
+            edge ->
+                !edge.isPending()
+                    && (edge.getChildIndex().isDeclaredPrimary()
+                        || indexes.indexOf(edge.getChildIndex())
+                            <= indexes.indexOf(duplicate.index())));
   }
 
   /** Writes a row for which {@link #findDuplicate} and {@link #findMissingParent} returned null. */
@@ -107,7 +126,7 @@ final class TableWriter {
   @Nullable IndexDefinition findViolatedIndex(
       @Nullable Object[] oldValues, @Nullable Object[] newValues) {
     Row newRow = Row.of(newValues);
-    for (IndexDefinition index : table.indexes()) {
+    for (IndexDefinition index : getSortedIndexes()) {
       if (index.unique()
           && index.readable()
           && !Arrays.equals(
@@ -312,6 +331,13 @@ final class TableWriter {
   }
 
   private List<IndexDefinition> getSecondaryIndexes() {
-    return table.indexes().subList(1, table.indexes().size());
+    return getSortedIndexes().subList(1, table.indexes().size());
+  }
+
+  private List<IndexDefinition> getSortedIndexes() {
+    if (sortedIndexes == null) {
+      sortedIndexes = IndexOrder.sortIndexes(table);
+    }
+    return sortedIndexes;
   }
 }

@@ -9,13 +9,16 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Assignment;
+import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.Temporals;
 import io.cellgate.sql.type.TextFormat;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
+import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.Collections;
-import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 
 /**
  * One change of a column's type that altered the stored form of its values. No row is rewritten for
@@ -25,7 +28,22 @@ import org.jspecify.annotations.Nullable;
  * @param sourceIndex the storage index of the column before the change
  */
 public record ColumnConversion(int sourceIndex, SqlType sourceType, SqlType targetType) {
+  /** Holds the digits of every integer. */
+  public static final SqlType INTEGER_TEXT =
+      SqlType.ofString(TypeKind.VARCHAR, 20, Collation.DEFAULT);
+
   private static final int MAX_ONE_BYTE_LENGTH = 255;
+  private static final Pattern POSSIBLE_NUMBER = Pattern.compile("[^\\p{L}\\p{N}]*+\\p{N}\\P{L}*+");
+
+  /**
+   * Returns whether {@code source} must become {@link #INTEGER_TEXT} first. MySQL looks for a
+   * member that equals the digits, whereas one conversion takes an integer as a member's index.
+   */
+  public static boolean needsTextStep(SqlType source, SqlType target) {
+    return source.getFamily() == TypeFamily.INTEGER
+        && target.kind() == TypeKind.ENUM
+        && target.enumValues().stream().anyMatch(POSSIBLE_NUMBER.asMatchPredicate());
+  }
 
   /** Returns whether a value that fits both types has the same stored form in both. */
   public static boolean keepsStoredForm(SqlType source, SqlType target) {
@@ -88,10 +106,16 @@ public record ColumnConversion(int sourceIndex, SqlType sourceType, SqlType targ
         && !isDirectCopy(source, target);
   }
 
-  /** MySQL copies such a VARCHAR without a conversion, and then may not cut even a space. */
+  private static long countCharacters(Object string) {
+    return string instanceof byte[] bytes ? bytes.length : ((String) string).codePoints().count();
+  }
+
+  /** MySQL copies such a string without a conversion, and then may not cut even a space. */
   private static boolean isDirectCopy(SqlType source, SqlType target) {
-    return source.kind() == TypeKind.VARCHAR
-        && target.kind() == TypeKind.VARCHAR
+    return (source.kind() == TypeKind.VARCHAR
+            || source.kind() == TypeKind.VARBINARY
+            || source.kind() == TypeKind.BINARY)
+        && target.kind() == source.kind()
         && source.collation() == target.collation()
         && (countBytes(source) > MAX_ONE_BYTE_LENGTH) == (countBytes(target) > MAX_ONE_BYTE_LENGTH);
   }
@@ -126,8 +150,13 @@ public record ColumnConversion(int sourceIndex, SqlType sourceType, SqlType targ
 
   /** Returns what MySQL's ALTER TABLE makes of {@code value}, or throws its error. */
   static Object convertValue(SqlType source, SqlType target, Object value, String columnName) {
-    if (isDirectCopy(source, target) && ((String) value).codePoints().count() > target.length()) {
+    if (isDirectCopy(source, target) && countCharacters(value) > target.length()) {
       throw SqlError.DATA_TRUNCATED.toException("Data truncated for column '" + columnName + "'");
+    }
+    if (value instanceof LocalDateTime
+        && target.kind() == TypeKind.DATETIME
+        && Temporals.convert(target, value) == null) {
+      throw SqlError.DATETIME_OVERFLOW.toException("Datetime function: datetime field overflow");
     }
     if (target.kind() == TypeKind.ENUM && value.equals(0L)) {
       throw SqlError.unsupported(
@@ -151,21 +180,6 @@ public record ColumnConversion(int sourceIndex, SqlType sourceType, SqlType targ
           Warnings.setRowNumber(Warnings.UNKNOWN_ROW_NUMBER);
           return requireNonNull(Assignment.convert(target, operand, columnName));
         });
-  }
-
-  /**
-   * Like {@link #convertValue}, but returns null for an invalid value. A row with one fails the
-   * schema job, so no statement reads that result.
-   */
-  @Nullable Object convertIfValid(@Nullable Object value) {
-    try {
-      return value == null ? null : convertValue(sourceType, targetType, value, "");
-    } catch (DatabaseException error) {
-      if (!isValueError(error)) {
-        throw error;
-      }
-      return null;
-    }
   }
 
   /** Returns whether {@code error} depends only on a row, and not on a budget or the cluster. */

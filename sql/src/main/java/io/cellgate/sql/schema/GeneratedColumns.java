@@ -1,6 +1,7 @@
 package io.cellgate.sql.schema;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Row;
 import java.util.List;
@@ -17,9 +18,34 @@ public final class GeneratedColumns {
   public static void fillValues(List<ColumnDefinition> columns, @Nullable Object[] values) {
     for (int index = 0; index < values.length; index++) {
       if (columns.get(index).isGenerated()) {
-        values[index] = computeValue(columns, columns.get(index), Row.of(values));
+        ColumnDefinition column = columns.get(index);
+        values[index] =
+            convertWrittenValue(
+                column, column.getGeneration().evaluate(columns, column.type(), Row.of(values)));
       }
     }
+  }
+
+  /**
+   * Like {@link ColumnDefinition#convertValue}, but never truncates the expression of a key part,
+   * not even under IGNORE: a unique key would take distinct values for equal.
+   */
+  public static @Nullable Object convertWrittenValue(
+      ColumnDefinition column, @Nullable Object value) {
+    if (column.isHidden()) {
+      int length =
+          switch (value) {
+            case String text -> text.codePointCount(0, text.length());
+            case byte[] bytes -> bytes.length;
+            case null, default -> 0;
+          };
+      if (column.type().getFamily().isStringOrBytes() && length > column.type().length()) {
+        throw SqlError.DATA_TOO_LONG.toException(
+            "Data too long for the index on %s: its length is %d, and the maximum is %d"
+                .formatted(column.getGeneration().getText(), length, column.type().length()));
+      }
+    }
+    return column.convertValue(value);
   }
 
   private static @Nullable Object computeValue(

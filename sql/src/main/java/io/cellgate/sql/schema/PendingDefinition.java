@@ -2,10 +2,12 @@ package io.cellgate.sql.schema;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.TypeFamily;
+import io.cellgate.sql.type.TypeKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -72,16 +74,47 @@ public record PendingDefinition(
       }
       return table.columns().get(source).storageIndex() == column.storageIndex()
           ? row.getValue(source)
-          : column.conversions().getLast().convertIfValid(row.getValue(source));
+          : convertIfValid(table.columns().get(source), column, row.getValue(source));
     };
+  }
+
+  /**
+   * Returns null for an invalid value. A row with one fails the job, so no statement reads that.
+   */
+  private static @Nullable Object convertIfValid(
+      ColumnDefinition source, ColumnDefinition column, @Nullable Object value) {
+    try {
+      return value == null ? null : convertValue(source, column, value);
+    } catch (DatabaseException error) {
+      if (!ColumnConversion.isValueError(error)) {
+        throw error;
+      }
+      return null;
+    }
+  }
+
+  /**
+   * Applies the conversions that a row of {@code source} gets when it is read as {@code column}.
+   */
+  private static Object convertValue(
+      ColumnDefinition source, ColumnDefinition column, Object value) {
+    if (source.storageIndex() == column.storageIndex()) {
+      return ColumnConversion.convertValue(source.type(), column.type(), value, column.name());
+    }
+    Object converted = value;
+    for (ColumnConversion step : column.conversions()) {
+      if (step.sourceIndex() >= source.storageIndex()) {
+        converted =
+            ColumnConversion.convertValue(
+                step.sourceType(), step.targetType(), converted, column.name());
+      }
+    }
+    return converted;
   }
 
   private static void checkValue(
       ColumnDefinition source, ColumnDefinition column, @Nullable Object value) {
-    Object converted =
-        value == null
-            ? null
-            : ColumnConversion.convertValue(source.type(), column.type(), value, column.name());
+    Object converted = value == null ? null : convertValue(source, column, value);
     if (column.autoIncrement()
         && !source.autoIncrement()
         && (converted == null || converted.equals(0L))) {
@@ -90,7 +123,11 @@ public record PendingDefinition(
               .formatted(column.name()));
     }
     if (value == null && !column.nullable()) {
-      throw SqlError.INVALID_NULL.toException("Invalid use of NULL value");
+      throw column.type().kind() == TypeKind.TIMESTAMP && source.type().kind() != TypeKind.TIMESTAMP
+          ? SqlError.unsupported(
+              "converting NULL to the current time in TIMESTAMP NOT NULL column '%s'; update those rows first"
+                  .formatted(column.name()))
+          : SqlError.INVALID_NULL.toException("Invalid use of NULL value");
     }
   }
 

@@ -25,6 +25,7 @@ public final class RowExpression {
   private static final Object[] NO_PARAMETERS = {};
 
   private final String text;
+  private volatile @Nullable Expression syntax;
   private volatile @Nullable Binding lastBinding;
 
   private record Binding(List<ColumnDefinition> columns, BoundExpression expression) {}
@@ -35,6 +36,15 @@ public final class RowExpression {
 
   public String getText() {
     return text;
+  }
+
+  public Expression getSyntax() {
+    Expression parsed = syntax;
+    if (parsed == null) {
+      parsed = Parser.parseExpression(text);
+      syntax = parsed;
+    }
+    return parsed;
   }
 
   /**
@@ -61,9 +71,8 @@ public final class RowExpression {
   /** Returns the indexes of the {@code columns} that the text names, in ascending order. */
   public List<Integer> findSourceColumns(List<ColumnDefinition> columns) {
     Set<Integer> sources = new TreeSet<>();
-    bind(
+    bindValue(
         columns,
-        null,
         node -> {
           if (node instanceof Expression.Column column) {
             sources.add(findColumn(columns, column.name()));

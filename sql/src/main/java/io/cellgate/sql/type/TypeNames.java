@@ -155,7 +155,8 @@ public final class TypeNames {
         collation == Collation.BINARY ? TypeKind.BLOB : TypeKind.TEXT, length, collation);
   }
 
-  private static SqlType resolveEnum(List<String> declaredValues, Collation collation) {
+  /** Throws unless the members are distinct and representable in {@code collation}. */
+  public static SqlType resolveEnum(List<String> declaredValues, Collation collation) {
     if (collation == Collation.BINARY) {
       throw SqlError.unsupported("ENUM with the binary character set");
     }

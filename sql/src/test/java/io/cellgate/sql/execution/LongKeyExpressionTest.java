@@ -1,0 +1,37 @@
+package io.cellgate.sql.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.sql.program.PageLimits;
+import org.junit.jupiter.api.Test;
+
+/** The index of a string expression holds 768 characters. MySQL refuses such an index. */
+class LongKeyExpressionTest {
+  private static final String LONGEST = "a".repeat(768);
+
+  private final TestDatabase database = new TestDatabase(3, PageLimits.ON_PRIMARIES);
+
+  @Test
+  void writeNeverTruncatesTheValue() {
+    database.run("CREATE TABLE t (id INT PRIMARY KEY, url VARCHAR(2048), UNIQUE ((LOWER(url))))");
+    database.run("INSERT INTO t VALUES (1, '%s')".formatted(LONGEST));
+
+    database.assertFails("INSERT IGNORE INTO t VALUES (2, '%sb')".formatted(LONGEST), 1406);
+    database.assertFails("INSERT INTO t VALUES (2, '%s ')".formatted(LONGEST), 1406);
+    database.assertFails(
+        "INSERT IGNORE INTO t VALUES (1, '') ON DUPLICATE KEY UPDATE url = '%sb'"
+            .formatted(LONGEST),
+        1406);
+  }
+
+  @Test
+  void lookupFindsARowWhoseEntryIsTruncated() {
+    database.run("CREATE TABLE t (id INT PRIMARY KEY, url VARCHAR(2048))");
+    database.run("INSERT INTO t VALUES (1, '%s'), (2, '%s  ')".formatted(LONGEST, LONGEST));
+    database.run("ALTER TABLE t ADD KEY k ((LOWER(url)))");
+
+    String query = "SELECT id FROM t FORCE INDEX (k) WHERE LOWER(url) %s '%s '";
+    assertThat(database.run(query.formatted("=", LONGEST + " "))).containsExactly("2");
+    assertThat(database.run(query.formatted(">", LONGEST))).containsExactly("2");
+  }
+}
