@@ -37,6 +37,70 @@ class StatementCutIT extends AbstractTransactionIT {
     assertThat(second.run("SELECT SUM(amount) FROM refund")).isEqualTo("80");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n FROM orders WHERE seller_id = 7",
+        "SELECT n FROM orders WHERE code = 5",
+        "SELECT orders.n FROM t JOIN orders ON orders.id + 9 = t.id"
+      })
+  void serializableAutocommitQueryOfSeveralBatchesTakesNoLock(String query) throws Exception {
+    createOrders();
+    second.execute("BEGIN", "UPDATE orders SET n = 1 WHERE id = 1");
+    first.execute(
+        "SET innodb_lock_wait_timeout = 1",
+        "SET read_mode = 'primary'",
+        "SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE");
+
+    assertThat(first.run(query)).isEqualTo("0");
+  }
+
+  @Test
+  void lockingJoinKeepsNoLockOnARowThatDoesNotMatch() throws Exception {
+    createOrders();
+    first.begin(READ_COMMITTED);
+    first.execute(
+        "SELECT * FROM orders JOIN t ON orders.id + 9 = t.id WHERE orders.id = 1 AND orders.n = 3 FOR UPDATE");
+
+    assertThat(second.run("SELECT n FROM orders WHERE id = 1 FOR UPDATE NOWAIT")).isEqualTo("0");
+  }
+
+  /** The join has several batches, and waits in the last while it holds its ranges. */
+  @Test
+  void skipLockedInAJoinLocksNoRowThatDoesNotMatch() throws Exception {
+    createOrders();
+    first.execute("INSERT INTO orders VALUES (2, 8, 6, 4)");
+    third.execute("BEGIN", "SELECT id FROM t WHERE id = 10 FOR UPDATE");
+    first.begin(READ_COMMITTED);
+    Future<String> join =
+        first.startBlocked(
+            "SELECT t.id FROM orders STRAIGHT_JOIN t ON t.id = orders.id + 9 WHERE orders.n = 0 FOR UPDATE OF orders SKIP LOCKED FOR UPDATE OF t");
+
+    assertThat(second.run("SELECT n FROM orders WHERE id = 2 FOR UPDATE NOWAIT")).isEqualTo("4");
+    third.execute("COMMIT");
+    assertThat(await(join)).isEqualTo("10");
+  }
+
+  /** The lock's previous holder changes only the table that the join reads without locks. */
+  @Test
+  void joinOfSeveralBatchesReadsAnUnlockedTableAfterTheLockWait() throws Exception {
+    createOrders();
+    first.execute("BEGIN", "SELECT id FROM t WHERE id = 10 FOR UPDATE");
+    second.begin(READ_COMMITTED);
+    Future<String> join =
+        second.startBlocked(
+            "SELECT orders.n FROM t STRAIGHT_JOIN orders ON orders.id = t.id - 9 WHERE t.id = 10 FOR UPDATE OF t");
+    first.execute("UPDATE orders SET n = 80 WHERE id = 1", "COMMIT");
+
+    assertThat(await(join)).isEqualTo("80");
+  }
+
+  private void createOrders() throws SQLException {
+    first.execute(
+        "CREATE TABLE orders (id INT PRIMARY KEY, seller_id INT, code INT UNIQUE, n INT, KEY (seller_id) GLOBAL)",
+        "INSERT INTO orders VALUES (1, 7, 5, 0)");
+  }
+
   @Test
   void updateOfSeveralPagesSeesAWholeTransactionAndKeepsNoRangeLock() throws Exception {
     List<Long> ids = listIds(0, 6000);

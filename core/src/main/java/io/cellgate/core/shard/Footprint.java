@@ -10,8 +10,8 @@ public record Footprint(boolean locks, boolean mayWrite, Scope scope) {
   public static final Footprint KEY_READ = new Footprint(false, false, Scope.KEYS);
   public static final Footprint SCAN = new Footprint(false, false, Scope.SHARDS);
   public static final Footprint READ = new Footprint(false, false, Scope.CLUSTER);
-  public static final Footprint LOCKING_READ = new Footprint(true, false, Scope.CLUSTER);
-  public static final Footprint LOCK = new Footprint(true, true, Scope.CLUSTER);
+  public static final Footprint LOCKING_READ = new Footprint(true, false, Scope.SHARDS);
+  public static final Footprint LOCK = new Footprint(true, true, Scope.SHARDS);
 
   /** How much the statement's first batch shows of what it reads. */
   public enum Scope {
@@ -20,7 +20,10 @@ public record Footprint(boolean locks, boolean mayWrite, Scope scope) {
      * are.
      */
     KEYS,
-    /** It reads any rows of the shards in that batch. */
+    /**
+     * It reads any rows of the shards in that batch. Other batches can only continue its pages,
+     * write locked keys, check constraints and release locks.
+     */
     SHARDS,
     /** Later batches can read any shard. */
     CLUSTER

@@ -33,6 +33,12 @@ public interface LockingReader {
    */
   boolean lockRow(byte[] key, Locking locking);
 
+  /**
+   * Declares that this call only checks constraints and writes. At READ COMMITTED its locks then do
+   * not move the snapshot past what their previous holders have committed to other keys.
+   */
+  default void ignorePreviousHolders() {}
+
   /** Assigns the row locks that follow to {@code scanKey}, for {@link #unlockSurplus}. */
   void setScanKey(byte[] scanKey);
 

@@ -14,6 +14,9 @@ public interface Transaction extends ShardSession {
   /** Declares, before its first batch, that a locking statement also reads rows without locks. */
   default void requireSnapshot() {}
 
+  /** Declares, before its first batch, that the statement is the transaction's only one. */
+  default void declareSingleStatement() {}
+
   /** Replaces the timeout of {@link TransactionOptions} for all later batches. */
   default void setLockWaitTimeout(long timeoutNanos) {}
 

@@ -36,10 +36,14 @@ final class CurrentReader implements LockingReader {
   private final PendingWrites writes;
   private final VersionStore versions;
   private final boolean isReadCommitted;
-  private final boolean locksRanges;
   private byte @Nullable [] scanKey;
   private long requiredSnapshot;
   private boolean hasUnlockedReads;
+  private boolean hasWaitingReads;
+  private boolean ignoresPreviousHolders;
+
+  /** The lock that the last {@link #get} took for the statement, until a row lock replaces it. */
+  private @Nullable RangeLock lastKeyRange;
 
   CurrentReader(
       NodeContext context, PrimaryTerm term, OpenTransaction transaction, PendingWrites writes) {
@@ -51,7 +55,6 @@ final class CurrentReader implements LockingReader {
     this.writes = writes;
     this.versions = context.state().getVersions();
     this.isReadCommitted = transaction.statement.isolation() == IsolationLevel.READ_COMMITTED;
-    this.locksRanges = !isReadCommitted || transaction.statement.locksRanges();
   }
 
   /** Returns the lowest snapshot that has all the rows that were returned. */
@@ -101,7 +104,7 @@ final class CurrentReader implements LockingReader {
     if (!blockers.isEmpty() && locking.waitPolicy() == WaitPolicy.SKIP_LOCKED) {
       return predictValue(key, value, blockers);
     }
-    if (!locksRanges || (value != null && mode == LockMode.GAP)) {
+    if (!locksRanges(locking) || (value != null && mode == LockMode.GAP)) {
       coverVersion(key);
       if (value != null) {
         lockCheckedRange(KeyRange.ofKey(key), locking);
@@ -109,9 +112,26 @@ final class CurrentReader implements LockingReader {
     } else if (value == null) {
       coverRange(KeyRange.ofKey(key), locking.toGapLocking());
     } else {
-      lockKey(new LockRequest(key, mode));
+      lockVisitedRow(key, locking);
     }
     return value;
+  }
+
+  /** At READ COMMITTED, a row that does not match stays locked only until the statement ends. */
+  private void lockVisitedRow(byte[] key, Locking locking) {
+    if (!isReadCommitted) {
+      lockKey(new LockRequest(key, locking.mode()));
+      return;
+    }
+    coverVersion(key);
+    if (locks.hasExclusiveLock(key, transaction.owner) && !transaction.hasUnclaimedKeys()) {
+      return;
+    }
+    RangeLock lock = new RangeLock(KeyRange.ofKey(key), locking.mode());
+    if (locks.grant(lock, transaction.owner)) {
+      lastKeyRange = lock;
+      coverPreviousHolders();
+    }
   }
 
   @Override
@@ -149,8 +169,18 @@ final class CurrentReader implements LockingReader {
     }
     if (isReadCommitted) {
       lockKey(request);
+      if (lastKeyRange != null
+          && lastKeyRange.range().contains(key)
+          && locking.mode().covers(lastKeyRange.mode())) {
+        locks.removeRangeIfLast(transaction.owner, lastKeyRange);
+      }
     }
     return true;
+  }
+
+  @Override
+  public void ignorePreviousHolders() {
+    ignoresPreviousHolders = true;
   }
 
   @Override
@@ -170,7 +200,9 @@ final class CurrentReader implements LockingReader {
    * nor one that they can commit matches, the row matches at no cut of the statement.
    */
   boolean canPassLockedKey(byte[] key, LockMode mode, Locking locking, Predicate<byte[]> mayMatch) {
-    if (!isReadCommitted || !locksRanges || locking.waitPolicy() != WaitPolicy.WAIT_IF_MATCHING) {
+    if (!isReadCommitted
+        || !locksRanges(locking)
+        || locking.waitPolicy() != WaitPolicy.WAIT_IF_MATCHING) {
       return false;
     }
     List<LockOwner> holders =
@@ -217,7 +249,7 @@ final class CurrentReader implements LockingReader {
     LockRequest request = new LockRequest(key, mode);
     // A check that leads to no lock overtakes nobody.
     List<LockOwner> blockers =
-        request.checksGap() && !locksRanges
+        request.checksGap() && !locksRanges(locking)
             ? locks.findConflictingHolders(request, transaction.owner)
             : locks.findBlockers(request, transaction.owner);
     if (blockers.isEmpty()) {
@@ -233,7 +265,7 @@ final class CurrentReader implements LockingReader {
       case WAIT, WAIT_IF_MATCHING -> {
         if (locking.waitPolicy() == WaitPolicy.WAIT_IF_MATCHING
             && isScannedRow
-            && !locksRanges
+            && !locksRanges(locking)
             && blockers.stream().allMatch(blocker -> blocker.prepare == null)) {
           yield blockers;
         }
@@ -269,15 +301,15 @@ final class CurrentReader implements LockingReader {
     return requireNonNull(blockers.getFirst().prepare);
   }
 
-  byte @Nullable [] findPendingKey(KeyRange range, boolean descending) {
-    return locksRanges
+  byte @Nullable [] findPendingKey(KeyRange range, boolean descending, Locking locking) {
+    return locksRanges(locking)
         ? locks.findBlockedGapKey(range, descending, transaction.owner)
         : locks.findExclusiveKey(range, descending, transaction.owner);
   }
 
   /** Records that {@code range} was read, and that nothing in it blocks {@code locking}. */
   void coverRange(KeyRange range, Locking locking) {
-    if (!locksRanges && locking.waitPolicy() == WaitPolicy.SKIP_LOCKED) {
+    if (!locksRanges(locking) && locking.waitPolicy() == WaitPolicy.SKIP_LOCKED) {
       // It may miss any row that it does not lock, so it need not wait for their writes to commit.
       return;
     }
@@ -286,7 +318,8 @@ final class CurrentReader implements LockingReader {
     for (VersionChain chain : versions.findChainsAbove(range, transaction.snapshot)) {
       requireSnapshot(chain.getNewest().commitPosition());
     }
-    if (locksRanges && locks.grant(new RangeLock(range, locking.mode()), transaction.owner)) {
+    if (locksRanges(locking)
+        && locks.grant(new RangeLock(range, locking.mode()), transaction.owner)) {
       coverPreviousHolders();
     }
   }
@@ -296,7 +329,9 @@ final class CurrentReader implements LockingReader {
    * least as far. The result does not rely on this lock. Other wait policies can pass locked rows.
    */
   private void lockCheckedRange(KeyRange range, Locking locking) {
-    if (transaction.locksCheckedRows && !locksRanges && locking.waitPolicy() == WaitPolicy.WAIT) {
+    if (transaction.locksCheckedRows
+        && !locksRanges(locking)
+        && locking.waitPolicy() == WaitPolicy.WAIT) {
       locks.grant(new RangeLock(range, locking.mode()), transaction.owner);
     }
   }
@@ -322,14 +357,22 @@ final class CurrentReader implements LockingReader {
   /** A previous holder may have written on other shards, which the statement must then see. */
   private void coverPreviousHolders() {
     transaction.previousHolderPosition = commits.getReleasePosition();
-    if (isReadCommitted && hasUnlockedReads) {
+    if (isReadCommitted && hasWaitingReads && !ignoresPreviousHolders) {
       requireSnapshot(commits.getReleasePosition());
     }
   }
 
+  /** At READ COMMITTED, SKIP LOCKED may miss any row, so it needs no range. */
+  private boolean locksRanges(Locking locking) {
+    return !isReadCommitted
+        || (transaction.statement.locksRanges() && locking.waitPolicy() != WaitPolicy.SKIP_LOCKED);
+  }
+
   private void startRead(Locking locking) {
     checkMemory();
-    hasUnlockedReads |= !locksRanges && locking.waitPolicy() != WaitPolicy.SKIP_LOCKED;
+    boolean waits = locking.waitPolicy() != WaitPolicy.SKIP_LOCKED;
+    hasWaitingReads |= waits;
+    hasUnlockedReads |= waits && !locksRanges(locking);
     if (transaction.hasUnclaimedKeys()) {
       coverPreviousHolders();
     }

@@ -250,6 +250,15 @@ final class LockTable {
     grantWaiters(range);
   }
 
+  /** Forgets {@code lock}, which a key lock of {@code owner} covers, if it is its newest range. */
+  void removeRangeIfLast(LockOwner owner, RangeLock lock) {
+    if (!owner.ranges.isEmpty() && owner.ranges.getLast().equals(lock)) {
+      owner.ranges.removeLast();
+      ranges.remove(owner, lock.range());
+      owner.keyBytes -= lock.getKeyBytes();
+    }
+  }
+
   long getListedEdgeCount() {
     return listedEdgeCount;
   }

@@ -96,7 +96,8 @@ final class LockingCursor extends ForwardingCursor {
   /** Handles the uncommitted and waiting inserts from {@link #checkedBound} to {@code bound}. */
   private void checkGap(byte[] bound) {
     while (true) {
-      byte[] pendingKey = reader.findPendingKey(createRange(checkedBound, bound), descending);
+      byte[] pendingKey =
+          reader.findPendingKey(createRange(checkedBound, bound), descending, locking);
       if (pendingKey == null) {
         return;
       }

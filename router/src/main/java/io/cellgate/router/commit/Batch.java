@@ -136,7 +136,7 @@ final class Batch {
           .computeIfAbsent(transaction.getParticipant(request.shard()), _ -> new ArrayList<>(1))
           .add(request);
     }
-    if (!snapshot.isPerStatement() && !transaction.isAutocommit()) {
+    if ((!snapshot.isPerStatement() || snapshot.hasLaterReads()) && !transaction.isAutocommit()) {
       startRound();
     }
     sendRepeatableWorks();
@@ -180,7 +180,7 @@ final class Batch {
         replies -> {
           awaitsReplies = false;
           DatabaseException error = ReplyCollector.findError(replies);
-          if (error != null && !fixesSnapshot(error)) {
+          if (error != null && !needsConfirmation(replies)) {
             fail(error);
           } else if (transaction.isRunning(this)) {
             deferredError = error;
@@ -189,14 +189,22 @@ final class Batch {
         });
   }
 
-  /** An error such as an overflow is a result, so later statements keep the batch's snapshot. */
-  private boolean fixesSnapshot(DatabaseException error) {
-    return hasStartedRound
-        && snapshot.isRepeatable()
+  /**
+   * An error such as an overflow or a duplicate key is a result. So later statements keep the
+   * batch's snapshot, and the reads and locks of the statement's earlier batches must hold at it.
+   */
+  private boolean needsConfirmation(List<Reply> replies) {
+    boolean fixesSnapshot =
+        hasStartedRound && snapshot.isRepeatable() && !transaction.isAutocommit();
+    return (fixesSnapshot || !snapshot.isFirstOfStatement(number))
         && ending == Ending.NONE
-        && !transaction.isAutocommit()
         && !transaction.isInterrupted()
-        && Arrays.stream(ClusterError.values()).noneMatch(error::hasCode);
+        && replies.stream().noneMatch(Batch::isClusterError);
+  }
+
+  private static boolean isClusterError(Reply reply) {
+    return reply instanceof Reply.Failed(DatabaseException error)
+        && Arrays.stream(ClusterError.values()).anyMatch(error::hasCode);
   }
 
   private void sendRequest(Participant participant, Consumer<Reply> onReply) {

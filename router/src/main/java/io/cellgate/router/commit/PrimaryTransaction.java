@@ -107,13 +107,18 @@ public final class PrimaryTransaction implements Transaction {
   @Override
   public void beginStatement(Footprint footprint) {
     endStatement();
-    snapshot.beginStatement(nextBatch, footprint.locks());
+    snapshot.beginStatement(nextBatch, footprint);
     mayStatementWrite = footprint.mayWrite();
   }
 
   @Override
   public void requireSnapshot() {
     snapshot.requireSnapshot();
+  }
+
+  @Override
+  public void declareSingleStatement() {
+    snapshot.markAutocommit();
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.cellgate.router.commit;
 
+import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.IsolationLevel;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.router.cluster.StrongCut;
 import io.cellgate.transport.protocol.StatementOptions;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ final class SnapshotState {
   private boolean isStatementDeclared;
   private boolean locksRows;
   private boolean readsWithoutLocks = true;
+  private boolean hasLaterReads;
 
   /** The round that began after the snapshot was requested, or null until it has ended. */
   private @Nullable StrongCut round;
@@ -24,12 +27,27 @@ final class SnapshotState {
     this.isolation = isolation;
   }
 
-  void beginStatement(int firstBatch, boolean statementLocksRows) {
+  void beginStatement(int firstBatch, Footprint footprint) {
     statementBatch = firstBatch;
     isStatementDeclared = true;
     isPaged = false;
-    locksRows = statementLocksRows;
-    readsWithoutLocks = !statementLocksRows;
+    locksRows = footprint.locks();
+    readsWithoutLocks = !locksRows;
+    hasLaterReads = footprint.scope() == Footprint.Scope.CLUSTER;
+    // Under such ranges, a node of version 7 keeps rows locked that do not match, makes SKIP LOCKED
+    // lock all that it scans, and misses the commits of a lock's previous holders.
+    if (hasLaterReads && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+      tryMarkPaged();
+    }
+  }
+
+  /** Returns whether the plan can read rows in a later batch, even without a continuation. */
+  boolean hasLaterReads() {
+    return hasLaterReads;
+  }
+
+  boolean isFirstOfStatement(int batch) {
+    return batch == statementBatch;
   }
 
   void requireSnapshot() {
@@ -73,12 +91,18 @@ final class SnapshotState {
     return isolation == IsolationLevel.READ_COMMITTED;
   }
 
-  /** Returns whether a locking statement of READ COMMITTED has several pages, and locks ranges. */
+  /**
+   * Returns whether a locking statement of READ COMMITTED reads in several batches, and locks
+   * ranges.
+   */
   boolean isPaged() {
     return isPaged;
   }
 
-  /** Notes that the statement has several pages, and returns whether {@link #isPaged} changed. */
+  /**
+   * Notes that the statement reads in several batches, and returns whether {@link #isPaged}
+   * changed.
+   */
   boolean tryMarkPaged() {
     boolean wasPaged = isPaged;
     isPaged = isPerStatement() && locksRows;

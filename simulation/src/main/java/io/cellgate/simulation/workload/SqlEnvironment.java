@@ -11,7 +11,7 @@ import io.cellgate.sql.program.PageLimits;
 import org.jspecify.annotations.Nullable;
 
 /** A connection with default settings, whose statements have pages of {@code pageSize} keys. */
-final class SqlEnvironment implements StatementEnvironment {
+class SqlEnvironment implements StatementEnvironment {
   private static final long MEMORY_BYTES = 1L << 30;
 
   private final Gateway gateway;

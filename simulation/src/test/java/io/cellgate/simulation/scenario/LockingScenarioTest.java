@@ -54,6 +54,28 @@ final class LockingScenarioTest extends Scenario {
     assertThat(begin("c", REPEATABLE_READ).run(SUM, 0, 1)).isEqualTo("0");
   }
 
+  /** The error rests on a write that the lost lock would have excluded. */
+  @Test
+  @OneReplicaPerNode
+  void errorOfALaterBatchIsNotReportedAfterALockWasLost() {
+    ScriptedTransaction holder = begin("b", SERIALIZABLE);
+    assertThat(holder.run(GET_FOR_SHARE, 0, 0)).isEqualTo("0");
+    failOver();
+    increment("c", 0, 0, 1);
+
+    assertThat(holder.startNextBatch(Action.SUM_AND_FAIL, 0, 1).await()).isEqualTo(CONFLICT);
+  }
+
+  @Test
+  void errorOfALaterBatchIsReportedIfEarlierLocksHold() {
+    ScriptedTransaction holder = begin("b", SERIALIZABLE);
+    assertThat(holder.run(GET_FOR_SHARE, 0, 0)).isEqualTo("0");
+    increment("c", 0, 1);
+
+    assertThat(holder.startNextBatch(Action.SUM_AND_FAIL, 0, 1).await()).isEqualTo("error 1690");
+    assertThat(holder.commit()).isEqualTo(COMMITTED);
+  }
+
   /** Counter 0 exists, and counter 1 does not. */
   @ParameterizedTest
   @CsvSource({

@@ -51,6 +51,13 @@ final class ScriptedTransaction {
         ScriptedTransaction::formatSum);
   }
 
+  /** Starts a later batch of the last statement. */
+  ScriptedTransaction startNextBatch(Action action, int counter, int shard) {
+    return this.<List<Page>>startOperation(
+        callback -> transaction.execute(List.of(action.createRequest(shard, counter)), callback),
+        ScriptedTransaction::formatSum);
+  }
+
   ScriptedTransaction startAutocommit(Action action, int counter, int shard) {
     return this.<List<Page>>startOperation(
         callback ->

@@ -11,6 +11,7 @@ import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.simulation.Simulation;
+import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.DdlExecutor;
@@ -27,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -44,6 +46,7 @@ public final class ScriptedSql implements RowSink {
   private final SchemaJobMonitor jobMonitor;
   private ShardSession cut;
   private Transaction transaction;
+  private IsolationLevel isolation;
   private String result;
 
   public ScriptedSql(Simulation simulation, Gateway gateway) {
@@ -93,6 +96,7 @@ public final class ScriptedSql implements RowSink {
   }
 
   public void beginTransaction(IsolationLevel level) {
+    isolation = level;
     TransactionOptions options =
         new TransactionOptions(planner.getCatalogPosition(), SECONDS.toNanos(5), level);
     gateway.process().execute(() -> transaction = gateway.cluster().beginTransaction(options));
@@ -112,6 +116,24 @@ public final class ScriptedSql implements RowSink {
           new ExecutionContext(environment, getSession.get(), false, planned.parameters());
       Execution.create(planned.plan(), context, this, callback).resume();
     });
+  }
+
+  /** Runs a statement of any plan, and passes the index of each batch to {@code beforeBatch}. */
+  public String runInSteps(Scheduler scheduler, String sql, IntConsumer beforeBatch)
+      throws InterruptedException {
+    rows.clear();
+    SqlTable.PlannedStatement planned = planner.planStatement(sql);
+    SteppedStatement statement = new SteppedStatement(scheduler, gateway, () -> transaction);
+    Callback<StatementResult> callback = createResultCallback();
+    statement.run(
+        () -> {
+          transaction.beginStatement(Footprints.findFootprint(planned.plan()));
+          ExecutionContext context = statement.createContext(isolation, planned.parameters());
+          Execution.create(planned.plan(), context, this, callback).resume();
+        },
+        () -> result != null,
+        beforeBatch);
+    return result;
   }
 
   /** Replaces the cut on replicas that {@link #startQueryAtCut} reads. */
@@ -167,10 +189,13 @@ public final class ScriptedSql implements RowSink {
   }
 
   private <T> ScriptedSql startOperation(Consumer<Callback<T>> operation) {
-    result = null;
-    Callback<T> callback =
-        Callback.of(_ -> result = OK, error -> result = "error " + error.getCode());
+    Callback<T> callback = createResultCallback();
     gateway.process().execute(() -> operation.accept(callback));
     return this;
+  }
+
+  private <T> Callback<T> createResultCallback() {
+    result = null;
+    return Callback.of(_ -> result = OK, error -> result = "error " + error.getCode());
   }
 }

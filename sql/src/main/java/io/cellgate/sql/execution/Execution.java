@@ -14,6 +14,9 @@ public interface Execution {
    */
   static Execution create(
       Plan plan, ExecutionContext context, RowSink sink, Callback<StatementResult> callback) {
+    if (context.commit()) {
+      context.getTransaction().declareSingleStatement();
+    }
     ExecutionContext complete = context.appendSessionValues(plan.sessionValues());
     return switch (plan.operation()) {
       case Operation.PointRead read -> new PointReadExecution(read, complete, sink, callback);

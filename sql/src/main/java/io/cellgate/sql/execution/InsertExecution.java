@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Footprint;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.catalog.IdCounter;
 import io.cellgate.sql.catalog.RowIdColumn;
@@ -69,6 +70,10 @@ final class InsertExecution extends WriteExecution {
         return false;
       }
       sourceRows = readRows;
+      if (insert.hasQuery() && program.isPlain() && context.environment().isReadCommitted()) {
+        // No stored value depends on a later read, so the source need not hold at a later cut.
+        context.getTransaction().beginStatement(Footprint.LOCK);
+      }
       rowCount = insert.hasQuery() ? sourceRows.size() : insert.rows().size();
       inserted = InsertedRows.evaluate(insert, context, sourceRows, memory);
       evaluationWarnings = program.canSkipRows() ? new Warnings().copyFrom(warnings) : null;
