@@ -164,6 +164,9 @@ final class Batch {
         .startRound(strongCut -> {
           awaitsRound = false;
           client.getMetrics().incompleteSnapshotRounds().add(strongCut.isComplete() ? 0 : 1);
+          if (transaction.isActive() && !(strongCut.isComplete() && transaction.isRunning(this))) {
+            snapshot.setLateLimits(number, transaction.collectLimits(strongCut));
+          }
           if (transaction.isRunning(this)) {
             snapshot.addStrongCut(strongCut);
             continueBatch();
@@ -256,7 +259,12 @@ final class Batch {
     awaitedParticipants.remove(participant);
     isCommitDeferred =
         ending == Ending.COMMIT && reply instanceof Reply.Executed kept && kept.hasWrites();
-    if (reply instanceof Reply.Executed executed) {
+    if (reply instanceof Reply.Executed executed && movesRepeatedSnapshot(executed)) {
+      transaction.abort(
+          ClusterError.CONFLICT.toException(
+              "Rolled back: shard %d does not have the transaction's snapshot, which has expired or was taken while a primary did not answer; try restarting transaction"
+                  .formatted(participant.shard)));
+    } else if (reply instanceof Reply.Executed executed) {
       participant.update(executed, snapshot.getFirstValidatedBatch());
       transaction.addGuards(executed.guards());
       snapshot.raiseCut(executed.snapshot());
@@ -297,6 +305,13 @@ final class Batch {
         transaction.isActive()
             ? ClusterClient.createInterruptedError()
             : transaction.getAbortCause());
+  }
+
+  /** Only a read of current rows may move the snapshot that an earlier statement has taken. */
+  private boolean movesRepeatedSnapshot(Reply.Executed reply) {
+    return snapshot.repeatsSnapshot()
+        && reply.snapshot() > snapshot.getCut()
+        && reply.currentReads().isEmpty();
   }
 
   /** Returns the error of the meter if it refuses {@code pages}, which replace earlier ones. */

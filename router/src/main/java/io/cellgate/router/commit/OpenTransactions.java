@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ShardLinks;
+import io.cellgate.router.cluster.StrongCut;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.ReplicaRequest;
@@ -11,6 +12,7 @@ import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's open transactions. Every primary keeps the history for their oldest snapshot,
@@ -27,9 +29,14 @@ public final class OpenTransactions {
   /** Replicas keep no more than this, so an older snapshot must not hide the others. */
   private static final long MAX_RETAINED_AGE_NANOS = SECONDS.toNanos(60);
 
+  /** It outlasts an election. */
+  private static final long LATE_ANSWER_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
   private final ClusterClient client;
   private final Map<TransactionId, PrimaryTransaction> transactions = new HashMap<>();
   private boolean isScheduled;
+  private @Nullable StrongCut lastRound;
+  private Map<Integer, Long> lastLimitByShard = Map.of();
 
   public OpenTransactions(ClusterClient client) {
     this.client = client;
@@ -49,6 +56,28 @@ public final class OpenTransactions {
 
   void remove(PrimaryTransaction transaction) {
     transactions.remove(transaction.id);
+  }
+
+  /**
+   * Returns the uncertainty limits of {@code round}, to which the shards that missed it add theirs
+   * when they answer. The transactions of one round share those requests.
+   */
+  @SuppressWarnings("ReferenceEquality") // An equal round that began later needs later answers.
+  Map<Integer, Long> collectLimits(StrongCut round) {
+    if (round != lastRound) {
+      Map<Integer, Long> limitByShard = new HashMap<>(round.limitByShard());
+      for (int shard = 0; shard < client.getShardCount(); shard++) {
+        if (!limitByShard.containsKey(shard)) {
+          client
+              .getStrongCuts()
+              .askShard(
+                  shard, LATE_ANSWER_TIMEOUT_NANOS, cut -> limitByShard.putAll(cut.limitByShard()));
+        }
+      }
+      lastRound = round;
+      lastLimitByShard = limitByShard;
+    }
+    return lastLimitByShard;
   }
 
   private void scheduleRetention() {

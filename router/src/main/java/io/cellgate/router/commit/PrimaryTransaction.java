@@ -15,6 +15,7 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.StrongCut;
 import io.cellgate.router.commit.Batch.Ending;
 import io.cellgate.transport.protocol.Guard;
 import io.cellgate.transport.protocol.NodeLink;
@@ -214,6 +215,10 @@ public final class PrimaryTransaction implements Transaction {
       close();
       callback.onSuccess(position);
     }
+  }
+
+  Map<Integer, Long> collectLimits(StrongCut round) {
+    return openTransactions.collectLimits(round);
   }
 
   PageMeter getPageMeter() {

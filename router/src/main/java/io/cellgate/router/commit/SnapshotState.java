@@ -5,6 +5,7 @@ import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.router.cluster.StrongCut;
 import io.cellgate.transport.protocol.StatementOptions;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The cut of a transaction's statements, and the rules by which its level takes snapshots. */
@@ -20,6 +21,9 @@ final class SnapshotState {
 
   /** The round that began after the snapshot was requested, or null until it has ended. */
   private @Nullable StrongCut round;
+
+  /** The answers of the shards that missed {@link #round}. It grows as they arrive. */
+  private Map<Integer, Long> lateLimitByShard = Map.of();
 
   private boolean isPaged;
 
@@ -76,6 +80,7 @@ final class SnapshotState {
     if (takesSnapshot) {
       snapshotBatch = batch;
       round = null;
+      lateLimitByShard = Map.of();
     }
     if (takesSnapshot || cut == 0) {
       raiseCut(clockPosition);
@@ -119,9 +124,16 @@ final class SnapshotState {
     round = strongCut;
   }
 
+  /** Takes limits that did not raise the cut, if {@code batch} has taken the present snapshot. */
+  void setLateLimits(int batch, Map<Integer, Long> limitByShard) {
+    if (batch == snapshotBatch) {
+      lateLimitByShard = limitByShard;
+    }
+  }
+
   private long getUncertaintyLimit(int shard) {
     if (round == null || round.getLimit(shard) == StrongCut.NO_ANSWER) {
-      return StatementOptions.UNKNOWN_LIMIT;
+      return lateLimitByShard.getOrDefault(shard, StatementOptions.UNKNOWN_LIMIT);
     }
     return round.isComplete() ? 0 : round.getLimit(shard);
   }
@@ -146,14 +158,18 @@ final class SnapshotState {
     cut = Math.max(cut, position);
   }
 
+  /** Returns whether the statement only reads the snapshot of an earlier one. */
+  boolean repeatsSnapshot() {
+    return !locksRows && snapshotBatch < statementBatch;
+  }
+
   StatementOptions getOptions(int shard, boolean locksRanges) {
-    boolean repeatsSnapshot = !locksRows && snapshotBatch < statementBatch;
     return new StatementOptions(
         isolation,
         statementBatch,
         snapshotBatch,
         getUncertaintyLimit(shard),
-        repeatsSnapshot,
+        repeatsSnapshot(),
         locksRanges);
   }
 }

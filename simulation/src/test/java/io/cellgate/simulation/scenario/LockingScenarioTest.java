@@ -275,14 +275,29 @@ final class LockingScenarioTest extends Scenario {
     assertThat(reader.run(SUM, 0, 1)).isEqualTo("0");
   }
 
-  /** That shard cannot tell a later write from one that was acknowledged before the snapshot. */
   @Test
-  void snapshotMovesPastAWholeWriteOnAShardThatMissedTheRound() {
+  void snapshotIgnoresAWriteAfterTheLateAnswerOfAShardThatMissedTheRound() {
     ScriptedTransaction reader = beginAfterIncompleteRound();
     increment("c", 0, 0, 1);
 
-    assertThat(reader.run(SUM, 0, 0)).isEqualTo("1");
-    assertThat(reader.run(SUM, 0, 1)).isEqualTo("1");
+    assertThat(reader.run(SUM, 0, 0)).isEqualTo("0");
+    assertThat(reader.run(SUM, 0, 1)).isEqualTo("0");
+  }
+
+  /** That shard cannot tell this write from one that was acknowledged before the snapshot. */
+  @Test
+  void readOfAWriteBeforeTheLateAnswerOfAShardRollsBack() {
+    Machine router = getRouter("c").getMachine();
+    Machine stalled = getNode(0, 0).getMachine();
+    Cancellable partition =
+        cluster.getNetwork().partition((from, to) -> from.equals(router) && to.equals(stalled));
+    ScriptedTransaction reader = begin("c", REPEATABLE_READ);
+    assertThat(reader.run(SUM, 0)).doesNotContain("error");
+    increment("b", 0, 0);
+    partition.cancel();
+    runForMillis(1500);
+
+    assertThat(reader.run(SUM, 0, 0)).isEqualTo(CONFLICT);
   }
 
   /** Returns a transaction that took its snapshot without shard 0, and has read no row. */
