@@ -27,8 +27,7 @@ An incomplete round was discarded, so the snapshot could move at the first conta
 | Wait for the missing shards | Not built: every transaction on healthy shards would wait for an election |
 | Bound the missing shard's limit by the router's own later commits | Not built: a cross-shard commit's position is not its position in that log |
 
-The test assumed complete rounds. It now reads the router's counter of incomplete ones, and repeats an observation during which that rose.
-A second reader found that this also discarded a missed insert, which no round excuses, and the statement's other effects. Now the test repeats only an observation whose one difference from MySQL is a moved snapshot.
+A shard that did not answer is now asked again, and a plain read no longer moves the snapshot: see [R32](bugs/R32-stalled-primary-moves-snapshot.md).
 
 ## What failed
 
