@@ -23,7 +23,7 @@ An incomplete round was discarded, so the snapshot could move at the first conta
 
 | Option | Result |
 |---|---|
-| Each request carries its shard's answer as the uncertainty limit | Kept. Only a shard that did not answer can move the snapshot past a later write. A request grows by 7 bytes |
+| Each request carries its shard's answer as the uncertainty limit | Kept. Only a shard that did not answer could then move the snapshot past a later write. A request grows by 7 bytes |
 | Wait for the missing shards | Not built: every transaction on healthy shards would wait for an election |
 | Bound the missing shard's limit by the router's own later commits | Not built: a cross-shard commit's position is not its position in that log |
 
