@@ -46,9 +46,9 @@ final class CommandDispatcher {
     int command = reader.readByte();
     isStatementCommand = command == QUERY || command == STMT_EXECUTE || command == STMT_FETCH;
     responses.beginCommand(command == STMT_EXECUTE || command == STMT_FETCH);
-    DatabaseException refusal = handler.findCommandRefusal(command == PING);
-    if (refusal != null) {
-      connection.closeWithError(refusal);
+    if (command == PING && handler.refusesPing()) {
+      // Every pool takes this for a lost connection. SQLAlchemy raises an error packet instead.
+      connection.closeAfterOutput();
       return;
     }
     switch (command) {

@@ -39,9 +39,9 @@ public interface CommandHandler {
   /** Called when a command has its whole response, before the next one starts. */
   default void finishCommand() {}
 
-  /** Returns an error that closes the connection in place of the next command, or null. */
-  default @Nullable DatabaseException findCommandRefusal(boolean isPing) {
-    return null;
+  /** Returns whether the connection must close in place of an answer to COM_PING. */
+  default boolean refusesPing() {
+    return false;
   }
 
   /** Runs the statements in {@code payload} from {@code offset}. The handler may keep the array. */

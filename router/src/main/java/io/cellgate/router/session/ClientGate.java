@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.ast.SessionStatement;
+import io.cellgate.sql.ast.Statement;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -84,11 +86,7 @@ public final class ClientGate {
    * is out of reach, or {@link #STOP_TIMEOUT} has passed.
    */
   public void waitForClients() {
-    synchronized (this) {
-      recordDrainStart();
-      stopStartNanoTime = System.nanoTime();
-      isStopping = true;
-    }
+    beginStop(System.nanoTime());
     long activeCount;
     while ((activeCount = countActiveSessions()) > 0
         && canServeConnections()
@@ -115,23 +113,51 @@ public final class ClientGate {
     return createRefusal();
   }
 
-  /** Returns the error that ends the connection of {@code state} before a command, or null. */
-  @Nullable DatabaseException findCommandRefusal(SessionState state, boolean isPing) {
-    if (!isUnavailable && !isLeaving()) {
+  /** Starts a drain that never ends, whose timeouts count from {@code startNanoTime}. */
+  synchronized void beginStop(long startNanoTime) {
+    recordDrainStart();
+    stopStartNanoTime = startNanoTime;
+    isStopping = true;
+  }
+
+  /** A pool replaces a connection whose ping fails, and the application sees nothing. */
+  boolean refusesPing(SessionState state) {
+    return redirectClient(state, isNoticeOver() && !holdsLocks(state));
+  }
+
+  /**
+   * Returns the error that ends the connection of {@code state} in place of a command, or null.
+   *
+   * @param first the command's first statement
+   */
+  @Nullable DatabaseException findCommandRefusal(SessionState state, Statement first, boolean hasMoreStatements) {
+    if (!isUnavailable && !isStopping) {
       return null;
     }
-    boolean isOverdue =
-        isStopping && System.nanoTime() - stopStartNanoTime >= STATEMENT_GRACE_NANOS;
-    // A pool replaces a connection whose ping fails, and the application sees nothing.
-    boolean isMovable =
-        (isPing ? isNoticeOver() && !holdsLocks(state) : isOverdue)
-            && !state.transaction.isOpen()
-            && (isStopping || !state.hasAccess(AccessLevel.ADMIN));
+    // A driver reports the error of a statement that restores its state as that of its COMMIT.
+    boolean isWork = state.transaction.isOpen() || hasMoreStatements || startsWork(first);
+    boolean isOverdue = isStopping && System.nanoTime() - stopStartNanoTime >= STATEMENT_GRACE_NANOS;
+    return isWork && redirectClient(state, isOverdue) ? createRefusal() : null;
+  }
+
+  /** Returns whether the connection must end, and counts it if so. */
+  private boolean redirectClient(SessionState state, boolean isMoveDue) {
+    boolean isMovable = isMoveDue && !state.transaction.isOpen() && (isStopping || !state.hasAccess(AccessLevel.ADMIN));
     if (!isMovable && !(isUnavailable && isEvictable(state))) {
-      return null;
+      return false;
     }
     server.counters.redirectedClients.increment();
-    return createRefusal();
+    return true;
+  }
+
+  private static boolean startsWork(Statement statement) {
+    return switch (statement) {
+      case SessionStatement.Begin _, SessionStatement.LockTables _ -> true;
+      case SessionStatement.Commit(boolean chain) -> chain;
+      case SessionStatement.Rollback(boolean chain) -> chain;
+      case SessionStatement _ -> false;
+      default -> CatalogChecks.dependsOnCatalog(statement);
+    };
   }
 
   private void recordDrainStart() {

@@ -74,6 +74,10 @@ final class Savepoints {
     return byteCount;
   }
 
+  boolean contains(String name) {
+    return searchIndex(name) >= 0;
+  }
+
   /** Removes the savepoints after {@code name}, and returns its id. */
   int removeAfter(String name) {
     removeRange(findIndex(name) + 1, entries.size());

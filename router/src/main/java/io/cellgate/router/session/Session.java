@@ -101,15 +101,14 @@ final class Session implements CommandHandler {
   }
 
   @Override
-  public @Nullable DatabaseException findCommandRefusal(boolean isPing) {
-    return server.gate.findCommandRefusal(state, isPing);
+  public boolean refusesPing() {
+    return server.gate.refusesPing(state);
   }
 
   @Override
   public void executeQuery(byte[] payload, int offset) {
     try {
-      executeText(payload, offset);
-    } catch (RuntimeException e) {
+      executeText(payload, offset, /* startsCommand= */ true); } catch (RuntimeException e) {
       responder.handleException(e);
     }
   }
@@ -319,7 +318,7 @@ final class Session implements CommandHandler {
     return ClientCharacterSet.UTF8MB3.differsFromUtf8(bytes, 0, bytes.length);
   }
 
-  private void executeText(byte[] payload, int offset) {
+  private void executeText(byte[] payload, int offset, boolean startsCommand) {
     NormalizedStatement normalized =
         state.loop.normalizer.normalize(payload, offset, payload.length);
     int nextOffset = normalized.getNextOffset();
@@ -331,7 +330,7 @@ final class Session implements CommandHandler {
         throw SqlError.SYNTAX.toException(
             "The query has several statements, but the client did not enable multi-statements");
       }
-      responder.setNextStatement(() -> executeText(payload, nextOffset));
+      responder.setNextStatement(() -> executeText(payload, nextOffset, /* startsCommand= */ false));
     }
     state.exceedsUtf8mb3 =
         state.getSettings().isUtf8mb3
@@ -339,9 +338,9 @@ final class Session implements CommandHandler {
     state.isStatementConverted = needsConversion(payload, offset, nextOffset);
     if (state.isStatementConverted) {
       byte[] text = convertStatement(payload, offset, nextOffset);
-      executeNormalized(state.loop.normalizer.normalize(text, 0, text.length), text, 0);
+      executeNormalized(state.loop.normalizer.normalize(text, 0, text.length), text, 0, startsCommand);
     } else {
-      executeNormalized(normalized, payload, offset);
+      executeNormalized(normalized, payload, offset, startsCommand);
     }
   }
 
@@ -353,8 +352,20 @@ final class Session implements CommandHandler {
     return template;
   }
 
-  private void executeNormalized(NormalizedStatement normalized, byte[] text, int offset) {
+  /** Closes the connection and returns false if the router refuses the command of {@code first}. */
+  private boolean admitCommand(StatementTemplate first) {
+    DatabaseException refusal = server.gate.findCommandRefusal(state, first.getStatement(), responder.hasNextStatement());
+    if (refusal != null) {
+      connection.closeWithError(refusal);
+    }
+    return refusal == null;
+  }
+
+  private void executeNormalized(NormalizedStatement normalized, byte[] text, int offset, boolean startsCommand) {
     StatementTemplate template = parseTemplate(normalized, text, offset);
+    if (startsCommand && !admitCommand(template)) {
+      return;
+    }
     List<Literal> literals = normalized.getParameters();
     @Nullable Object[] parameters = new Object[literals.size()];
     for (int index = 0; index < parameters.length; index++) {
@@ -473,6 +484,9 @@ final class Session implements CommandHandler {
           cachedTemplate = new WeakReference<>(template);
         }
         setParseBytes(cost.getRetainedBytes());
+        if (!admitCommand(template)) {
+          return;
+        }
         responder.beginStatement(template, text, 0, text.length);
         dispatcher.execute(
             template, template.getParameters(parameters), template.getPositionToken(parameters));

@@ -152,12 +152,24 @@ final class StagedTableCreation {
   }
 
   private <T> Callback<T> continueOrDrop(TableName storedName, Consumer<T> next) {
-    return Callback.of(
-        responder.continueWith(next)::onSuccess,
+    Consumer<DatabaseException> onFailure =
         error -> {
+          if (!isTemporary) {
+            // Without autocommit, the insert has opened a transaction, which locks the source rows.
+            state.transaction.reset();
+          }
           names.dropTables(List.of(storedName));
           sendErrorOrNote(error);
-        });
+        };
+    Consumer<T> onSuccess =
+        result -> {
+          try {
+            next.accept(result);
+          } catch (DatabaseException e) {
+            onFailure.accept(e);
+          }
+        };
+    return Callback.of(responder.continueWith(onSuccess)::onSuccess, onFailure);
   }
 
   private void sendErrorOrNote(DatabaseException error) {

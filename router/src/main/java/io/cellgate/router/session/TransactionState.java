@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.router.session.TransactionPhase.Committed;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.BudgetReservation;
@@ -92,6 +93,9 @@ public final class TransactionState {
   /** Whether the running statement has tried to commit, explicitly or implicitly. */
   private boolean hasRequestedCommit;
 
+  /** Whether the running statement has committed writes. Its later steps can change the phase. */
+  private boolean hasCommittedWrites;
+
   TransactionState(SessionState state) {
     this.state = state;
     this.savepoints = new Savepoints(state.connection.getMemoryBudget());
@@ -174,6 +178,9 @@ public final class TransactionState {
     phase = TransactionTransitions.applyEvent(previous, event, isAutocommit);
     hasRequestedCommit =
         event == Step.REQUEST_COMMIT || (hasRequestedCommit && event != Step.START_STATEMENT);
+    hasCommittedWrites =
+        phase instanceof Committed
+            || (hasCommittedWrites && event != Step.REPORT_SUCCESS && !(event instanceof Failure));
     if (previous instanceof Active && !(phase instanceof Active)) {
       releaseResources();
     }
@@ -469,7 +476,7 @@ public final class TransactionState {
             error,
             StatementClass.classifyStatement(statement, hasRequestedCommit, state),
             !state.getSettings().isAutocommit && chooseMode(null) == Mode.READ_WRITE);
-    DatabaseException converted = TransactionErrors.convertError(phase, failure);
+    DatabaseException converted = TransactionErrors.convertError(hasCommittedWrites ? new Committed() : phase, failure);
     applyEvent(failure);
     if (!isOpen() && hasOpenedSession) {
       releaseResources();
@@ -586,10 +593,7 @@ public final class TransactionState {
 
   void rollbackToSavepoint(String name) {
     applyEvent(Step.ROLLBACK_TO_SAVEPOINT);
-    if (TransactionTransitions.acceptsAnySavepoint(phase, state.getSettings().isAutocommit)) {
-      return;
-    }
-    int id = savepoints.removeAfter(name);
+    int id = isLostSavepoint(name) ? Savepoints.START : savepoints.removeAfter(name);
     if (transaction != null) {
       transaction.rollbackTo(id == Savepoints.START ? savepoints.getStartId() : id);
     }
@@ -597,7 +601,16 @@ public final class TransactionState {
 
   void releaseSavepoint(String name) {
     applyEvent(Step.RELEASE_SAVEPOINT);
-    savepoints.removeFrom(name);
+    // Django releases a savepoint after ROLLBACK TO, and treats the errors of both alike.
+    if (state.getSettings().isAutocommit || !isLostSavepoint(name)) {
+      savepoints.removeFrom(name);
+    }
+  }
+
+  /** Returns whether {@code name} is taken for a savepoint that an earlier rollback has removed. */
+  private boolean isLostSavepoint(String name) {
+    return TransactionTransitions.acceptsAnySavepoint(phase, state.getSettings().isAutocommit)
+        && !savepoints.contains(name);
   }
 
   /** Lets a read-only transaction run FOR SHARE, which only primaries can serve. */

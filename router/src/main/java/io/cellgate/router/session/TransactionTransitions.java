@@ -44,7 +44,7 @@ final class TransactionTransitions {
       case WRITE -> true;
       case REQUEST_COMMIT -> stage != Stage.READ_ONLY;
       case REQUEST_COMMIT_FOR_BEGIN -> isAssumedOpen;
-      case ROLLBACK_TO_SAVEPOINT, RELEASE_SAVEPOINT -> failed.isUnreported();
+      case ROLLBACK_TO_SAVEPOINT, RELEASE_SAVEPOINT -> isAutocommit && failed.isUnreported();
       // TypeORM answers an error with ROLLBACK, and then commits each later nested transaction.
       case SAVEPOINT -> false;
       case START_STATEMENT,
@@ -192,13 +192,14 @@ final class TransactionTransitions {
   /**
    * Returns whether ROLLBACK TO succeeds although the rollback has removed all savepoints. After
    * 1305, TypeORM would pool the connection without ROLLBACK, and its writes would stay refused.
+   * Django, which turns autocommit off, would discard any error, and silently replace its COMMIT
+   * with ROLLBACK.
    */
   static boolean acceptsAnySavepoint(TransactionPhase phase, boolean isAutocommit) {
-    return isAutocommit
-        && (phase.hasStage(Stage.REPORTED)
-            || phase.hasStage(Stage.RESUMED)
-            || phase.hasStage(Stage.AFTER_COMMIT)
-            || phase.hasStage(Stage.READ_ONLY));
+    if (!isAutocommit) {
+      return phase instanceof Failed || (phase instanceof Active active && active.earlierRollback() != null);
+    }
+    return phase.hasStage(Stage.REPORTED) || phase.hasStage(Stage.RESUMED) || phase.hasStage(Stage.AFTER_COMMIT) || phase.hasStage(Stage.READ_ONLY);
   }
 
   private static TransactionPhase failAgain(Failed failed, Failure failure, boolean isAutocommit) {

@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import com.mysql.cj.jdbc.exceptions.CommunicationsException;
+import com.mysql.cj.jdbc.JdbcConnection;
 import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.TestServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -93,6 +95,26 @@ class ClientGateTest {
     assertThat(application.isValid(0)).isTrue();
     execute(application, "DO RELEASE_LOCK('job')");
     assertThat(application.isValid(0)).isFalse();
+  }
+
+  @Test
+  void overdueStopRefusesOnlyCommandsThatStartWork() throws SQLException {
+    execute(application, "DO GET_LOCK('job', 0)", "SET autocommit = 0", "INSERT INTO t VALUES (1)");
+    server.getGate().beginStop(System.nanoTime() - ClientGate.STOP_TIMEOUT.toNanos());
+
+    execute(application, "COMMIT", "SET autocommit = 1", "SELECT RELEASE_LOCK('job')");
+
+    Sql.assertFails(application, "INSERT INTO t VALUES (2)", 1053);
+  }
+
+  /** SQLAlchemy raises the error packet of a ping, and replaces only a closed connection. */
+  @Test
+  void refusedPingGetsNoErrorPacket() {
+    server.getGate().setDraining(true);
+    waitUntil(() -> !canLogIn());
+
+    assertThatThrownBy(() -> application.unwrap(JdbcConnection.class).ping())
+        .isInstanceOf(CommunicationsException.class);
   }
 
   private Connection connectApplication() throws SQLException {

@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.cellgate.router.session.Sql.assertFails;
 import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.Sql.queryRow;
@@ -48,5 +49,27 @@ class ImplicitCommitErrorTest extends SessionFixture {
     execute(connection, "BEGIN", INCREMENT);
     cluster.catalogFailure = ClusterError.OUTCOME_UNKNOWN;
     assertFails(connection, CREATE_TABLE, 9004);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BEGIN, LOCK_WAIT_TIMEOUT", "BEGIN, NO_PRIMARY", "SET autocommit = 0, LOCK_WAIT_TIMEOUT", "SET autocommit = 0, NO_PRIMARY"})
+  void failedCopyOfRowsReportsTheCommit(String begin, ClusterError error) throws SQLException {
+    execute(connection, begin, INCREMENT);
+    cluster.declaredStatementFailure = error;
+
+    assertFails(connection, "CREATE TABLE other (id INT PRIMARY KEY) SELECT id FROM stock", 9007);
+
+    cluster.declaredStatementFailure = null;
+    execute(connection, INCREMENT, "COMMIT");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("62");
+  }
+
+  @Test
+  void failedCopyOfRowsLeavesNoTransactionOpen() throws SQLException {
+    execute(connection, "SET autocommit = 0");
+
+    assertFails(connection, "CREATE TABLE other (id INT PRIMARY KEY) SELECT 1 AS id FROM stock", 1062);
+
+    assertThat(cluster.openSessionCount).hasValue(0);
   }
 }

@@ -56,9 +56,10 @@ class NestedTransactionTest extends SessionFixture {
   }
 
   @Test
-  void savepointIsUnknownWithAutocommitOff() throws SQLException {
+  void commitFailsAfterRollbackToWithAutocommitOff() throws SQLException {
     causeNestedConflict("SET autocommit = 0");
-    assertFails(connection, "ROLLBACK TO level_2", 1305);
+    execute(connection, "ROLLBACK TO level_2");
+    assertFails(connection, "COMMIT", 1213);
   }
 
   @ParameterizedTest

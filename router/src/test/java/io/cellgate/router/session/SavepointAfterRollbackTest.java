@@ -15,15 +15,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Frameworks discard the errors of savepoint statements, so these acknowledge no rollback. */
 class SavepointAfterRollbackTest extends SessionFixture {
   @ParameterizedTest
-  @CsvSource({
-    "SET autocommit = 0, ROLLBACK TO SAVEPOINT nested",
-    "SET autocommit = 0, RELEASE SAVEPOINT nested",
-    "BEGIN, ROLLBACK TO SAVEPOINT nested",
-    "BEGIN, RELEASE SAVEPOINT nested"
-  })
-  void writeFailsAfterFailedCleanup(String begin, String cleanup) throws SQLException {
-    rollBackAndKillQuery(begin);
-    assertFails(connection, cleanup, 1213);
+  @CsvSource({ "SET autocommit = 0, ROLLBACK TO SAVEPOINT nested, 0", "SET autocommit = 0, RELEASE SAVEPOINT nested, 0", "BEGIN, ROLLBACK TO SAVEPOINT nested, 1213", "BEGIN, RELEASE SAVEPOINT nested, 1213" }) void writeFailsAfterFailedCleanup(String begin, String cleanup, int expectedCode) throws SQLException { rollBackAndKillQuery(begin);
+
+ assertThat(startStatement(connection, cleanup).join()).isEqualTo(expectedCode);
     assertFails(connection, INCREMENT, 1213);
     assertFails(connection, "COMMIT", 1213);
 
@@ -69,6 +63,25 @@ class SavepointAfterRollbackTest extends SessionFixture {
     }
     assertFails(connection, "COMMIT", 1213);
     assertThat(queryRow(connection, TOTAL)).isEqualTo("60");
+  }
+
+  /** After an error of either cleanup statement, Django would skip COMMIT and raise nothing. */
+  @ParameterizedTest
+  @CsvSource({"CONFLICT, false", "CONFLICT, true", "NO_PRIMARY, false", "INTERNAL, false"})
+  void commitReportsRollbackInNestedBlockOfDjango(ClusterError error, boolean writesAfterError) throws SQLException {
+    execute(connection, "SET autocommit = 0", INCREMENT, "SAVEPOINT nested");
+    cluster.failures.add(error);
+    assertThat(startStatement(connection, INCREMENT).join()).isNotZero();
+    if (writesAfterError) {
+      execute(connection, INCREMENT);
+    }
+
+    execute(connection, "ROLLBACK TO SAVEPOINT nested", "RELEASE SAVEPOINT nested");
+
+    assertFails(connection, "COMMIT", 1213);
+    execute(connection, "ROLLBACK", INCREMENT, "COMMIT");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+    assertFails(connection, "ROLLBACK TO SAVEPOINT nested", 1305);
   }
 
   private void rollBackAndKillQuery(String begin) throws SQLException {
