@@ -1,5 +1,6 @@
 package io.cellgate.cli.transactions;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -13,6 +14,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fence and the deadlock detection of GET_LOCK, with the row locks of real shards. */
 class NamedLockIT extends AbstractTransactionIT {
+  private static final long SEED = 64;
+  private static final List<String> SITES = List.of("a", "b", "c");
+  private static final String ACQUIRE = "DO GET_LOCK(DATABASE(), -1)";
+  private static final String INCREMENT = "UPDATE t SET v = v + 1";
+  private static final String SUM = "SELECT SUM(v) FROM t";
   @Test
   void exactlyOneOfTwoSimultaneousWaitsFails() throws Exception {
     first.execute("DO GET_LOCK(CONCAT(DATABASE(), 1), 0)");
@@ -42,6 +48,36 @@ class NamedLockIT extends AbstractTransactionIT {
         "DELETE FROM t WHERE id = 1");
     assertThat(first.run("INSERT INTO t VALUES (7, 0, 1), (2, 0, 1)")).contains("1062");
     assertThat(second.run("SELECT SUM(v) FROM t")).isEqualTo("515");
+  }
+
+  /** A holder releases its lock, or is killed at a random time of its commit. */
+  @Test
+  void eachHolderSeesAllCommitsOfEarlierHolders() throws Exception {
+    Random random = new Random(SEED);
+    int acknowledgedSum = 0;
+    for (int round = 0; round < 24; round++) {
+      try (Client holder = connect(SITES.get(round % SITES.size()));
+          Client next = connect(SITES.get((round + 1) % SITES.size()))) {
+        String kill = "KILL " + holder.run("SELECT CONNECTION_ID()");
+        boolean writesBeforeLock = random.nextInt(4) == 0;
+        holder.execute("BEGIN", writesBeforeLock ? INCREMENT : ACQUIRE, writesBeforeLock ? ACQUIRE : INCREMENT);
+        next.execute("SET read_mode = 'replica'", SUM);
+        Future<String> firstSum = next.start(ACQUIRE, SUM);
+        Future<String> commit = holder.start("COMMIT", "DO RELEASE_LOCK(DATABASE())");
+        if (random.nextInt(3) > 0) {
+          Thread.sleep(random.nextInt(40));
+          List.of(first, second, third).get(round % SITES.size()).execute(kill);
+        }
+        boolean isAcknowledged = Client.await(commit).equals("0");
+        int sum = Integer.parseInt(Client.await(firstSum));
+
+        assertThat(sum).as("round %d", round).isGreaterThanOrEqualTo(acknowledgedSum + (isAcknowledged ? 12 : 0));
+        // The locking read waits for a commit that is still in flight.
+        assertThat(next.run("SET read_mode = 'primary'", SUM + " FOR UPDATE")).as("round %d", round).isEqualTo(Integer.toString(sum));
+        next.execute("DO RELEASE_LOCK(DATABASE())");
+        acknowledgedSum = sum;
+      }
+    }
   }
 
   private static String acquireAndReleaseAll(Client client, int lockNumber) throws SQLException {

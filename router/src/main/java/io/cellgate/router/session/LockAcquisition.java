@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.catalog.NamedLockStore.LockState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -50,13 +51,14 @@ final class LockAcquisition implements Cancellable {
     this.callback = callback;
   }
 
-  /** Each attempt has a new id, since an earlier one may have expired and been fenced. */
+  /**
+   * An attempt locks the key for a round trip, so a router runs one at a time for each name. The
+   * queue on the key, in which renewals wait too, then does not grow with the number of waiters.
+   */
   void start() {
-    tryAcquire(
-        new Owner(
-            loop.getRandom().nextLong(),
-            sessionId,
-            Integer.toUnsignedLong(state.connection.getId())));
+    if (!tryStartAttempt()) {
+      pollLock();
+    }
   }
 
   @Override
@@ -65,29 +67,64 @@ final class LockAcquisition implements Cancellable {
     runningOperation.cancel();
   }
 
+  /** Each attempt has a new id, since an earlier one may have expired and been fenced. */
+  private boolean tryStartAttempt() {
+    if (!state.server.namesInAcquisition.add(name)) {
+      return false;
+    }
+    tryAcquire(new Owner(loop.getRandom().nextLong(), sessionId, Integer.toUnsignedLong(state.connection.getId())));
+    return true;
+  }
+
+  private void pollLock() {
+    if (isInterrupted()) {
+      failCall(ClusterClient.createInterruptedError());
+      return;
+    }
+    Consumer<LockState> onState =
+        lock -> {
+          if (isInterrupted()) {
+            failCall(ClusterClient.createInterruptedError());
+          } else if (lock.holder().isPresent()) {
+            waitForHolder();
+          } else if (!tryStartAttempt()) {
+            // The other attempt can fail, so the timeout does not end the call yet.
+            loop.schedule(POLL_INTERVAL_NANOS, this::pollLock);
+          }
+        };
+    runningOperation = store.findHolder(name, Callback.of(onState, this::failCall));
+  }
+
   private void tryAcquire(Owner owner) {
     long startTime = locks.getProofTime();
     Consumer<DatabaseException> onFailure =
         error -> {
+          state.server.namesInAcquisition.remove(name);
           store.changeLock(name, Change.RELEASE, owner, Callback.of(_ -> {}, _ -> {}));
           failCall(error);
         };
-    Consumer<Optional<Holder>> onHolder =
-        holder -> {
-          if (isCancelled || state.connection.isClosed()) {
+    Consumer<LockState> onState =
+        lock -> {
+          if (isInterrupted()) {
             onFailure.accept(ClusterClient.createInterruptedError());
-          } else if (!NamedLocks.isOwnedBy(holder, owner)) {
+          } else if (!lock.isOwnedBy(owner)) {
+            state.server.namesInAcquisition.remove(name);
             waitForHolder();
-          } else if (locks.getProofTime() - startTime > NamedLocks.RENEWAL_INTERVAL_NANOS) {
+          } else if (locks.getProofTime() - startTime > NamedLocks.VALIDITY_NANOS / 2) {
             // After a failover, too little of the lease is known to be left.
             tryAcquire(owner);
           } else {
+            state.server.namesInAcquisition.remove(name);
+            state.transaction.coverPosition(lock.position());
             locks.addLock(name, owner, startTime);
             endWait(() -> callback.onSuccess(true));
           }
         };
-    runningOperation =
-        store.changeLock(name, Change.ACQUIRE, owner, Callback.of(onHolder, onFailure));
+    runningOperation = store.changeLock(name, Change.ACQUIRE, owner, Callback.of(onState, onFailure));
+  }
+
+  private boolean isInterrupted() {
+    return isCancelled || state.connection.isClosed();
   }
 
   private void waitForHolder() {
@@ -95,7 +132,7 @@ final class LockAcquisition implements Cancellable {
     if (remainingNanos <= 0) {
       endWait(() -> callback.onSuccess(false));
     } else if (hasBegunWait || locks.isEmpty()) {
-      loop.schedule(Math.min(remainingNanos, POLL_INTERVAL_NANOS), this::retryUnlessCancelled);
+      loop.schedule(Math.min(remainingNanos, POLL_INTERVAL_NANOS), this::pollLock);
     } else {
       // Only a connection that holds a lock can be part of a deadlock.
       hasBegunWait = true;
@@ -104,13 +141,7 @@ final class LockAcquisition implements Cancellable {
     }
   }
 
-  private void retryUnlessCancelled() {
-    if (isCancelled) {
-      failCall(ClusterClient.createInterruptedError());
-    } else {
-      start();
-    }
-  }
+  
 
   private void failCall(DatabaseException error) {
     endWait(() -> callback.onFailure(error));

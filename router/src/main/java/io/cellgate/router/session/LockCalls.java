@@ -1,5 +1,8 @@
 package io.cellgate.router.session;
 
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.error.ClusterError;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -41,6 +44,10 @@ final class LockCalls {
   private final List<Expression> expressions;
   private final @Nullable Object[] parameters;
   private final IdentityHashMap<Expression, @Nullable Object> results = new IdentityHashMap<>();
+  private Cancellable timer = Cancellable.NONE;
+
+  /** Not null once the statement's timeout has passed. */
+  private @Nullable DatabaseException timeoutError;
 
   /** Ends an evaluation at a call that has not run. */
   private static final class PendingCallException extends RuntimeException {
@@ -123,22 +130,51 @@ final class LockCalls {
         "GET_LOCK and its family here; call them in SELECT without FROM, DO or SET @name");
   }
 
-  /** Runs the calls, and then {@code next}. */
-  void runCalls(Runnable next) {
+  /** Runs the calls, and then {@code next}. A {@code timeoutNanos} of 0 means none. */
+  void runCalls(long timeoutNanos, Runnable next) {
+    if (timeoutNanos > 0) {
+      Runnable onTimeout =
+          () -> {
+            timeoutError = QueryRunner.createTimeoutError(timeoutNanos);
+            state.namedLocks.interruptAcquisition();
+          };
+      timer = state.loop.loop.schedule(timeoutNanos, onTimeout);
+    }
+    runPendingCalls(next);
+  }
+
+  private void runPendingCalls(Runnable next) {
+    boolean isWaiting = false;
+    try {
+      isWaiting = tryStartCall(next);
+    } finally {
+      if (!isWaiting) {
+        timer.cancel();
+      }
+    }
+    if (!isWaiting) {
+      next.run();
+    }
+  }
+
+  /** Returns false if all calls have run. */
+  private boolean tryStartCall(Runnable next) {
     List<Expression> sites = new ArrayList<>();
     try {
       expressions.forEach(expression -> state.evaluateInAdvance(() -> evaluate(expression, sites)));
     } catch (PendingCallException pending) {
-      runCall(
-          pending.call,
-          responder.continueWith(result -> {
-            results.put(pending.call, result.orElse(null));
-            runCalls(next);
-          }));
-      return;
-    }
-    sites.forEach(site -> results.putIfAbsent(site, null));
-    next.run();
+      if (timeoutError != null) {
+        throw timeoutError;
+      }
+      Callback<Optional<Long>> resume = responder.continueWith(result -> { results.put(pending.call, result.orElse(null)); runPendingCalls(next); });
+      Consumer<DatabaseException> onFailure =
+          error -> {
+            timer.cancel();
+            resume.onFailure(timeoutError != null && error.hasCode(ClusterError.INTERRUPTED) ? timeoutError : error);
+          };
+      runCall(pending.call, Callback.of(resume::onSuccess, onFailure));
+      return true; }
+    sites.forEach(site -> results.putIfAbsent(site, null)); return false;
   }
 
   private @Nullable Object evaluate(Expression expression, List<Expression> sites) {

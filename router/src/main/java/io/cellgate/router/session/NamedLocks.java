@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.catalog.NamedLockStore.LockState;
+import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
@@ -30,25 +32,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class NamedLocks {
   private static final int MAX_LOCK_COUNT = 1024;
-  static final long RENEWAL_INTERVAL_NANOS = NamedLockStore.LEASE.toNanos() / 10;
+  private static final long RENEWAL_INTERVAL_NANOS = NamedLockStore.LEASE.toNanos() / 10;
 
   /** The rest of the lease is for differences between clocks, and for a commit in flight. */
-  private static final long VALIDITY_NANOS = NamedLockStore.LEASE.toNanos() * 2 / 3;
+  static final long VALIDITY_NANOS = NamedLockStore.LEASE.toNanos() * 2 / 3;
 
   private final SessionState state;
   private final long sessionId;
   private final Map<String, HeldLock> locks = new HashMap<>(0);
   private Cancellable renewalTimer = Cancellable.NONE;
-  private Cancellable runningAcquisition = Cancellable.NONE;
-
-  /** The last transaction that {@link #fenceTransaction} has run in for all of {@link #locks}. */
-  private @Nullable ShardSession fencedTransaction;
+  private @Nullable LockAcquisition runningAcquisition;
 
   private static final class HeldLock {
     private final Owner owner;
     private long depth = 1;
     private long validUntilTime;
     private boolean isRenewing;
+
+    /** The last transaction that has locked the fence key. */
+    private @Nullable Transaction fencedTransaction;
 
     HeldLock(Owner owner, long validUntilTime) {
       this.owner = owner;
@@ -72,7 +74,15 @@ final class NamedLocks {
           "A connection can hold at most " + MAX_LOCK_COUNT + " named locks");
     } else {
       LockAcquisition acquisition =
-          new LockAcquisition(state, sessionId, name, timeoutNanos, callback);
+          new LockAcquisition(state, sessionId, name, timeoutNanos, Callback.of(
+  isAcquired -> {
+    runningAcquisition = null;
+    callback.onSuccess(isAcquired);
+  },
+  error -> {
+    runningAcquisition = null;
+    callback.onFailure(error);
+  }));
       runningAcquisition = acquisition;
       acquisition.start();
     }
@@ -85,12 +95,7 @@ final class NamedLocks {
       callback.onSuccess(held != null);
     } else {
       locks.remove(name);
-      getStore()
-          .changeLock(
-              name,
-              Change.RELEASE,
-              held.owner,
-              Callback.of(_ -> callback.onSuccess(true), callback::onFailure));
+      releaseLock(name, held, Callback.of(_ -> callback.onSuccess(true), callback::onFailure));
     }
   }
 
@@ -114,18 +119,34 @@ final class NamedLocks {
               onReleased.accept(depthSum);
             }
           };
-      getStore()
-          .changeLock(
-              name, Change.RELEASE, held.owner, Callback.of(_ -> onEnd.run(), _ -> onEnd.run()));
+      releaseLock(name, held, Callback.of(_ -> onEnd.run(), _ -> onEnd.run()));
     });
   }
 
+  /** Waits for a commit that is in flight or has an unknown outcome, but not for itself. */
+  private void releaseLock(String name, HeldLock held, Callback<LockState> callback) {
+    boolean isInTransaction = held.fencedTransaction != null && held.fencedTransaction.isActive();
+    getStore().changeLock(name, isInTransaction ? Change.RELEASE_IN_TRANSACTION : Change.RELEASE, held.owner, callback);
+  }
+
+  /** The connection's later reads include the commits of all earlier holders. */
   void findHolder(String name, Callback<Optional<Holder>> callback) {
-    getStore().findHolder(name, callback);
+    Consumer<LockState> respond =
+        lock -> {
+          state.transaction.coverPosition(lock.position());
+          callback.onSuccess(lock.holder());
+        };
+    getStore().findHolder(name, Callback.of(respond, callback::onFailure));
+  }
+
+  boolean isAcquiring() {
+    return runningAcquisition != null;
   }
 
   void interruptAcquisition() {
-    runningAcquisition.cancel();
+    if (runningAcquisition != null) {
+runningAcquisition.cancel();
+}
   }
 
   /** Closes the connection and returns false if a lock may have expired, as during a pause. */
@@ -180,28 +201,25 @@ final class NamedLocks {
   /** {@code leaseStartTime} is the {@link #getProofTime} before the acquisition was sent. */
   void addLock(String name, Owner owner, long leaseStartTime) {
     locks.put(name, new HeldLock(owner, leaseStartTime + VALIDITY_NANOS));
-    fencedTransaction = null;
     if (locks.size() == 1) {
       scheduleRenewal();
     }
   }
 
-  boolean needsFence(ShardSession transaction) {
-    return !locks.isEmpty() && !transaction.equals(fencedTransaction);
+  boolean needsFence(Transaction transaction) { return !locks.isEmpty() && locks.values().stream().anyMatch(held -> !transaction.equals(held.fencedTransaction));
   }
 
   /**
    * Makes {@code transaction} commit before any other connection takes one of the locks, or never.
    * {@link #checkLeases} cannot, since the router can pause after it, and a request can be delayed.
    */
-  void fenceTransaction(ShardSession transaction, Callback<Boolean> callback) {
+  void fenceTransaction(Transaction transaction, Callback<Boolean> callback) {
     List<ShardRequest> requests = new ArrayList<>();
     locks.forEach((name, held) -> requests.add(getStore().createFenceRequest(name, held.owner)));
     Consumer<List<Page>> onPages =
         pages -> {
           if (pages.stream().allMatch(page -> page.output().length == 0)) {
-            fencedTransaction = transaction;
-            callback.onSuccess(true);
+            locks.values().forEach(held -> held.fencedTransaction = transaction); callback.onSuccess(true);
           } else {
             closeConnection(
                 ClusterError.INTERRUPTED, "another connection has taken one of its named locks");
@@ -242,9 +260,7 @@ final class NamedLocks {
             Change.RENEW,
             held.owner,
             Callback.of(
-                holder -> {
-                  held.isRenewing = false;
-                  if (isOwnedBy(holder, held.owner)) {
+                lock -> { held.isRenewing = false; if (lock.isOwnedBy(held.owner)) {
                     held.validUntilTime = startTime + VALIDITY_NANOS;
                   } else if (held.equals(locks.get(name))) {
                     closeAfterExpiry(ClusterError.OUTCOME_UNKNOWN, name);
@@ -263,10 +279,5 @@ final class NamedLocks {
   }
 
   NamedLockStore getStore() {
-    return new NamedLockStore(state.loop.cluster, state.loop.loop);
-  }
-
-  static boolean isOwnedBy(Optional<Holder> holder, Owner owner) {
-    return holder.isPresent() && holder.get().owner().equals(owner);
-  }
+    return new NamedLockStore(state.loop.cluster, state.loop.loop, state.getObservedPosition()); }
 }

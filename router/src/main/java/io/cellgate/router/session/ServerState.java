@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Counters;
@@ -41,6 +43,9 @@ final class ServerState {
   final ConnectionIds connectionIds;
   final KillService kills;
   final PrivateTables privateTables;
+
+  /** The named locks for which a {@link LockAcquisition} has a transaction running. */
+  final Set<String> namesInAcquisition = ConcurrentHashMap.newKeySet();
   final DescriptorBudget descriptors = DescriptorBudget.createForProcess();
   final Semaphore connectionPermits;
   final ConnectionShares connectionShares;

@@ -232,10 +232,10 @@ final class Session implements CommandHandler {
     connection.close();
   }
 
-  /** Returns whether the session holds a transaction or statement for a host that is gone. */
+  /** Returns whether the session holds a transaction, statement or named lock for a host that is gone. */
   boolean isAbandoned(Duration stallTimeout) {
     // Locks block others, so their holder's host is not given the time to answer a late probe.
-    return (transaction.isOpen() || dispatcher.isRunningWithoutCommit())
+    return (transaction.isOpen() || dispatcher.isRunningWithoutCommit() || !state.namedLocks.isEmpty())
         && (PeerLiveness.isUnresponsive(connection.getChannel())
             || (transaction.readsPrimaries()
                 && PeerLiveness.isStalled(connection.getChannel(), stallTimeout)));

@@ -177,7 +177,7 @@ final class StatementDispatcher {
     if (lockCalls == null) {
       runStatement(template, parameters);
     } else {
-      lockCalls.runCalls(() -> runStatement(template, parameters));
+      lockCalls.runCalls(queries.getTimeoutNanos(statement), () -> runStatement(template, parameters));
     }
   }
 
@@ -238,7 +238,7 @@ final class StatementDispatcher {
   }
 
   boolean isRunningWithoutCommit() {
-    return queries.isRunningWithoutCommit();
+    return queries.isRunningWithoutCommit() || state.namedLocks.isAcquiring();
   }
 
   void resumeOutput() {

@@ -344,7 +344,7 @@ public final class TransactionState {
     return subset == null ? current : subset;
   }
 
-  /** Returns the batch that must precede a write under a named lock, or null. */
+  /** Returns the batch that must precede a write or commit under a named lock, or null. */
   @Nullable Consumer<Callback<Boolean>> findFence() {
     Transaction current = transaction;
     return current != null && state.namedLocks.needsFence(current)
@@ -548,10 +548,15 @@ public final class TransactionState {
           }
           callback.onFailure(error);
         };
-    if (transaction == null) {
+    Transaction current = transaction;
+    // The connection may have taken a named lock after its last write.
+    Consumer<Callback<Boolean>> fence = hasUncommittedWrites() ? findFence() : null;
+    if (current == null) {
       onCommit.accept(state.getPosition());
+    } else if (fence == null) {
+      current.commit(Callback.of(onCommit, onFailure));
     } else {
-      transaction.commit(Callback.of(onCommit, onFailure));
+      fence.accept(Callback.of(_ -> current.commit(Callback.of(onCommit, onFailure)), onFailure));
     }
   }
 

@@ -1,5 +1,9 @@
 package io.cellgate.router.session;
 
+import io.cellgate.core.position.PositionToken;
+import java.util.concurrent.TimeoutException;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -162,6 +166,89 @@ class NamedLockTest extends SessionFixture {
     failure.join();
     Sql.execute(waiter, "COMMIT");
     assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GET_LOCK('job', 0)", "IS_FREE_LOCK('job')", "IS_USED_LOCK('job')"})
+  void readAfterCallIncludesCommitsOfPreviousHolder(String call) throws SQLException {
+    Connection next = server.connect(server.startRouter(SessionLimits.DEFAULT, null));
+    Sql.execute(next, TOTAL);
+    Sql.execute(connection, "DO GET_LOCK('job', 0)", INCREMENT);
+    long commitPosition = PositionToken.decode(TestServer.CLUSTER_ID, Sql.queryRow(connection, "SELECT @@position_token"));
+    Sql.execute(connection, "DO RELEASE_LOCK('job')");
+
+    Sql.execute(next, "DO " + call, TOTAL);
+
+    assertThat(cluster.openings.getLast().minPosition()).isGreaterThanOrEqualTo(commitPosition);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void killedHolderDoesNotCommitUnderNextHolder(boolean writesBeforeLock) throws Exception {
+    Connection holder = server.connect();
+    String kill = "KILL " + Sql.queryRow(holder, "SELECT CONNECTION_ID()");
+    String acquire = "DO GET_LOCK('job', 0)";
+    Sql.execute(holder, "BEGIN", writesBeforeLock ? INCREMENT : acquire, writesBeforeLock ? acquire : INCREMENT);
+    cluster.delaysCommits = true;
+    CompletableFuture<Integer> commit = startStatement(holder, "COMMIT");
+    TestServer.waitUntil(() -> !cluster.delayedCommits.isEmpty());
+    cluster.delaysCommits = false;
+
+    Sql.execute(connection, kill);
+    assertThat(Sql.queryRow(connection, "SELECT GET_LOCK('job', 20)")).isEqualTo("1");
+    String total = Sql.queryRow(connection, TOTAL);
+
+    // This cluster fails the later of two commits, where a real shard makes the release wait.
+    cluster.delayedCommits.remove().run();
+    assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo(total);
+    commit.join();
+  }
+
+  @Test
+  void releaseDoesNotWaitForOwnTransaction() throws SQLException {
+    Sql.execute(connection, "DO GET_LOCK('job', 0)", "BEGIN", INCREMENT, "DO GET_LOCK('other', 0)");
+
+    assertThat(Sql.queryRow(connection, "SELECT RELEASE_LOCK('job')")).isEqualTo("1");
+
+    assertThat(Sql.queryRow(server.connect(), "SELECT GET_LOCK('job', 0)")).isEqualTo("1");
+    Sql.execute(connection, "COMMIT");
+    assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  /** Each such batch blocks the holder's renewal and release for a round trip. */
+  @Test
+  void waiterLocksKeyForOneRoundTripOnly() throws SQLException {
+    Connection waiter = server.connect();
+    Sql.execute(connection, "DO GET_LOCK('job', 0)");
+    cluster.lockingCatalogBatchCount.set(0);
+    long startNanoTime = System.nanoTime();
+
+    assertThat(Sql.queryRow(waiter, "SELECT GET_LOCK('job', 1)")).isEqualTo("0");
+
+    // Renewals and the router's catalog refresh can add one batch each in a second.
+    long elapsedSeconds = NANOSECONDS.toSeconds(System.nanoTime() - startNanoTime) + 1;
+    assertThat(cluster.lockingCatalogBatchCount.get()).isLessThanOrEqualTo((int) (1 + 2 * elapsedSeconds));
+  }
+
+  @Test
+  void disconnectEndsWaitAndFreesLocks() throws SQLException {
+    Connection waiter = server.connect();
+    Sql.execute(connection, "DO GET_LOCK('job', 0)");
+    Sql.execute(waiter, "DO GET_LOCK('other', 0)");
+    waiter.setNetworkTimeout(Runnable::run, 300);
+
+    assertThatThrownBy(() -> Sql.execute(waiter, "DO GET_LOCK('job', -1)")).isInstanceOf(SQLException.class);
+
+    assertThat(Sql.queryRow(server.connect(), "SELECT GET_LOCK('other', 20)")).isEqualTo("1");
+  }
+
+  @Test
+  void statementTimeoutEndsWait() throws SQLException {
+    Connection waiter = server.connect();
+    Sql.execute(connection, "DO GET_LOCK('job', 0)");
+    Sql.execute(waiter, "SET max_execution_time = 200");
+
+    Sql.assertFails(waiter, "SELECT GET_LOCK('job', 10)", 3024);
   }
 
   /** Returns the result or error code of GET_LOCK, after which {@code waiter} is closed. */

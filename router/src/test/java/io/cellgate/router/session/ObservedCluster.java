@@ -95,6 +95,14 @@ final class ObservedCluster implements Cluster {
   /** If not null, it runs after each successful COMMIT, whose caller then gets no result. */
   volatile Runnable onUnacknowledgedCommit;
 
+  /** While true, a COMMIT keeps its locks, survives its connection, and waits in {@link #delayedCommits}. */
+  volatile boolean delaysCommits;
+
+  final Queue<Runnable> delayedCommits = new ConcurrentLinkedQueue<>();
+
+  /** The number of batches on catalog keys after which a transaction has kept its locks. */
+  final AtomicInteger lockingCatalogBatchCount = new AtomicInteger();
+
   /** While true, a batch waits until it is cancelled, as if for a lock. */
   volatile boolean blocksBatches;
 
@@ -231,6 +239,7 @@ final class ObservedCluster implements Cluster {
     private final ShardSession session;
     private final Opening opening;
     private boolean isRecorded;
+private boolean isCommitDelayed;
     private boolean hasDeclaredStatement;
     private Callback<List<Page>> blockedBatch;
     private ReadListener readListener = (_, _, _) -> {};
@@ -251,6 +260,9 @@ final class ObservedCluster implements Cluster {
 
     @Override
     public void execute(List<ShardRequest> requests, Callback<List<Page>> callback) {
+      if (opening.kind() == Kind.TRANSACTION && isCatalogProgram(requests)) {
+        lockingCatalogBatchCount.incrementAndGet();
+      }
       runBatch(requests, callback, () -> session.execute(requests, callback));
     }
 
@@ -262,7 +274,10 @@ final class ObservedCluster implements Cluster {
     @Override
     public void commit(Callback<Long> callback) {
       ClusterError failure = commitFailures.poll();
-      if (failure == null) {
+      if (delaysCommits) {
+        isCommitDelayed = true;
+        delayedCommits.add(() -> loop.execute(() -> getTransaction().commit(callback)));
+      } else if (failure == null) {
         Runnable hook = onUnacknowledgedCommit;
         getTransaction()
             .commit(hook == null ? callback : Callback.of(_ -> hook.run(), callback::onFailure));
@@ -284,7 +299,7 @@ final class ObservedCluster implements Cluster {
 
     @Override
     public boolean isActive() {
-      return getTransaction().isActive();
+      return !isCommitDelayed && getTransaction().isActive();
     }
 
     @Override
@@ -298,8 +313,7 @@ final class ObservedCluster implements Cluster {
     }
 
     @Override
-    public void close() {
-      session.close();
+    public void close() { if (!isCommitDelayed) { session.close(); }
       if (isRecorded) {
         isRecorded = false;
         openSessionCount.decrementAndGet();

@@ -1,5 +1,7 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.core.shard.Page;
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.core.codec.ByteReader;
@@ -29,10 +31,13 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A lock key has the {@link Holder}, with a lease.
  *   <li>A wait key has the name for which a session waits while it holds other locks.
- *   <li>A fence key exists for each acquisition whose expired lock another session has taken.
+ *   <li>A fence key exists for each acquisition whose expired lock another session has taken. The
+ *       holder's writing transactions lock it, and so does each change of holder.
  * </ul>
+ *
+ * @param minPosition what the calling connection has observed, which each call is ordered after
  */
-public record NamedLockStore(Cluster cluster, EventLoop loop) {
+public record NamedLockStore(Cluster cluster, EventLoop loop, long minPosition) {
   public static final Duration LEASE = Duration.ofSeconds(30);
 
   /** One acquisition of a lock. Both ids are random, since connection ids are used again. */
@@ -60,15 +65,23 @@ public record NamedLockStore(Cluster cluster, EventLoop loop) {
     }
   }
 
+  /** The holder of a lock at {@code position}, which includes all commits of earlier holders. */
+  public record LockState(Optional<Holder> holder, long position) {
+    public boolean isOwnedBy(Owner owner) {
+      return holder.isPresent() && holder.get().owner.equals(owner);
+    }
+  }
+
   /** What a call does with the lock. */
   public enum Change {
     /** Takes the lock if it is free, or extends it if it is the owner's. */
     ACQUIRE,
     /** Extends the lock if it is the owner's. */
     RENEW,
-    /** Frees the lock if it is the owner's. */
-    RELEASE
-  }
+    /** Frees the lock if it is the owner's, once the owner's fenced transactions have ended. */
+    RELEASE,
+    /** As {@link #RELEASE}, while the owner's open transaction has locked the fence key. */
+    RELEASE_IN_TRANSACTION }
 
   /** The names of locks are in lower case, and those of the other keys are not. */
   private record Key(int shard, String name) {
@@ -87,19 +100,21 @@ public record NamedLockStore(Cluster cluster, EventLoop loop) {
     }
   }
 
-  public Cancellable findHolder(String name, Callback<Optional<Holder>> callback) {
+  /** Takes one request, so that the key is locked for no round trip, however many callers poll. */
+  public Cancellable findHolder(String name, Callback<LockState> callback) {
     return runTransaction(
-        attempt -> attempt.readHolder(name, attempt.callback::onSuccess), callback);
+        attempt ->
+            attempt.commit(
+                List.of(getKey(name).createRead()),
+                pages -> attempt.createState(openValue(pages).map(Holder::decode).filter(attempt::isUnexpired))),
+        callback);
   }
 
   /** Returns the holder after {@code change}. */
   public Cancellable changeLock(
-      String name, Change change, Owner owner, Callback<Optional<Holder>> callback) {
-    return runTransaction(
-        attempt ->
-            attempt.readKey(
-                getKey(name),
-                value -> applyChange(attempt, name, change, owner, value.map(Holder::decode))),
+      String name, Change change, Owner owner, Callback<LockState> callback) {
+    List<Key> keys = change == Change.RELEASE ? List.of(getKey(name), getFenceKey(name, owner)) : List.of(getKey(name));
+    return runTransaction( attempt -> attempt.readFirstKey( keys, value -> applyChange(attempt, name, change, owner, value.map(Holder::decode))),
         callback);
   }
 
@@ -117,13 +132,13 @@ public record NamedLockStore(Cluster cluster, EventLoop loop) {
                 sessionId,
                 name,
                 new HashSet<>(),
-                () -> attempt.commit(List.of(write), true)),
+                () -> attempt.commit(List.of(write), _ -> true)),
         callback);
   }
 
   public void endWait(long sessionId, Callback<Boolean> callback) {
     runTransaction(
-        attempt -> attempt.commit(List.of(getWaitKey(sessionId).createWrite(null)), true),
+        attempt -> attempt.commit(List.of(getWaitKey(sessionId).createWrite(null)), _ -> true),
         callback);
   }
 
@@ -136,19 +151,18 @@ public record NamedLockStore(Cluster cluster, EventLoop loop) {
   }
 
   private void applyChange(
-      Attempt<Optional<Holder>> attempt,
+      Attempt<LockState> attempt,
       String name,
       Change change,
       Owner owner,
       Optional<Holder> stored) {
     Optional<Holder> holder = stored.filter(attempt::isUnexpired);
     if (holder.isPresent() ? !holder.get().owner.equals(owner) : change != Change.ACQUIRE) {
-      attempt.callback.onSuccess(holder);
+      attempt.callback.onSuccess(attempt.createState(holder));
       return;
     }
     Optional<Holder> next =
-        change == Change.RELEASE
-            ? Optional.empty()
+        change == Change.RELEASE || change == Change.RELEASE_IN_TRANSACTION ? Optional.empty()
             : Optional.of(new Holder(owner, attempt.transaction.getPosition() + LEASE.toNanos()));
     List<ShardRequest> writes = new ArrayList<>();
     writes.add(getKey(name).createWrite(next.map(Holder::encode).orElse(null)));
@@ -157,7 +171,7 @@ public record NamedLockStore(Cluster cluster, EventLoop loop) {
           getFenceKey(name, stored.get().owner)
               .createWrite(CatalogKeys.startValue().toByteArray()));
     }
-    attempt.commit(writes, next);
+    attempt.commit(writes, _ -> attempt.createState(next));
   }
 
   private void checkNoCycle(
@@ -186,8 +200,7 @@ public record NamedLockStore(Cluster cluster, EventLoop loop) {
   /** {@code body} is idempotent, and is repeated through a failover. */
   private <T> Cancellable runTransaction(Consumer<Attempt<T>> body, Callback<T> callback) {
     DdlOperation operation = new DdlOperation(cluster, loop);
-    operation.runTransaction(
-        0,
+    operation.runTransaction( minPosition,
         Sessions.LOCK_WAIT_TIMEOUT_NANOS,
         DdlExecutor.TRANSIENT_ERRORS,
         (transaction, onResult) -> body.accept(new Attempt<>(transaction, onResult)),
@@ -208,6 +221,10 @@ public record NamedLockStore(Cluster cluster, EventLoop loop) {
     return new Key(getKey(name).shard, "FENCE " + owner.acquisitionId);
   }
 
+  private static Optional<ByteReader> openValue(List<Page> pages) {
+    return Optional.of(pages.getFirst().output()).filter(value -> value.length > 0).map(CatalogKeys::openValue);
+  }
+
   /** One transaction, whose reads lock their keys. */
   private final class Attempt<T> {
     private final Transaction transaction;
@@ -219,15 +236,16 @@ public record NamedLockStore(Cluster cluster, EventLoop loop) {
     }
 
     void readKey(Key key, Consumer<Optional<ByteReader>> next) {
-      transaction.execute(
-          List.of(key.createRead()),
-          Callback.of(
-              pages ->
-                  next.accept(
-                      Optional.of(pages.getFirst().output())
-                          .filter(value -> value.length > 0)
-                          .map(CatalogKeys::openValue)),
-              callback::onFailure));
+      readFirstKey(List.of(key), next);
+    }
+
+    /** Locks all {@code keys}, and passes on the value of the first. */
+    void readFirstKey(List<Key> keys, Consumer<Optional<ByteReader>> next) {
+      transaction.execute(keys.stream().map(Key::createRead).toList(), Callback.of(pages -> next.accept(openValue(pages)), callback::onFailure));
+    }
+
+    LockState createState(Optional<Holder> holder) {
+      return new LockState(holder, transaction.getPosition());
     }
 
     void readHolder(String name, Consumer<Optional<Holder>> next) {
@@ -239,9 +257,7 @@ public record NamedLockStore(Cluster cluster, EventLoop loop) {
       return holder.expiryPosition > transaction.getPosition();
     }
 
-    void commit(List<ShardRequest> writes, T result) {
-      transaction.executeAndCommit(
-          writes, Callback.of(_ -> callback.onSuccess(result), callback::onFailure));
+    void commit(List<ShardRequest> requests, Function<List<Page>, T> createResult) { transaction.executeAndCommit( requests, Callback.of(pages -> callback.onSuccess(createResult.apply(pages)), callback::onFailure));
     }
   }
 
