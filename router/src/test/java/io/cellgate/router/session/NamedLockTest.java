@@ -195,12 +195,12 @@ class NamedLockTest extends SessionFixture {
     cluster.delaysCommits = false;
 
     Sql.execute(connection, kill);
-    assertThat(Sql.queryRow(connection, "SELECT GET_LOCK('job', 20)")).isEqualTo("1");
-    String total = Sql.queryRow(connection, TOTAL);
-
-    // This cluster fails the later of two commits, where a real shard makes the release wait.
+    String acquired = Sql.queryRow(connection, "SELECT GET_LOCK('job', 1)");
     cluster.delayedCommits.remove().run();
-    assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo(total);
+
+    assertThat(acquired).isEqualTo("0");
+    assertThat(Sql.queryRow(connection, "SELECT GET_LOCK('job', 20)")).isEqualTo("1");
+    assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo("61");
     commit.join();
   }
 

@@ -1,5 +1,10 @@
 package io.cellgate.router.session;
 
+import io.cellgate.core.codec.ByteKey;
+import java.util.Collections;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
@@ -95,7 +100,7 @@ final class ObservedCluster implements Cluster {
   /** If not null, it runs after each successful COMMIT, whose caller then gets no result. */
   volatile Runnable onUnacknowledgedCommit;
 
-  /** While true, a COMMIT keeps its locks, survives its connection, and waits in {@link #delayedCommits}. */
+  /** While true, a COMMIT keeps its locks on catalog keys, survives its connection, and waits in {@link #delayedCommits}. */
   volatile boolean delaysCommits;
 
   final Queue<Runnable> delayedCommits = new ConcurrentLinkedQueue<>();
@@ -114,6 +119,8 @@ final class ObservedCluster implements Cluster {
 
   final Queue<Runnable> heldReplies = new ConcurrentLinkedQueue<>();
 
+  private final Set<ByteKey> delayedCommitKeys = new HashSet<>();
+  private final Queue<Runnable> lockWaiters = new ArrayDeque<>();
   private final EventLoop loop;
   private final MemoryCluster cluster;
 
@@ -240,6 +247,7 @@ final class ObservedCluster implements Cluster {
     private final Opening opening;
     private boolean isRecorded;
 private boolean isCommitDelayed;
+private final Set<ByteKey> catalogKeys = new HashSet<>();
     private boolean hasDeclaredStatement;
     private Callback<List<Page>> blockedBatch;
     private ReadListener readListener = (_, _, _) -> {};
@@ -262,6 +270,11 @@ private boolean isCommitDelayed;
     public void execute(List<ShardRequest> requests, Callback<List<Page>> callback) {
       if (opening.kind() == Kind.TRANSACTION && isCatalogProgram(requests)) {
         lockingCatalogBatchCount.incrementAndGet();
+        requests.forEach(request -> catalogKeys.add(new ByteKey(request.arguments())));
+        if (!Collections.disjoint(catalogKeys, delayedCommitKeys)) {
+          lockWaiters.add(() -> execute(requests, callback));
+          return;
+        }
       }
       runBatch(requests, callback, () -> session.execute(requests, callback));
     }
@@ -276,7 +289,16 @@ private boolean isCommitDelayed;
       ClusterError failure = commitFailures.poll();
       if (delaysCommits) {
         isCommitDelayed = true;
-        delayedCommits.add(() -> loop.execute(() -> getTransaction().commit(callback)));
+        delayedCommitKeys.addAll(catalogKeys);
+        Runnable finish =
+            () -> {
+              getTransaction().commit(callback);
+              delayedCommitKeys.clear();
+              while (!lockWaiters.isEmpty()) {
+                lockWaiters.remove().run();
+              }
+            };
+        delayedCommits.add(() -> loop.execute(finish));
       } else if (failure == null) {
         Runnable hook = onUnacknowledgedCommit;
         getTransaction()
