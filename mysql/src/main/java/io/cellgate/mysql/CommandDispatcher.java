@@ -134,10 +134,16 @@ final class CommandDispatcher {
   }
 
   private void fetchRows(PayloadReader reader) {
-    fetchedCursor = statements.getBinding(readStatementId(reader)).getCursor();
-    fetchedCursor.fetchRows(
-        reader.readInteger(Integer.BYTES),
-        Callback.of(responses::endFetch, connection.getHandler()::failCommand));
+    StatementBinding binding = statements.getBinding(readStatementId(reader));
+    Cursor cursor = binding.getCursor();
+    long rowCount = reader.readInteger(Integer.BYTES);
+    binding
+        .getStatement()
+        .authorizeFetch(() -> {
+          fetchedCursor = cursor;
+          cursor.fetchRows(
+              rowCount, Callback.of(responses::endFetch, connection.getHandler()::failCommand));
+        });
   }
 
   private void appendLongData(PayloadReader reader) {

@@ -13,4 +13,9 @@ public interface PreparedStatement {
    *     LocalDate, LocalDateTime or Duration
    */
   void execute(@Nullable Object[] parameters);
+
+  /** Runs {@code fetch}, at once or later, or answers an error if the cursor may not be read. */
+  default void authorizeFetch(Runnable fetch) {
+    fetch.run();
+  }
 }

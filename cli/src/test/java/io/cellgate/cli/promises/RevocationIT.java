@@ -66,9 +66,12 @@ class RevocationIT {
       assertFails(() -> Statements.execute(reader, POINT_READ), 1142);
       execute(GRANT, "ALTER USER ann IDENTIFIED BY 'second'");
       assertFails(() -> logIn("first"), 1045);
-      Statements.execute(reader, POINT_READ);
+      assertFails(() -> Statements.execute(reader, POINT_READ), 1053);
       execute("ALTER USER ann IDENTIFIED BY 'first'");
       assertFails(() -> logIn("second"), 1045);
+      reader.close();
+      reader = logIn("first");
+      Statements.execute(reader, POINT_READ);
     }
     execute("DROP USER ann");
     assertFails(() -> Statements.execute(reader, POINT_READ), 1142);
@@ -118,9 +121,9 @@ class RevocationIT {
     assertFails(() -> Statements.execute(reader, POINT_READ), 1142);
   }
 
-  /** A dump outlasts a partition, and its account had the right to read the snapshot's rows. */
+  /** A long snapshot needs no other site, so only the expired lease can refuse its read. */
   @Test
-  void cutOffRouterServesDroppedAccountOnlyItsOpenLongSnapshot() throws Exception {
+  void cutOffRouterRefusesAccountsWhoseRightsItCannotCheck() throws Exception {
     try (Connection plainReader = logIn("first")) {
       Statements.execute(plainReader, POINT_READ);
       Statements.execute(reader, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
@@ -129,9 +132,7 @@ class RevocationIT {
 
       assertIsRefusedOrClosed(() -> Statements.execute(plainReader, POINT_READ));
       assertFails(() -> logIn("first"), 1053);
-      Statements.execute(reader, POINT_READ);
-      Statements.execute(reader, "COMMIT");
-      assertIsRefusedOrClosed(() -> Statements.execute(reader, POINT_READ));
+      assertFails(() -> Statements.execute(reader, POINT_READ), 9001);
     }
   }
 

@@ -1,10 +1,10 @@
 package io.cellgate.cli.transactions;
 
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -19,6 +19,7 @@ class NamedLockIT extends AbstractTransactionIT {
   private static final String ACQUIRE = "DO GET_LOCK(DATABASE(), -1)";
   private static final String INCREMENT = "UPDATE t SET v = v + 1";
   private static final String SUM = "SELECT SUM(v) FROM t";
+
   @Test
   void exactlyOneOfTwoSimultaneousWaitsFails() throws Exception {
     first.execute("DO GET_LOCK(CONCAT(DATABASE(), 1), 0)");
@@ -60,7 +61,10 @@ class NamedLockIT extends AbstractTransactionIT {
           Client next = connect(SITES.get((round + 1) % SITES.size()))) {
         String kill = "KILL " + holder.run("SELECT CONNECTION_ID()");
         boolean writesBeforeLock = random.nextInt(4) == 0;
-        holder.execute("BEGIN", writesBeforeLock ? INCREMENT : ACQUIRE, writesBeforeLock ? ACQUIRE : INCREMENT);
+        holder.execute(
+            "BEGIN",
+            writesBeforeLock ? INCREMENT : ACQUIRE,
+            writesBeforeLock ? ACQUIRE : INCREMENT);
         next.execute("SET read_mode = 'replica'", SUM);
         Future<String> firstSum = next.start(ACQUIRE, SUM);
         Future<String> commit = holder.start("COMMIT", "DO RELEASE_LOCK(DATABASE())");
@@ -71,9 +75,13 @@ class NamedLockIT extends AbstractTransactionIT {
         boolean isAcknowledged = Client.await(commit).equals("0");
         int sum = Integer.parseInt(Client.await(firstSum));
 
-        assertThat(sum).as("round %d", round).isGreaterThanOrEqualTo(acknowledgedSum + (isAcknowledged ? 12 : 0));
+        assertThat(sum)
+            .as("round %d", round)
+            .isGreaterThanOrEqualTo(acknowledgedSum + (isAcknowledged ? 12 : 0));
         // The locking read waits for a commit that is still in flight.
-        assertThat(next.run("SET read_mode = 'primary'", SUM + " FOR UPDATE")).as("round %d", round).isEqualTo(Integer.toString(sum));
+        assertThat(next.run("SET read_mode = 'primary'", SUM + " FOR UPDATE"))
+            .as("round %d", round)
+            .isEqualTo(Integer.toString(sum));
         next.execute("DO RELEASE_LOCK(DATABASE())");
         acknowledgedSum = sum;
       }

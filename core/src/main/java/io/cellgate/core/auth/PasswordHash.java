@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cellgate.core.codec.ByteReader;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a server needs to verify MySQL's two challenge-response methods: SHA-256 and SHA-1, each
@@ -50,6 +52,16 @@ public final class PasswordHash {
   public String encode() {
     HexFormat format = HexFormat.of();
     return VERSION_PREFIX + format.formatHex(doubleSha256) + format.formatHex(doubleSha1);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof PasswordHash hash && Arrays.equals(doubleSha256, hash.doubleSha256);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(doubleSha256);
   }
 
   public boolean verifyPassword(String password) {

@@ -57,6 +57,9 @@ public interface Cluster {
     return false;
   }
 
+  /** Makes this router's default reads of any key include {@code position}. */
+  default void recordWriteOfAllKeys(long position) {}
+
   /** Runs {@code reply} once reads at {@code position} wait for no shard, or after a timeout. */
   default void holdReply(long position, Runnable reply) {
     reply.run();

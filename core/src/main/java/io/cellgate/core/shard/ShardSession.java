@@ -48,6 +48,9 @@ public interface ShardSession {
   /** Makes {@code meter} count the pages of later batches, each as it arrives. */
   default void setPageMeter(PageMeter meter) {}
 
+  /** Keeps the running statement's results out of the router's cache, in both directions. */
+  default void bypassCache() {}
+
   /** Makes the first batch fail with {@code error} wherever the router's cache cannot answer it. */
   default void restrictToCache(DatabaseException error) {}
 

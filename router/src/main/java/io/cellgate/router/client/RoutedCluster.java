@@ -112,6 +112,11 @@ public final class RoutedCluster implements Cluster {
   }
 
   @Override
+  public void recordWriteOfAllKeys(long position) {
+    monitor.getRecentWrites().recordAllKeys(position);
+  }
+
+  @Override
   public void getLogIndexes(long position, Callback<List<Long>> callback) {
     ReplicaCall.Target target =
         new ReplicaCall.Target(position, ReadOptions.UNCHECKED, loop.nanoTime());

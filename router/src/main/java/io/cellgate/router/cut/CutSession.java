@@ -38,6 +38,7 @@ public final class CutSession implements ShardSession {
   private long position;
   private boolean longSnapshot;
   private boolean closed;
+  private boolean bypassesCache;
   private @Nullable Callback<?> running;
   private @Nullable ReadListener readListener;
   private PageMeter pageMeter = PageMeter.NONE;
@@ -105,7 +106,13 @@ public final class CutSession implements ShardSession {
   public void beginStatement(Footprint newFootprint) {
     footprint = newFootprint;
     statementTarget = null;
+    bypassesCache = false;
     endStatement();
+  }
+
+  @Override
+  public void bypassCache() {
+    bypassesCache = true;
   }
 
   @Override
@@ -277,6 +284,7 @@ public final class CutSession implements ShardSession {
     boolean cacheable =
         request.continuation() == null
             && !longSnapshot
+            && !bypassesCache
             && maxStalenessNanos == Cluster.MAX_STALENESS_NANOS
             && policy.allowsCache();
     ReadCache.Hit hit = cacheable ? readCache.find(request, target.position()) : null;

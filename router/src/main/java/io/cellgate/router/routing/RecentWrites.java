@@ -66,10 +66,14 @@ public final class RecentWrites {
   }
 
   /** Treats every key as written at {@code position}. */
-  public void recordStartCut(long position) {
+  public void recordAllKeys(long position) {
     for (int shard = 0; shard < positionByShard.length(); shard++) {
       recordCommit(shard, position, null);
     }
+  }
+
+  public void recordStartCut(long position) {
+    recordAllKeys(position);
     hasStartCut = true;
   }
 

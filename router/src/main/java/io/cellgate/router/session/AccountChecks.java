@@ -1,8 +1,10 @@
 package io.cellgate.router.session;
 
+import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.mysql.ProtocolError;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import java.util.function.Consumer;
@@ -15,8 +17,8 @@ final class AccountChecks {
   private Cancellable commandTimer = Cancellable.NONE;
   private Cancellable loginWait = Cancellable.NONE;
 
-  /** The encoded password hash of a login that only stale replicas have confirmed, else null. */
-  private @Nullable String unconfirmedHash;
+  /** The password hash with which the connection has logged in, or that it has set since. */
+  private @Nullable PasswordHash loginHash;
 
   AccountChecks(SessionState state) {
     this.state = state;
@@ -59,20 +61,42 @@ final class AccountChecks {
 
   /**
    * A login must not wait for a failover, so it can rest on replicas that lack a new password. The
-   * connection is then closed once the router knows, since it would otherwise keep its rights.
+   * connection is then closed once the router knows.
    */
   void confirmLogin(Account account) {
     loginWait.cancel();
-    unconfirmedHash = null;
+    loginHash = account.passwordHash();
     if (checkRemainingNanos(Staleness.CURRENT) < 0) {
-      unconfirmedHash = account.passwordHash().encode();
       awaitLoginConfirmation();
     }
   }
 
-  /** Returns false if the password of {@code account} may have changed before the login. */
+  /** Keeps the connection valid after it has changed its own password. */
+  void setLoginHash(PasswordHash hash) {
+    loginHash = hash;
+  }
+
+  /**
+   * Closes the connection and returns false if another one has changed its account's password. A
+   * pool would keep a connection whose statements only fail.
+   */
+  boolean checkPassword() {
+    Account account = isExempt() ? null : state.getCatalog().findAccount(state.getUser());
+    if (account == null
+        || account.id() != state.getPrincipal().accountId()
+        || isLoginValid(account)) {
+      return true;
+    }
+    state.connection.closeWithError(
+        ProtocolError.SERVER_SHUTDOWN.toException(
+            "The connection is closed, because the password of '%s' has changed; connect again"
+                .formatted(state.getUser())));
+    return false;
+  }
+
+  /** Returns false if the password of {@code account} is no longer that of the login. */
   boolean isLoginValid(Account account) {
-    return unconfirmedHash == null || unconfirmedHash.equals(account.passwordHash().encode());
+    return loginHash == null || loginHash.equals(account.passwordHash());
   }
 
   void close() {
@@ -91,9 +115,7 @@ final class AccountChecks {
   }
 
   private void finishLoginConfirmation(@Nullable Account account) {
-    if (account == null || isLoginValid(account)) {
-      unconfirmedHash = null;
-    } else {
+    if (account != null && !isLoginValid(account)) {
       state.connection.close();
     }
   }

@@ -232,15 +232,13 @@ final class CatalogChecks {
     deferredPosition = Math.max(deferredPosition, position);
   }
 
-  /** Lets {@code name} stand for another table, once a temporary one is created or dropped. */
-  void removeUsedTable(TableName name) {
-    if (usedTables != null) {
-      usedTables.remove(name);
-    }
+  /** Returns whether the open transaction has used the table that is stored as {@code name}. */
+  boolean hasUsedTable(TableName name) {
+    return usedTables != null && usedTables.containsKey(name);
   }
 
   void endTransaction() {
-    state.temporaryTables.releaseDroppedTables();
+    state.temporaryTables.releaseDroppedTables(_ -> false);
     usedTables = null;
     state.raisePosition(deferredPosition);
     deferredPosition = 0;
@@ -274,7 +272,12 @@ final class CatalogChecks {
         callback::onFailure);
   }
 
-  private static TableName getName(GuardedTable table) {
-    return new TableName(table.definition().database(), table.definition().name());
+  /** Returns the stored name, since a temporary table can have the name of a permanent one. */
+  private TableName getName(GuardedTable table) {
+    TableName name = new TableName(table.definition().database(), table.definition().name());
+    TableName storedName = state.temporaryTables.findStoredName(name);
+    return storedName != null && state.getCatalog().isTemporary(table.definition().id())
+        ? storedName
+        : name;
   }
 }

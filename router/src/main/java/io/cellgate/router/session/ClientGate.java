@@ -1,13 +1,13 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.ast.SessionStatement;
-import io.cellgate.sql.ast.Statement;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.mysql.ProtocolError;
 import io.cellgate.sql.ast.AccessLevel;
+import io.cellgate.sql.ast.SessionStatement;
+import io.cellgate.sql.ast.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -130,19 +130,24 @@ public final class ClientGate {
    *
    * @param first the command's first statement
    */
-  @Nullable DatabaseException findCommandRefusal(SessionState state, Statement first, boolean hasMoreStatements) {
+  @Nullable DatabaseException findCommandRefusal(
+      SessionState state, Statement first, boolean hasMoreStatements) {
     if (!isUnavailable && !isStopping) {
       return null;
     }
     // A driver reports the error of a statement that restores its state as that of its COMMIT.
     boolean isWork = state.transaction.isOpen() || hasMoreStatements || startsWork(first);
-    boolean isOverdue = isStopping && System.nanoTime() - stopStartNanoTime >= STATEMENT_GRACE_NANOS;
+    boolean isOverdue =
+        isStopping && System.nanoTime() - stopStartNanoTime >= STATEMENT_GRACE_NANOS;
     return isWork && redirectClient(state, isOverdue) ? createRefusal() : null;
   }
 
   /** Returns whether the connection must end, and counts it if so. */
   private boolean redirectClient(SessionState state, boolean isMoveDue) {
-    boolean isMovable = isMoveDue && !state.transaction.isOpen() && (isStopping || !state.hasAccess(AccessLevel.ADMIN));
+    boolean isMovable =
+        isMoveDue
+            && !state.transaction.isOpen()
+            && (isStopping || !state.hasAccess(AccessLevel.ADMIN));
     if (!isMovable && !(isUnavailable && isEvictable(state))) {
       return false;
     }

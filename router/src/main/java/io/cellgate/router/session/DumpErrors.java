@@ -10,6 +10,7 @@ import io.cellgate.mysql.FieldType;
 import io.cellgate.mysql.ResponseWriter;
 import io.cellgate.mysql.ResultColumns;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import java.util.List;
@@ -66,12 +67,19 @@ final class DumpErrors {
   void recordFailure(DatabaseException error, @Nullable Statement statement) {
     boolean isProbe =
         CatalogChecks.isStatementError(error)
-            && !error.hasCode(SqlError.COMMAND_DENIED)
+            && (!error.hasCode(SqlError.COMMAND_DENIED) || readsOnlyPerformanceSchema(statement))
             && !TransactionErrors.isTransient(error)
             && !listsTables(statement);
     if (firstFailure == null && !isProbe) {
       firstFailure = error;
     }
+  }
+
+  /** No dump has its rows, and mysqldump 9 probes it for masking policies. */
+  private static boolean readsOnlyPerformanceSchema(@Nullable Statement statement) {
+    return statement instanceof Select select
+        && select.listTableNames().stream()
+            .allMatch(name -> "performance_schema".equalsIgnoreCase(name.database()));
   }
 
   void checkNoFailure() {

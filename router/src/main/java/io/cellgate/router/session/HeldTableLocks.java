@@ -12,6 +12,7 @@ import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.program.GuardedTable;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The tables that one connection has locked with LOCK TABLES, and its view of others' locks. */
 final class HeldTableLocks {
@@ -31,13 +32,12 @@ final class HeldTableLocks {
     return tables.isEmpty();
   }
 
-  /** Locks {@code names}. The connection holds no lock. */
-  void acquire(List<TableName> names, Callback<Long> callback) {
+  /** Locks {@code names}, whose default is {@code database}. The connection holds no lock. */
+  void acquire(List<TableName> names, @Nullable String database, Callback<Long> callback) {
     List<TableName> qualifiedNames =
         names.stream()
             .map(name ->
-                new TableName(
-                    Catalog.resolveDatabaseName(name.database(), state.getDatabase()), name.name()))
+                new TableName(Catalog.resolveDatabaseName(name.database(), database), name.name()))
             .toList();
     ownerId = state.loop.loop.getRandom().nextLong();
     Consumer<Long> onLocked =

@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.catalog.NamedLockStore.LockState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -11,9 +10,8 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.sql.catalog.NamedLockStore;
 import io.cellgate.sql.catalog.NamedLockStore.Change;
-import io.cellgate.sql.catalog.NamedLockStore.Holder;
+import io.cellgate.sql.catalog.NamedLockStore.LockState;
 import io.cellgate.sql.catalog.NamedLockStore.Owner;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -72,7 +70,11 @@ final class LockAcquisition implements Cancellable {
     if (!state.server.namesInAcquisition.add(name)) {
       return false;
     }
-    tryAcquire(new Owner(loop.getRandom().nextLong(), sessionId, Integer.toUnsignedLong(state.connection.getId())));
+    tryAcquire(
+        new Owner(
+            loop.getRandom().nextLong(),
+            sessionId,
+            Integer.toUnsignedLong(state.connection.getId())));
     return true;
   }
 
@@ -120,7 +122,8 @@ final class LockAcquisition implements Cancellable {
             endWait(() -> callback.onSuccess(true));
           }
         };
-    runningOperation = store.changeLock(name, Change.ACQUIRE, owner, Callback.of(onState, onFailure));
+    runningOperation =
+        store.changeLock(name, Change.ACQUIRE, owner, Callback.of(onState, onFailure));
   }
 
   private boolean isInterrupted() {
@@ -140,8 +143,6 @@ final class LockAcquisition implements Cancellable {
           store.beginWait(sessionId, name, Callback.of(_ -> waitForHolder(), this::failCall));
     }
   }
-
-  
 
   private void failCall(DatabaseException error) {
     endWait(() -> callback.onFailure(error));

@@ -1,14 +1,14 @@
 package io.cellgate.router.session;
 
-import io.cellgate.core.runtime.Cancellable;
-import io.cellgate.core.error.ClusterError;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.LockFunction;
@@ -27,6 +27,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -166,15 +167,24 @@ final class LockCalls {
       if (timeoutError != null) {
         throw timeoutError;
       }
-      Callback<Optional<Long>> resume = responder.continueWith(result -> { results.put(pending.call, result.orElse(null)); runPendingCalls(next); });
+      Callback<Optional<Long>> resume =
+          responder.continueWith(result -> {
+            results.put(pending.call, result.orElse(null));
+            runPendingCalls(next);
+          });
       Consumer<DatabaseException> onFailure =
           error -> {
             timer.cancel();
-            resume.onFailure(timeoutError != null && error.hasCode(ClusterError.INTERRUPTED) ? timeoutError : error);
+            resume.onFailure(
+                timeoutError != null && error.hasCode(ClusterError.INTERRUPTED)
+                    ? timeoutError
+                    : error);
           };
       runCall(pending.call, Callback.of(resume::onSuccess, onFailure));
-      return true; }
-    sites.forEach(site -> results.putIfAbsent(site, null)); return false;
+      return true;
+    }
+    sites.forEach(site -> results.putIfAbsent(site, null));
+    return false;
   }
 
   private @Nullable Object evaluate(Expression expression, List<Expression> sites) {
@@ -198,6 +208,7 @@ final class LockCalls {
   }
 
   private void runCall(Expression.Call call, Callback<Optional<Long>> callback) {
+    AccessControl.checkAccess(AccessLevel.READ_ONLY, state);
     NamedLocks locks = state.namedLocks;
     switch (requireNonNull(LockFunction.find(call))) {
       case GET_LOCK ->

@@ -127,7 +127,10 @@ final class LoginHandler {
     Account account = server.findAccount(state.getCatalog(), principal.user());
     state.transaction.readCut.setBinding(null);
     state.reset(
-        principal, account == null ? settings : AccountDefaults.applyDefaults(settings, account));
+        principal,
+        account == null
+            ? settings
+            : AccountDefaults.applyDefaults(settings, account, connection.isDumpProgram()));
   }
 
   boolean hasRefusableLogin() {

@@ -1,19 +1,19 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.catalog.NamedLockStore.LockState;
-import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
-import io.cellgate.core.shard.ShardSession;
+import io.cellgate.core.shard.Transaction;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.catalog.ClusterTime;
 import io.cellgate.sql.catalog.NamedLockStore;
 import io.cellgate.sql.catalog.NamedLockStore.Change;
 import io.cellgate.sql.catalog.NamedLockStore.Holder;
+import io.cellgate.sql.catalog.NamedLockStore.LockState;
 import io.cellgate.sql.catalog.NamedLockStore.Owner;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,15 +74,20 @@ final class NamedLocks {
           "A connection can hold at most " + MAX_LOCK_COUNT + " named locks");
     } else {
       LockAcquisition acquisition =
-          new LockAcquisition(state, sessionId, name, timeoutNanos, Callback.of(
-  isAcquired -> {
-    runningAcquisition = null;
-    callback.onSuccess(isAcquired);
-  },
-  error -> {
-    runningAcquisition = null;
-    callback.onFailure(error);
-  }));
+          new LockAcquisition(
+              state,
+              sessionId,
+              name,
+              timeoutNanos,
+              Callback.of(
+                  isAcquired -> {
+                    runningAcquisition = null;
+                    callback.onSuccess(isAcquired);
+                  },
+                  error -> {
+                    runningAcquisition = null;
+                    callback.onFailure(error);
+                  }));
       runningAcquisition = acquisition;
       acquisition.start();
     }
@@ -126,7 +131,12 @@ final class NamedLocks {
   /** Waits for a commit that is in flight or has an unknown outcome, but not for itself. */
   private void releaseLock(String name, HeldLock held, Callback<LockState> callback) {
     boolean isInTransaction = held.fencedTransaction != null && held.fencedTransaction.isActive();
-    getStore().changeLock(name, isInTransaction ? Change.RELEASE_IN_TRANSACTION : Change.RELEASE, held.owner, callback);
+    getStore()
+        .changeLock(
+            name,
+            isInTransaction ? Change.RELEASE_IN_TRANSACTION : Change.RELEASE,
+            held.owner,
+            callback);
   }
 
   /** The connection's later reads include the commits of all earlier holders. */
@@ -145,8 +155,8 @@ final class NamedLocks {
 
   void interruptAcquisition() {
     if (runningAcquisition != null) {
-runningAcquisition.cancel();
-}
+      runningAcquisition.cancel();
+    }
   }
 
   /** Closes the connection and returns false if a lock may have expired, as during a pause. */
@@ -206,7 +216,9 @@ runningAcquisition.cancel();
     }
   }
 
-  boolean needsFence(Transaction transaction) { return !locks.isEmpty() && locks.values().stream().anyMatch(held -> !transaction.equals(held.fencedTransaction));
+  boolean needsFence(Transaction transaction) {
+    return !locks.isEmpty()
+        && locks.values().stream().anyMatch(held -> !transaction.equals(held.fencedTransaction));
   }
 
   /**
@@ -219,7 +231,8 @@ runningAcquisition.cancel();
     Consumer<List<Page>> onPages =
         pages -> {
           if (pages.stream().allMatch(page -> page.output().length == 0)) {
-            locks.values().forEach(held -> held.fencedTransaction = transaction); callback.onSuccess(true);
+            locks.values().forEach(held -> held.fencedTransaction = transaction);
+            callback.onSuccess(true);
           } else {
             closeConnection(
                 ClusterError.INTERRUPTED, "another connection has taken one of its named locks");
@@ -241,7 +254,11 @@ runningAcquisition.cancel();
         state.loop.loop.schedule(
             RENEWAL_INTERVAL_NANOS,
             () -> {
-              if (!locks.isEmpty() && checkLeases(ClusterError.OUTCOME_UNKNOWN)) {
+              if (!locks.isEmpty() && !state.hasAccess(AccessLevel.READ_ONLY)) {
+                closeConnection(
+                    ClusterError.OUTCOME_UNKNOWN,
+                    "its account has lost the right to hold named locks");
+              } else if (!locks.isEmpty() && checkLeases(ClusterError.OUTCOME_UNKNOWN)) {
                 scheduleRenewal();
                 Map.copyOf(locks).forEach(this::renewLock);
               }
@@ -260,7 +277,9 @@ runningAcquisition.cancel();
             Change.RENEW,
             held.owner,
             Callback.of(
-                lock -> { held.isRenewing = false; if (lock.isOwnedBy(held.owner)) {
+                lock -> {
+                  held.isRenewing = false;
+                  if (lock.isOwnedBy(held.owner)) {
                     held.validUntilTime = startTime + VALIDITY_NANOS;
                   } else if (held.equals(locks.get(name))) {
                     closeAfterExpiry(ClusterError.OUTCOME_UNKNOWN, name);
@@ -279,5 +298,6 @@ runningAcquisition.cancel();
   }
 
   NamedLockStore getStore() {
-    return new NamedLockStore(state.loop.cluster, state.loop.loop, state.getObservedPosition()); }
+    return new NamedLockStore(state.loop.cluster, state.loop.loop, state.getObservedPosition());
+  }
 }

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.core.shard.Cluster;
-import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.catalog.Account;
@@ -32,6 +32,9 @@ final class PrivateTables {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(PrivateTables.class);
 
+  /** One for each held name. */
+  final SharedBudget permits = new SharedBudget("temporary tables", MAX_TABLE_COUNT);
+
   private final String clusterPrefix;
   private final String routerPrefix;
   private final Set<TableName> heldNames = ConcurrentHashMap.newKeySet();
@@ -43,11 +46,7 @@ final class PrivateTables {
   }
 
   /** Returns a new stored name for {@code table}, which is held until {@link #releaseName}. */
-  synchronized TableName allocateName(String table) {
-    if (heldNames.size() >= MAX_TABLE_COUNT) {
-      throw SqlError.LIMIT_REACHED.toException(
-          "The connections of this router already have " + MAX_TABLE_COUNT + " temporary tables");
-    }
+  TableName allocateName(String table) {
     TableName name = new TableName(routerPrefix + UUID.randomUUID(), table);
     heldNames.add(name);
     return name;

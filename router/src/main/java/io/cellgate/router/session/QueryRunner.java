@@ -14,6 +14,7 @@ import io.cellgate.router.session.StatementTemplate.CompiledPlan;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Select;
+import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.StatementIds;
@@ -24,6 +25,7 @@ import io.cellgate.sql.execution.StatementResult;
 import io.cellgate.sql.expression.MalformedText;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.plan.Plan;
+import io.cellgate.sql.plan.SkippedShards;
 import io.cellgate.sql.type.TypeFamily;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -85,6 +87,9 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   /** Takes the outcome of a write that is only a step of the client's statement, else null. */
   private @Nullable Callback<StatementResult> writeCallback;
 
+  /** Throws if a plan of that write must not run. */
+  private @Nullable Consumer<Plan> writeCheck;
+
   private Cancellable timer = Cancellable.NONE;
 
   /** The part of its timeout that the statement has used before it runs. */
@@ -120,8 +125,12 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
 
   /** Runs a write, and passes its outcome to {@code callback} instead of the client. */
   void runWrite(
-      StatementTemplate statement, @Nullable Object[] values, Callback<StatementResult> callback) {
+      StatementTemplate statement,
+      @Nullable Object[] values,
+      Consumer<Plan> checkPlan,
+      Callback<StatementResult> callback) {
     writeCallback = callback;
+    writeCheck = checkPlan;
     run(statement, values);
   }
 
@@ -254,6 +263,9 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     }
     if (usesShards) {
       catalogChecks.recordUsedTables(requireNonNull(plan));
+      if (SkippedShards.maySkipShards(plan, result.matchedRows())) {
+        transaction.markSkippedShards();
+      }
       transaction.finishStatement();
     }
     if (hasFailedDeferredCheck()) {
@@ -419,13 +431,21 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
   }
 
   private Execution createExecution() {
-    Catalog catalog = transaction.getCatalog();
+    // A snapshot's catalog has the grants of its time, and the present ones are enforced.
+    Catalog catalog =
+        requireNonNull(template).getStatement() instanceof ShowStatement show
+                && show.subject() == ShowStatement.Subject.GRANTS
+            ? state.getCatalog()
+            : transaction.getCatalog();
     catalogGeneration = catalog.getGeneration();
     StatementTemplate.BoundPlan bound =
         requireNonNull(template).bindPlan(catalog, parameters, state);
     CompiledPlan compiled = bound.compiled();
     plan = compiled.plan();
-    ScopedAccess.checkPlan(plan, state);
+    ScopedAccess.checkPlan(template, plan, catalog, state);
+    if (writeCheck != null) {
+      writeCheck.accept(plan);
+    }
     catalogChecks.checkUsedTables(plan);
     state.tableLocks.checkPlan(plan, catalog);
     if (state.isStatementConverted && hasBinaryColumn(plan)) {
@@ -550,6 +570,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     deferredCheck = null;
     lastRowQuery = null;
     writeCallback = null;
+    writeCheck = null;
     isRunningLastRowQuery = false;
     awaitedCatalogRead = null;
     plan = null;

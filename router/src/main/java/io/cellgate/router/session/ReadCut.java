@@ -75,7 +75,7 @@ public final class ReadCut {
 
   public void findBinding(String name, Callback<Binding> callback) {
     state.loop.cluster.findNamedCut(
-        name, Callback.of(cut -> readCatalog(cut, callback), callback::onFailure));
+        name, Callback.of(cut -> bindCatalog(cut, callback), callback::onFailure));
   }
 
   /** Throws if {@code shards} has one that the cluster lacks. */
@@ -117,13 +117,21 @@ public final class ReadCut {
     return new ShardSubsetSession(session, state.getSettings().readShards);
   }
 
-  private void readCatalog(NamedCut cut, Callback<Binding> callback) {
+  private void bindCatalog(NamedCut cut, Callback<Binding> callback) {
+    state.server.cutCatalogs.getCatalog(
+        cut.getPosition(),
+        state.loop.loop,
+        onRead -> readCatalog(cut, onRead),
+        Callback.of(catalog -> callback.onSuccess(new Binding(cut, catalog)), callback::onFailure));
+  }
+
+  private void readCatalog(NamedCut cut, Callback<Catalog> callback) {
     Catalog cached = state.getCatalog();
     // A catalog that is not above the cut spares all but one read, unless DDL has followed it.
     CatalogReader.readCatalog(
         cut.openSession(),
         state.loop.loop.getRandom().nextInt(state.loop.cluster.getShardCount()),
         cached.getPosition() <= cut.getPosition() ? cached : Catalog.createInitial(),
-        Callback.of(catalog -> callback.onSuccess(new Binding(cut, catalog)), callback::onFailure));
+        callback);
   }
 }

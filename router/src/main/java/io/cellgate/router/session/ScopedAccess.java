@@ -46,20 +46,48 @@ final class ScopedAccess {
     };
   }
 
-  /** A view gives no rights of its own: the account must be able to read all tables behind it. */
-  static void checkPlan(Plan plan, SessionState state) {
+  /**
+   * A view gives no rights of its own: the account must be able to read all tables behind it, and
+   * to write them if the statement locks the view's rows.
+   */
+  static void checkPlan(
+      StatementTemplate template, Plan plan, Catalog catalog, SessionState state) {
     Grants grants = state.getGrants();
-    if (grants.getGlobalLevel() != AccessLevel.NONE) {
+    if (grants
+        .getGlobalLevel()
+        .includes(
+            plan.getAccess() == Plan.Access.READ
+                ? AccessLevel.READ_ONLY
+                : AccessLevel.READ_WRITE)) {
       return;
     }
+    boolean locksViews = locksViews(template, plan, catalog);
     for (var table : plan.tables()) {
       GrantScope scope = new GrantScope(table.definition().database(), table.definition().name());
+      AccessLevel level = locksViews ? AccessLevel.READ_WRITE : AccessLevel.READ_ONLY;
       // Only the connection that creates a table can name it by its private database.
-      if (!grants.allowsAccess(scope, AccessLevel.READ_ONLY)
-          && !Catalog.isPrivateDatabase(scope.database())) {
-        throw createTableError(scope, AccessLevel.READ_ONLY, state);
+      if (!grants.allowsAccess(scope, level) && !Catalog.isPrivateDatabase(scope.database())) {
+        throw createTableError(scope, level, state);
       }
     }
+  }
+
+  private static boolean locksViews(StatementTemplate template, Plan plan, Catalog catalog) {
+    if (plan.getAccess() == Plan.Access.READ) {
+      return false;
+    }
+    // If the statement has no locking clause, the definition of a view has.
+    return (plan.getAccess() == Plan.Access.LOCK
+            && template.getStatement() instanceof Select select
+            && select.getLockClauses().isEmpty())
+        || template.getTableUses().stream()
+            .filter(use -> !use.isReadOnly())
+            .map(TableUse::name)
+            .anyMatch(name ->
+                catalog.findView(
+                        Catalog.resolveDatabaseName(name.database(), template.getDatabase()),
+                        name.name())
+                    != null);
   }
 
   /** Returns {@code catalog} without what the account has no right on, for metadata queries. */

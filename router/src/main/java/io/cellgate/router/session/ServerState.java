@@ -1,7 +1,5 @@
 package io.cellgate.router.session;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Counters;
@@ -21,7 +19,9 @@ import io.cellgate.sql.execution.QueryResources;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -34,6 +34,7 @@ final class ServerState {
   final SessionCounters counters;
   final ClientGate gate = new ClientGate(this);
   final CatalogCache catalogs = new CatalogCache();
+  final CutCatalogs cutCatalogs = new CutCatalogs();
   final AutoIncrementAllocator allocator = new AutoIncrementAllocator(catalogs);
   final QueryResources queryResources = QueryResources.createDefault();
   final StatementCache statements = new StatementCache();
@@ -46,6 +47,7 @@ final class ServerState {
 
   /** The named locks for which a {@link LockAcquisition} has a transaction running. */
   final Set<String> namesInAcquisition = ConcurrentHashMap.newKeySet();
+
   final DescriptorBudget descriptors = DescriptorBudget.createForProcess();
   final Semaphore connectionPermits;
   final ConnectionShares connectionShares;

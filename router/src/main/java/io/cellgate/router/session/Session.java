@@ -11,12 +11,15 @@ import io.cellgate.mysql.StateChange;
 import io.cellgate.mysql.StatementDescription;
 import io.cellgate.mysql.StatusFlags;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Literal;
+import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
+import io.cellgate.sql.catalog.Grants;
 import io.cellgate.sql.expression.ParameterHistory;
 import io.cellgate.sql.parser.ConvertedText;
 import io.cellgate.sql.parser.NormalizedStatement;
@@ -108,7 +111,8 @@ final class Session implements CommandHandler {
   @Override
   public void executeQuery(byte[] payload, int offset) {
     try {
-      executeText(payload, offset, /* startsCommand= */ true); } catch (RuntimeException e) {
+      executeText(payload, offset, /* startsCommand= */ true);
+    } catch (RuntimeException e) {
       responder.handleException(e);
     }
   }
@@ -232,10 +236,15 @@ final class Session implements CommandHandler {
     connection.close();
   }
 
-  /** Returns whether the session holds a transaction, statement or named lock for a host that is gone. */
+  /**
+   * Returns whether the session holds a transaction, statement or named lock for a host that is
+   * gone.
+   */
   boolean isAbandoned(Duration stallTimeout) {
     // Locks block others, so their holder's host is not given the time to answer a late probe.
-    return (transaction.isOpen() || dispatcher.isRunningWithoutCommit() || !state.namedLocks.isEmpty())
+    return (transaction.isOpen()
+            || dispatcher.isRunningWithoutCommit()
+            || !state.namedLocks.isEmpty())
         && (PeerLiveness.isUnresponsive(connection.getChannel())
             || (transaction.readsPrimaries()
                 && PeerLiveness.isStalled(connection.getChannel(), stallTimeout)));
@@ -330,7 +339,8 @@ final class Session implements CommandHandler {
         throw SqlError.SYNTAX.toException(
             "The query has several statements, but the client did not enable multi-statements");
       }
-      responder.setNextStatement(() -> executeText(payload, nextOffset, /* startsCommand= */ false));
+      responder.setNextStatement(
+          () -> executeText(payload, nextOffset, /* startsCommand= */ false));
     }
     state.exceedsUtf8mb3 =
         state.getSettings().isUtf8mb3
@@ -338,7 +348,8 @@ final class Session implements CommandHandler {
     state.isStatementConverted = needsConversion(payload, offset, nextOffset);
     if (state.isStatementConverted) {
       byte[] text = convertStatement(payload, offset, nextOffset);
-      executeNormalized(state.loop.normalizer.normalize(text, 0, text.length), text, 0, startsCommand);
+      executeNormalized(
+          state.loop.normalizer.normalize(text, 0, text.length), text, 0, startsCommand);
     } else {
       executeNormalized(normalized, payload, offset, startsCommand);
     }
@@ -354,14 +365,16 @@ final class Session implements CommandHandler {
 
   /** Closes the connection and returns false if the router refuses the command of {@code first}. */
   private boolean admitCommand(StatementTemplate first) {
-    DatabaseException refusal = server.gate.findCommandRefusal(state, first.getStatement(), responder.hasNextStatement());
+    DatabaseException refusal =
+        server.gate.findCommandRefusal(state, first.getStatement(), responder.hasNextStatement());
     if (refusal != null) {
       connection.closeWithError(refusal);
     }
     return refusal == null;
   }
 
-  private void executeNormalized(NormalizedStatement normalized, byte[] text, int offset, boolean startsCommand) {
+  private void executeNormalized(
+      NormalizedStatement normalized, byte[] text, int offset, boolean startsCommand) {
     StatementTemplate template = parseTemplate(normalized, text, offset);
     if (startsCommand && !admitCommand(template)) {
       return;
@@ -378,7 +391,6 @@ final class Session implements CommandHandler {
   /** Plans {@code template} without parameter values, only to validate and describe it. */
   private void describeColumns(StatementTemplate template, Consumer<StatementDescription> respond) {
     if (AccessControl.usesCachedAccounts(template.getStatement(), state)
-        && !transaction.isLongSnapshot()
         && state.accountChecks.checkRemainingNanos(Staleness.REPLICA_READ) < 0) {
       state.accountChecks.awaitAccounts(
           Staleness.REPLICA_READ,
@@ -453,6 +465,9 @@ final class Session implements CommandHandler {
     private final ParameterHistory parameterHistory = new ParameterHistory();
     private WeakReference<StatementTemplate> cachedTemplate;
 
+    /** The rights with which the rows of the last execution may be read. */
+    private @Nullable Grants checkedGrants;
+
     Prepared(byte[] text, ParseCost cost, StatementTemplate template) {
       this.text = text;
       this.cost = cost;
@@ -466,6 +481,45 @@ final class Session implements CommandHandler {
       return parameterCount;
     }
 
+    private StatementTemplate getTemplate() {
+      StatementTemplate template = cachedTemplate.get();
+      if (template == null) {
+        setParseBytes(cost.getParsingBytes());
+        template = server.statements.getPreparedTemplate(text, database);
+        cachedTemplate = new WeakReference<>(template);
+      }
+      setParseBytes(cost.getRetainedBytes());
+      return template;
+    }
+
+    @Override
+    public void authorizeFetch(Runnable fetch) {
+      if (state.accountChecks.checkRemainingNanos(Staleness.REPLICA_READ) < 0) {
+        state.accountChecks.awaitAccounts(
+            Staleness.REPLICA_READ,
+            0,
+            responder.continueUnlessAbandoned(_ -> checkGrantsAndFetch(fetch)));
+      } else {
+        checkGrantsAndFetch(fetch);
+      }
+    }
+
+    private void checkGrantsAndFetch(Runnable fetch) {
+      Grants grants = state.getGrants();
+      if (!grants.equals(checkedGrants)) {
+        StatementTemplate template = getTemplate();
+        AccessControl.checkStatement(template, state);
+        if (template.getStatement() instanceof Select
+            && grants.getGlobalLevel() == AccessLevel.NONE) {
+          Catalog catalog = transaction.getCatalog();
+          ScopedAccess.checkPlan(
+              template, template.planWithoutValues(catalog, state).plan(), catalog, state);
+        }
+        checkedGrants = grants;
+      }
+      fetch.run();
+    }
+
     @Override
     public void execute(@Nullable Object[] parameters) {
       try {
@@ -477,13 +531,8 @@ final class Session implements CommandHandler {
                     || Arrays.stream(parameters).anyMatch(Session::exceedsUtf8mb3));
         state.setPreparedCollation(collation);
         state.parameterHistory = parameterHistory;
-        StatementTemplate template = cachedTemplate.get();
-        if (template == null) {
-          setParseBytes(cost.getParsingBytes());
-          template = server.statements.getPreparedTemplate(text, database);
-          cachedTemplate = new WeakReference<>(template);
-        }
-        setParseBytes(cost.getRetainedBytes());
+        checkedGrants = state.getGrants();
+        StatementTemplate template = getTemplate();
         if (!admitCommand(template)) {
           return;
         }

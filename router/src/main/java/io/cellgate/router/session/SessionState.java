@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.core.runtime.BudgetReservation;
@@ -36,6 +37,7 @@ import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -53,6 +55,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a connection remembers between statements. */
 public final class SessionState implements StatementEnvironment, VariableReader {
+  /** Far above the lag at which replicas serve reads, so that only a forged token exceeds it. */
+  private static final Duration MAX_TOKEN_LEAD = Duration.ofSeconds(60);
+
   final ServerState server;
   final StatementTimer timer = new StatementTimer(this);
   final LoopState loop;
@@ -79,6 +84,10 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   boolean exceedsUtf8mb3;
 
   private SessionSettings settings;
+
+  /** The settings at the last login or reset, with the defaults of the account. */
+  private SessionSettings initialSettings;
+
   private Principal principal = Principal.NONE;
   private @Nullable String database;
 
@@ -101,13 +110,14 @@ public final class SessionState implements StatementEnvironment, VariableReader 
 
   SessionState(ServerState server, LoopState loop, MysqlConnection connection) {
     this.server = server;
-    this.temporaryTables = new TemporaryTables(server.privateTables);
+    this.temporaryTables = new TemporaryTables(server.privateTables, this::getBudgetOwner);
     this.loop = loop;
     this.connection = connection;
     this.diagnostics = new Diagnostics(connection.getMemoryBudget());
     var _ = connection.getChannel().closeFuture().addListener(_ -> diagnostics.close());
     this.userVariables = new UserVariables(connection.getMemoryBudget());
     this.settings = server.defaultSettings;
+    this.initialSettings = settings;
     this.transaction = new TransactionState(this);
     this.namedLocks = new NamedLocks(this);
     this.accountChecks = new AccountChecks(this);
@@ -120,6 +130,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     temporaryTables.releaseAllTables();
     namedLocks.releaseAll(_ -> {});
     principal = newPrincipal;
+    initialSettings = newSettings;
     settings = newSettings;
     connection
         .getResponses()
@@ -249,6 +260,10 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     statementDatabase = name;
   }
 
+  public SessionSettings getInitialSettings() {
+    return initialSettings;
+  }
+
   public SessionSettings getSettings() {
     return settings;
   }
@@ -301,8 +316,16 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     return token.getRequestedPosition();
   }
 
+  /** Refuses a token that would fail every read of the connection for a long time. */
   public long decodeToken(String text) {
-    return PositionToken.decode(server.options.clusterId(), text);
+    long position = PositionToken.decode(server.options.clusterId(), text);
+    if (position > getPosition()
+        && position - loop.cluster.chooseCut(0) > MAX_TOKEN_LEAD.toNanos()) {
+      throw ClusterError.NOT_FRESH.toException(
+          "Refused: the position token is over %d s ahead of this router's replicas, and was not applied"
+              .formatted(MAX_TOKEN_LEAD.toSeconds()));
+    }
+    return position;
   }
 
   String encodeToken(long tokenPosition) {

@@ -2,6 +2,7 @@ package io.cellgate.router.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
@@ -14,7 +15,9 @@ import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.metadata.SelectedColumns;
 import io.cellgate.sql.parser.ParsedStatement;
+import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.plan.ResultColumn;
+import io.cellgate.sql.program.GuardedTable;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -69,12 +72,9 @@ final class StagedTableCreation {
         throw SqlError.unsupported(
             "a foreign key in CREATE TABLE ... SELECT; add it with ALTER TABLE");
       }
-      List<ResultColumn> columns =
-          createTemplate(select.query())
-              .bindPlan(catalog, parameters, state)
-              .compiled()
-              .plan()
-              .getColumns();
+      Plan source =
+          createTemplate(select.query()).bindPlan(catalog, parameters, state).compiled().plan();
+      List<ResultColumn> columns = source.getColumns();
       createPrivateTable(
           SelectedColumns.completeDefinition(select.definition(), columns),
           storedName -> {
@@ -89,6 +89,7 @@ final class StagedTableCreation {
             queries.runWrite(
                 createTemplate(insert),
                 parameters,
+                plan -> requireSameSources(source, plan, storedName),
                 continueOrDrop(
                     storedName,
                     result ->
@@ -98,6 +99,19 @@ final class StagedTableCreation {
       createPrivateTable(
           (DdlStatement.TableCreation) names.resolveNames(creation),
           storedName -> publishTable(storedName, responder::sendOk));
+    }
+  }
+
+  /** The new table has the columns of {@code source}, and {@code insert} fills them by position. */
+  private static void requireSameSources(Plan source, Plan insert, TableName storedName) {
+    for (GuardedTable table : insert.tables()) {
+      if (!table.definition().database().equals(storedName.database())
+          && source.tables().stream()
+              .noneMatch(used -> used.guard().isSameVersion(table.guard()))) {
+        throw ClusterError.SCHEMA_CHANGED.toException(
+            "Table '%s' has changed during CREATE TABLE ... SELECT; retry the statement"
+                .formatted(table.definition().name()));
+      }
     }
   }
 
@@ -120,7 +134,7 @@ final class StagedTableCreation {
   private void publishTable(TableName storedName, Runnable respond) {
     if (isTemporary) {
       state.temporaryTables.renameTable(storedName, name);
-      state.transaction.catalogChecks.removeUsedTable(name);
+
       respond.run();
       return;
     }

@@ -1,5 +1,8 @@
 package io.cellgate.router.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
@@ -22,6 +25,7 @@ import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.catalog.DdlResult;
 import io.cellgate.sql.catalog.Names;
 import io.cellgate.sql.expression.MalformedText;
+import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.type.Numbers;
@@ -68,7 +72,8 @@ final class StatementDispatcher {
     queries.setDeferredCheck(null);
     boolean usesAccounts =
         !state.accountChecks.isExempt()
-            && AccessControl.usesCachedAccounts(template.getStatement(), state);
+            && (AccessControl.usesCachedAccounts(template.getStatement(), state)
+                || !template.getLockExpressions().isEmpty());
     if (usesAccounts || !state.namedLocks.isEmpty()) {
       checkExpiryAndExecute(template, parameters, usesAccounts);
     } else {
@@ -128,12 +133,7 @@ final class StatementDispatcher {
           queries.setWaitedNanos(state.loop.loop.nanoTime() - startNanoTime);
           next.run();
         });
-    if (transaction.isLongSnapshot() && staleness == Staleness.REPLICA_READ) {
-      // A dump outlasts a partition. Its account had the right to read the snapshot's rows.
-      state.accountChecks.tryAwaitAccounts(timeoutNanos, callback);
-    } else {
-      state.accountChecks.awaitAccounts(staleness, timeoutNanos, callback);
-    }
+    state.accountChecks.awaitAccounts(staleness, timeoutNanos, callback);
   }
 
   private void executeAtToken(StatementTemplate template, @Nullable Object[] parameters) {
@@ -148,6 +148,9 @@ final class StatementDispatcher {
   }
 
   private void authorizeAndExecute(StatementTemplate template, @Nullable Object[] parameters) {
+    if (!state.accountChecks.checkPassword()) {
+      return;
+    }
     Statement statement = template.getStatement();
     state.setStatementDatabase(template.getDatabase());
     if (!(statement instanceof DdlStatement)) {
@@ -177,7 +180,8 @@ final class StatementDispatcher {
     if (lockCalls == null) {
       runStatement(template, parameters);
     } else {
-      lockCalls.runCalls(queries.getTimeoutNanos(statement), () -> runStatement(template, parameters));
+      lockCalls.runCalls(
+          queries.getTimeoutNanos(statement), () -> runStatement(template, parameters));
     }
   }
 
@@ -446,6 +450,11 @@ final class StatementDispatcher {
               && drop.name().equals(state.getDatabase())) {
             state.setDatabase(null);
           }
+          if (statement instanceof DdlStatement.AlterUser alter
+              && (alter.user() == null || alter.user().equals(state.getUser()))) {
+            state.accountChecks.setLoginHash(
+                PasswordHash.compute(new String(alter.password(), UTF_8)));
+          }
           if (statement instanceof DdlStatement.DropTables drop) {
             temporaryDdl.dropTables(drop.tables());
           }
@@ -499,7 +508,9 @@ final class StatementDispatcher {
     Runnable acquire =
         () ->
             state.tableLocks.acquire(
-                lock.tables(), responder.continueWith(_ -> responder.sendOk()));
+                lock.tables(),
+                (String) state.getSessionValue(SessionValue.DATABASE),
+                responder.continueWith(_ -> responder.sendOk()));
     commitAndRun(() -> releaseTableLocks(acquire));
   }
 

@@ -181,13 +181,22 @@ final class StatementTemplate {
         || (getStatement() instanceof Statement.Explain explain && !explain.analyzes());
   }
 
-  /** Validates and describes the statement by planning it with NULL for every parameter. */
-  StatementDescription describeStatement(Catalog catalog, SessionState state) {
-    int parameterCount = getParameterCount();
+  /** Plans the statement with NULL for every parameter. */
+  CompiledPlan planWithoutValues(Catalog catalog, SessionState state) {
     state.isDescribing = true;
     try {
-      ResultColumns columns =
-          bindPlan(catalog, new Object[parameterCount], state).compiled().columns();
+      return bindPlan(catalog, new Object[getParameterCount()], state).compiled();
+    } finally {
+      state.isDescribing = false;
+    }
+  }
+
+  /** Validates and describes the statement. */
+  StatementDescription describeStatement(Catalog catalog, SessionState state) {
+    int parameterCount = getParameterCount();
+    ResultColumns columns = planWithoutValues(catalog, state).columns();
+    state.isDescribing = true;
+    try {
       ParameterSignature signature =
           parameterCount == 0
               ? new ParameterInference(0).createSignature()

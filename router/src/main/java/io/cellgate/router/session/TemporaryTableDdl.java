@@ -102,14 +102,9 @@ record TemporaryTableDdl(SessionState state, @Nullable String database) {
 
   void dropTables(List<TableName> names) {
     for (TableName name : names) {
-      if (isTemporary(name)) {
-        state.temporaryTables.dropTable(qualifyName(name));
-        state.transaction.catalogChecks.removeUsedTable(qualifyName(name));
-      }
+      state.temporaryTables.dropTable(qualifyName(name));
     }
-    if (!state.transaction.isOpen()) {
-      state.temporaryTables.releaseDroppedTables();
-    }
+    state.temporaryTables.releaseDroppedTables(state.transaction.catalogChecks::hasUsedTable);
   }
 
   boolean isTemporary(TableName name) {

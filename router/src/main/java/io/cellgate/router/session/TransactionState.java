@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import io.cellgate.router.session.TransactionPhase.Committed;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.BudgetReservation;
@@ -22,6 +21,7 @@ import io.cellgate.router.session.TransactionEvent.Failure;
 import io.cellgate.router.session.TransactionEvent.SessionLoss;
 import io.cellgate.router.session.TransactionEvent.Step;
 import io.cellgate.router.session.TransactionPhase.Active;
+import io.cellgate.router.session.TransactionPhase.Committed;
 import io.cellgate.router.session.TransactionPhase.Failed;
 import io.cellgate.router.session.TransactionPhase.Idle;
 import io.cellgate.router.session.TransactionPhase.Mode;
@@ -36,6 +36,7 @@ import io.cellgate.sql.catalog.CatalogReader;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.plan.Footprints;
 import io.cellgate.sql.plan.Plan;
+import io.cellgate.sql.plan.SkippedShards;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -93,6 +94,9 @@ public final class TransactionState {
   /** Whether the running statement has tried to commit, explicitly or implicitly. */
   private boolean hasRequestedCommit;
 
+  /** What the router's reads of all shards must include once the transaction has ended, or 0. */
+  private long skippedShardsPosition;
+
   /** Whether the running statement has committed writes. Its later steps can change the phase. */
   private boolean hasCommittedWrites;
 
@@ -134,9 +138,13 @@ public final class TransactionState {
     return session == null ? 0 : session.getPosition();
   }
 
-  /** Returns the session of the open long snapshot for a read of metadata, or else null. */
+  /** Returns the session of the open long snapshot or named cut for a read of metadata, or null. */
   @Nullable ShardSession beginSnapshotMetadataRead() {
     isQuery = false;
+    if (session == null && readCut.findCatalog() != null) {
+      // Such a session holds nothing, so it needs no close.
+      return readCut.getCut().openSession();
+    }
     return hasFixedCatalog() ? session : null;
   }
 
@@ -341,6 +349,9 @@ public final class TransactionState {
     }
     state.countStatement(transaction != null);
     startStatement(current, Footprints.findFootprint(plan));
+    if (plan.isVolatile()) {
+      current.bypassCache();
+    }
     return subset == null ? current : subset;
   }
 
@@ -450,10 +461,34 @@ public final class TransactionState {
   void whenLocksReleased(Runnable response) {
     Transaction releasing = closedTransaction == null ? transaction : closedTransaction;
     closedTransaction = null;
+    Runnable next =
+        skippedShardsPosition == 0 || isOpen() ? response : () -> recordSkippedShards(response);
     if (releasing == null) {
-      response.run();
+      next.run();
     } else {
-      releasing.whenLocksReleased(response);
+      releasing.whenLocksReleased(next);
+    }
+  }
+
+  /** Notes that the statement that has begun is one of {@link SkippedShards}. */
+  void markSkippedShards() {
+    skippedShardsPosition = Math.max(skippedShardsPosition, getSnapshotPosition());
+  }
+
+  /** That raises the cuts of other connections, so it is held like a reply, and without locks. */
+  private void recordSkippedShards(Runnable next) {
+    long position = skippedShardsPosition;
+    skippedShardsPosition = 0;
+    Cluster cluster = state.loop.cluster;
+    Runnable record =
+        () -> {
+          cluster.recordWriteOfAllKeys(position);
+          next.run();
+        };
+    if (cluster.isHoldRequired(position)) {
+      cluster.holdReply(position, record);
+    } else {
+      record.run();
     }
   }
 
@@ -476,7 +511,8 @@ public final class TransactionState {
             error,
             StatementClass.classifyStatement(statement, hasRequestedCommit, state),
             !state.getSettings().isAutocommit && chooseMode(null) == Mode.READ_WRITE);
-    DatabaseException converted = TransactionErrors.convertError(hasCommittedWrites ? new Committed() : phase, failure);
+    DatabaseException converted =
+        TransactionErrors.convertError(hasCommittedWrites ? new Committed() : phase, failure);
     applyEvent(failure);
     if (!isOpen() && hasOpenedSession) {
       releaseResources();

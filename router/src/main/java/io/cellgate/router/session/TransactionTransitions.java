@@ -197,9 +197,13 @@ final class TransactionTransitions {
    */
   static boolean acceptsAnySavepoint(TransactionPhase phase, boolean isAutocommit) {
     if (!isAutocommit) {
-      return phase instanceof Failed || (phase instanceof Active active && active.earlierRollback() != null);
+      return phase instanceof Failed
+          || (phase instanceof Active active && active.earlierRollback() != null);
     }
-    return phase.hasStage(Stage.REPORTED) || phase.hasStage(Stage.RESUMED) || phase.hasStage(Stage.AFTER_COMMIT) || phase.hasStage(Stage.READ_ONLY);
+    return phase.hasStage(Stage.REPORTED)
+        || phase.hasStage(Stage.RESUMED)
+        || phase.hasStage(Stage.AFTER_COMMIT)
+        || phase.hasStage(Stage.READ_ONLY);
   }
 
   private static TransactionPhase failAgain(Failed failed, Failure failure, boolean isAutocommit) {

@@ -2,6 +2,8 @@ package io.cellgate.router.variables;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.router.session.SessionState;
+import io.cellgate.router.variables.SystemVariables.Definition;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
@@ -49,16 +51,30 @@ public final class AccountDefaults {
   }
 
   /** Returns {@code settings} with the defaults of {@code account}. */
-  public static SessionSettings applyDefaults(SessionSettings settings, Account account) {
+  public static SessionSettings applyDefaults(
+      SessionSettings settings, Account account, boolean isDumpProgram) {
     Map<String, @Nullable Object> values = new HashMap<>();
     account
         .defaults()
         .forEach(
             (name, value) -> values.put(name, convertValue(settings.getVariables(), name, value)));
     if (!account.grants().getSessionLevel().includes(AccessLevel.READ_WRITE)) {
-      values.remove(SystemVariables.READ_MODE, "primary");
+      // It is as fresh, and needs no write rights.
+      values.replace(SystemVariables.READ_MODE, "primary", "strong");
+    }
+    if (isDumpProgram) {
+      // The programs never reset it, and would omit rows without an error.
+      values.remove(SystemVariables.SELECT_LIMIT);
     }
     return settings.withValues(values);
+  }
+
+  /** Returns the value of DEFAULT for the variable {@code name}. */
+  static @Nullable Object getDefaultValue(String name, SessionState state) {
+    Definition definition = state.getSettings().getVariables().getDefinition(name);
+    return NAMES.contains(definition.name())
+        ? state.getInitialSettings().getValue(definition.name())
+        : definition.defaultValue();
   }
 
   private static @Nullable Object convertValue(

@@ -62,7 +62,7 @@ public final class VariableAssignment {
                 name,
                 scope,
                 value instanceof Expression.Default
-                    ? getDefinition(name).defaultValue()
+                    ? AccountDefaults.getDefaultValue(name, state)
                     : evaluator.evaluate(value));
         case NamesSetting names -> addNames(names);
       }
@@ -176,6 +176,7 @@ public final class VariableAssignment {
           "read_mode and max_staleness can't be tightened after a transaction has chosen its cut");
     }
     if (assignsCut && !changed.readCut.isEmpty()) {
+      AccessControl.checkAccess(AccessLevel.READ_ONLY, state);
       transaction.readCut.findBinding(
           changed.readCut, responder.continueWith(binding -> storeValues(changed, binding)));
     } else if (changed.isAutocommit && !current.isAutocommit) {

@@ -269,13 +269,14 @@ class AccountFreshnessTest extends SessionFixture {
     cluster.lacksPrimaries = false;
 
     TestServer.waitUntil(() -> catchThrowable(() -> execute(changed, "SELECT 1")) != null);
-    execute(connection, "ALTER USER reader IDENTIFIED BY 'new'");
     assertThat(queryRow(unchanged, TOTAL)).isEqualTo("60");
-    assertThat(queryRow(client, TOTAL)).isEqualTo("60");
+    execute(connection, "ALTER USER reader IDENTIFIED BY 'new'");
+    assertFails(unchanged, TOTAL, 1053);
+    assertFails(client, TOTAL, 1053);
   }
 
   @Test
-  void routerWithoutFreshReplicasKeepsOnlyRootAndLongSnapshots() throws SQLException {
+  void routerWithoutFreshReplicasServesOnlyRoot() throws SQLException {
     Connection snapshot = server.connectAs("reader", "secret");
     execute(snapshot, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
     cluster.catalogFailure = ClusterError.NOT_FRESH;
@@ -285,7 +286,7 @@ class AccountFreshnessTest extends SessionFixture {
     assertThat(queryRows(client, "SHOW PROCESSLIST")).hasSize(1);
     assertThat(catchThrowable(() -> server.connectAs("ann", "secret")))
         .hasMessageContaining("cannot check the login");
-    assertThat(queryRow(snapshot, TOTAL)).isEqualTo("60");
+    assertFails(snapshot, TOTAL, 9001);
     assertThat(queryRow(server.connect(), TOTAL)).isEqualTo("60");
   }
 

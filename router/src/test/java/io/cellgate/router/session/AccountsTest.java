@@ -126,8 +126,7 @@ class AccountsTest extends SessionFixture {
     assertFails(old, "SHOW GRANTS", 1227);
     assertFails(old, "KILL " + queryRow(successor, "SELECT CONNECTION_ID()"), 1095);
     assertThat(queryRows(old, "SHOW PROCESSLIST")).hasSize(1);
-    execute(connection, "ALTER USER ann IDENTIFIED BY 'new'");
-    execute(successor, "DROP TABLE stock");
+    execute(successor, "ALTER USER ann IDENTIFIED BY 'new'", "DROP TABLE stock");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.cellgate.router.session.Sql.assertFails;
 import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.Sql.queryRow;
@@ -10,6 +9,7 @@ import io.cellgate.core.error.ClusterError;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** No error after an implicit commit may make an application run the transaction again. */
@@ -52,7 +52,12 @@ class ImplicitCommitErrorTest extends SessionFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"BEGIN, LOCK_WAIT_TIMEOUT", "BEGIN, NO_PRIMARY", "SET autocommit = 0, LOCK_WAIT_TIMEOUT", "SET autocommit = 0, NO_PRIMARY"})
+  @CsvSource({
+    "BEGIN, LOCK_WAIT_TIMEOUT",
+    "BEGIN, NO_PRIMARY",
+    "SET autocommit = 0, LOCK_WAIT_TIMEOUT",
+    "SET autocommit = 0, NO_PRIMARY"
+  })
   void failedCopyOfRowsReportsTheCommit(String begin, ClusterError error) throws SQLException {
     execute(connection, begin, INCREMENT);
     cluster.declaredStatementFailure = error;
@@ -68,7 +73,8 @@ class ImplicitCommitErrorTest extends SessionFixture {
   void failedCopyOfRowsLeavesNoTransactionOpen() throws SQLException {
     execute(connection, "SET autocommit = 0");
 
-    assertFails(connection, "CREATE TABLE other (id INT PRIMARY KEY) SELECT 1 AS id FROM stock", 1062);
+    assertFails(
+        connection, "CREATE TABLE other (id INT PRIMARY KEY) SELECT 1 AS id FROM stock", 1062);
 
     assertThat(cluster.openSessionCount).hasValue(0);
   }

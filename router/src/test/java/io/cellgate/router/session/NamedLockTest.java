@@ -1,12 +1,10 @@
 package io.cellgate.router.session;
 
-import io.cellgate.core.position.PositionToken;
-import java.util.concurrent.TimeoutException;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.core.position.PositionToken;
 import io.cellgate.sql.catalog.NamedLockStore;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -174,7 +172,9 @@ class NamedLockTest extends SessionFixture {
     Connection next = server.connect(server.startRouter(SessionLimits.DEFAULT, null));
     Sql.execute(next, TOTAL);
     Sql.execute(connection, "DO GET_LOCK('job', 0)", INCREMENT);
-    long commitPosition = PositionToken.decode(TestServer.CLUSTER_ID, Sql.queryRow(connection, "SELECT @@position_token"));
+    long commitPosition =
+        PositionToken.decode(
+            TestServer.CLUSTER_ID, Sql.queryRow(connection, "SELECT @@position_token"));
     Sql.execute(connection, "DO RELEASE_LOCK('job')");
 
     Sql.execute(next, "DO " + call, TOTAL);
@@ -188,7 +188,11 @@ class NamedLockTest extends SessionFixture {
     Connection holder = server.connect();
     String kill = "KILL " + Sql.queryRow(holder, "SELECT CONNECTION_ID()");
     String acquire = "DO GET_LOCK('job', 0)";
-    Sql.execute(holder, "BEGIN", writesBeforeLock ? INCREMENT : acquire, writesBeforeLock ? acquire : INCREMENT);
+    Sql.execute(
+        holder,
+        "BEGIN",
+        writesBeforeLock ? INCREMENT : acquire,
+        writesBeforeLock ? acquire : INCREMENT);
     cluster.delaysCommits = true;
     CompletableFuture<Integer> commit = startStatement(holder, "COMMIT");
     TestServer.waitUntil(() -> !cluster.delayedCommits.isEmpty());
@@ -227,7 +231,8 @@ class NamedLockTest extends SessionFixture {
 
     // Renewals and the router's catalog refresh can add one batch each in a second.
     long elapsedSeconds = NANOSECONDS.toSeconds(System.nanoTime() - startNanoTime) + 1;
-    assertThat(cluster.lockingCatalogBatchCount.get()).isLessThanOrEqualTo((int) (1 + 2 * elapsedSeconds));
+    assertThat(cluster.lockingCatalogBatchCount.get())
+        .isLessThanOrEqualTo((int) (1 + 2 * elapsedSeconds));
   }
 
   @Test
@@ -237,7 +242,8 @@ class NamedLockTest extends SessionFixture {
     Sql.execute(waiter, "DO GET_LOCK('other', 0)");
     waiter.setNetworkTimeout(Runnable::run, 300);
 
-    assertThatThrownBy(() -> Sql.execute(waiter, "DO GET_LOCK('job', -1)")).isInstanceOf(SQLException.class);
+    assertThatThrownBy(() -> Sql.execute(waiter, "DO GET_LOCK('job', -1)"))
+        .isInstanceOf(SQLException.class);
 
     assertThat(Sql.queryRow(server.connect(), "SELECT GET_LOCK('other', 20)")).isEqualTo("1");
   }

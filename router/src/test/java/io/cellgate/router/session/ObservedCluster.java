@@ -1,10 +1,6 @@
 package io.cellgate.router.session;
 
 import io.cellgate.core.codec.ByteKey;
-import java.util.Collections;
-import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.Set;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
@@ -12,6 +8,7 @@ import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.IsolationLevel;
+import io.cellgate.core.shard.NamedCut;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
@@ -19,9 +16,16 @@ import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.sql.program.ProgramDecoder;
 import io.cellgate.sql.testing.MemoryCluster;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,6 +59,9 @@ final class ObservedCluster implements Cluster {
   volatile ClusterError catalogFailure;
 
   volatile ClusterError longSnapshotFailure;
+
+  /** If not null, it gets the action that answers the next successful commit by a batch. */
+  volatile Consumer<Runnable> onCommittedBatch;
 
   /** While not null, it fails each batch of a client's session, which stays open. */
   volatile ClusterError declaredStatementFailure;
@@ -100,7 +107,10 @@ final class ObservedCluster implements Cluster {
   /** If not null, it runs after each successful COMMIT, whose caller then gets no result. */
   volatile Runnable onUnacknowledgedCommit;
 
-  /** While true, a COMMIT keeps its locks on catalog keys, survives its connection, and waits in {@link #delayedCommits}. */
+  /**
+   * While true, a COMMIT keeps its locks on catalog keys, survives its connection, and waits in
+   * {@link #delayedCommits}.
+   */
   volatile boolean delaysCommits;
 
   final Queue<Runnable> delayedCommits = new ConcurrentLinkedQueue<>();
@@ -121,6 +131,7 @@ final class ObservedCluster implements Cluster {
 
   private final Set<ByteKey> delayedCommitKeys = new HashSet<>();
   private final Queue<Runnable> lockWaiters = new ArrayDeque<>();
+  private final Map<String, NamedCut> namedCuts = new ConcurrentHashMap<>();
   private final EventLoop loop;
   private final MemoryCluster cluster;
 
@@ -183,6 +194,21 @@ final class ObservedCluster implements Cluster {
             callback::onFailure));
   }
 
+  /** Retains the present state as the cut {@code name}. */
+  void createNamedCut(String name) {
+    CompletableFuture<ShardSession> opened = new CompletableFuture<>();
+    loop.execute(() ->
+        cluster.openLongSnapshot(
+            new CutOptions(0, MAX_STALENESS_NANOS),
+            Callback.of(opened::complete, opened::completeExceptionally)));
+    namedCuts.put(name, new RetainedCut(opened.join()));
+  }
+
+  @Override
+  public void findNamedCut(String name, Callback<NamedCut> callback) {
+    callback.onSuccess(namedCuts.get(name));
+  }
+
   @Override
   public Transaction beginTransaction(TransactionOptions options) {
     isolationLevels.add(options.isolation());
@@ -242,12 +268,37 @@ final class ObservedCluster implements Cluster {
     return cluster.findReplicaId(shard, primary);
   }
 
+  private record RetainedCut(ShardSession snapshot) implements NamedCut, ShardSession {
+    @Override
+    public ShardSession openSession() {
+      return this;
+    }
+
+    @Override
+    public long getPosition() {
+      return snapshot.getPosition();
+    }
+
+    @Override
+    public void execute(List<ShardRequest> requests, Callback<List<Page>> callback) {
+      snapshot.execute(requests, callback);
+    }
+
+    @Override
+    public void getLogIndexes(Callback<List<Long>> callback) {
+      callback.onSuccess(List.of());
+    }
+
+    @Override
+    public void close() {}
+  }
+
   private final class ObservedSession implements Transaction {
     private final ShardSession session;
     private final Opening opening;
     private boolean isRecorded;
-private boolean isCommitDelayed;
-private final Set<ByteKey> catalogKeys = new HashSet<>();
+    private boolean isCommitDelayed;
+    private final Set<ByteKey> catalogKeys = new HashSet<>();
     private boolean hasDeclaredStatement;
     private Callback<List<Page>> blockedBatch;
     private ReadListener readListener = (_, _, _) -> {};
@@ -281,7 +332,20 @@ private final Set<ByteKey> catalogKeys = new HashSet<>();
 
     @Override
     public void executeAndCommit(List<ShardRequest> requests, Callback<List<Page>> callback) {
-      runBatch(requests, callback, () -> getTransaction().executeAndCommit(requests, callback));
+      runBatch(
+          requests,
+          callback,
+          () -> getTransaction().executeAndCommit(requests, interceptCommit(callback)));
+    }
+
+    private Callback<List<Page>> interceptCommit(Callback<List<Page>> callback) {
+      Consumer<Runnable> hook = onCommittedBatch;
+      onCommittedBatch = null;
+      return hook == null
+          ? callback
+          : Callback.of(
+              pages -> hook.accept(() -> loop.execute(() -> callback.onSuccess(pages))),
+              callback::onFailure);
     }
 
     @Override
@@ -335,7 +399,10 @@ private final Set<ByteKey> catalogKeys = new HashSet<>();
     }
 
     @Override
-    public void close() { if (!isCommitDelayed) { session.close(); }
+    public void close() {
+      if (!isCommitDelayed) {
+        session.close();
+      }
       if (isRecorded) {
         isRecorded = false;
         openSessionCount.decrementAndGet();

@@ -15,9 +15,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Frameworks discard the errors of savepoint statements, so these acknowledge no rollback. */
 class SavepointAfterRollbackTest extends SessionFixture {
   @ParameterizedTest
-  @CsvSource({ "SET autocommit = 0, ROLLBACK TO SAVEPOINT nested, 0", "SET autocommit = 0, RELEASE SAVEPOINT nested, 0", "BEGIN, ROLLBACK TO SAVEPOINT nested, 1213", "BEGIN, RELEASE SAVEPOINT nested, 1213" }) void writeFailsAfterFailedCleanup(String begin, String cleanup, int expectedCode) throws SQLException { rollBackAndKillQuery(begin);
+  @CsvSource({
+    "SET autocommit = 0, ROLLBACK TO SAVEPOINT nested, 0",
+    "SET autocommit = 0, RELEASE SAVEPOINT nested, 0",
+    "BEGIN, ROLLBACK TO SAVEPOINT nested, 1213",
+    "BEGIN, RELEASE SAVEPOINT nested, 1213"
+  })
+  void writeFailsAfterFailedCleanup(String begin, String cleanup, int expectedCode)
+      throws SQLException {
+    rollBackAndKillQuery(begin);
 
- assertThat(startStatement(connection, cleanup).join()).isEqualTo(expectedCode);
+    assertThat(startStatement(connection, cleanup).join()).isEqualTo(expectedCode);
     assertFails(connection, INCREMENT, 1213);
     assertFails(connection, "COMMIT", 1213);
 
@@ -68,7 +76,8 @@ class SavepointAfterRollbackTest extends SessionFixture {
   /** After an error of either cleanup statement, Django would skip COMMIT and raise nothing. */
   @ParameterizedTest
   @CsvSource({"CONFLICT, false", "CONFLICT, true", "NO_PRIMARY, false", "INTERNAL, false"})
-  void commitReportsRollbackInNestedBlockOfDjango(ClusterError error, boolean writesAfterError) throws SQLException {
+  void commitReportsRollbackInNestedBlockOfDjango(ClusterError error, boolean writesAfterError)
+      throws SQLException {
     execute(connection, "SET autocommit = 0", INCREMENT, "SAVEPOINT nested");
     cluster.failures.add(error);
     assertThat(startStatement(connection, INCREMENT).join()).isNotZero();

@@ -17,6 +17,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -205,5 +206,17 @@ class SessionTokenTest extends SessionFixture {
 
   private static String encodeToken(long position) {
     return PositionToken.encode(TestServer.CLUSTER_ID, position);
+  }
+
+  @Test
+  void forgedTokenIsRefusedAndNotKept() throws SQLException {
+    String token = Sql.queryRow(connection, "SELECT @@position_token");
+    String forged = PositionToken.encode(TestServer.CLUSTER_ID, Duration.ofHours(1).toNanos());
+
+    Sql.assertFails(connection, "SET position_token = '" + forged + "'", 9001);
+    Sql.assertFails(
+        connection, "SELECT /*+ POSITION_TOKEN('" + forged + "') */ * FROM stock", 9001);
+
+    assertThat(Sql.queryRow(connection, "SELECT @@position_token")).isEqualTo(token);
   }
 }

@@ -5,10 +5,12 @@ import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.Sql.queryRow;
 import static io.cellgate.router.session.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.sql.ast.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** What a comparison with MySQL on one connection cannot show: isolation, lifetime and limits. */
@@ -73,6 +75,76 @@ class TemporaryTableTest extends SessionFixture {
 
     assertFails(connection, "CREATE TEMPORARY TABLE extra (id INT)", 1226);
     execute(connection, "DROP TEMPORARY TABLE table0", "CREATE TEMPORARY TABLE extra (id INT)");
+  }
+
+  @Test
+  void droppedTablesOfOneTransactionLeaveRoomForOthers() throws SQLException {
+    String create = "CREATE TEMPORARY TABLE batch (id INT PRIMARY KEY)";
+    execute(connection, "BEGIN", INCREMENT);
+    for (int index = 0; index < 260; index++) {
+      execute(connection, create, "DROP TEMPORARY TABLE batch");
+    }
+    execute(server.connect(), create);
+    execute(connection, "COMMIT", create);
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  @Test
+  void droppedTablesInUseCountForTheirConnection() {
+    PrivateTables privateTables = new PrivateTables(1, "router");
+    TemporaryTables tables = new TemporaryTables(privateTables, () -> 1);
+    for (int index = 0; index < 128; index++) {
+      tables.dropTable(tables.addTable("batch"));
+      tables.releaseDroppedTables(_ -> true);
+    }
+
+    assertThatThrownBy(() -> tables.addTable("batch")).hasMessageContaining("128 temporary tables");
+    tables.releaseAllTables();
+    assertThat(privateTables.permits.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void oneAccountCannotTakeAllTablesOfARouter() throws SQLException {
+    execute(connection, "CREATE USER ann IDENTIFIED BY 'secret'", "GRANT ALL ON app.* TO ann");
+    for (int connectionIndex = 0; connectionIndex < 8; connectionIndex++) {
+      Connection ann = server.connectAs("ann", "secret");
+      for (int index = 0; index < 32; index++) {
+        execute(ann, "CREATE TEMPORARY TABLE table" + index + " (id INT)");
+      }
+    }
+
+    assertFails(server.connectAs("ann", "secret"), "CREATE TEMPORARY TABLE extra (id INT)", 1226);
+    execute(connection, "CREATE TEMPORARY TABLE extra (id INT)");
+  }
+
+  @Test
+  void transactionUsesTemporaryTableAndViewOfItsNamesake() throws SQLException {
+    execute(
+        connection,
+        "CREATE VIEW items AS SELECT * FROM stock",
+        "CREATE TEMPORARY TABLE stock (id INT PRIMARY KEY, quantity INT)");
+
+    execute(connection, "BEGIN", "INSERT INTO stock VALUES (1, 5)");
+
+    assertThat(queryRow(connection, "SELECT SUM(quantity) FROM items")).isEqualTo("60");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("5");
+    execute(connection, "COMMIT");
+  }
+
+  @Test
+  void copyFailsIfItsSourceChangesAfterTheColumnsWereChosen() throws SQLException {
+    Connection other = server.connect();
+    CompletableFuture<Runnable> continuation = new CompletableFuture<>();
+    cluster.onCommittedBatch = continuation::complete;
+    CompletableFuture<Integer> copy =
+        startStatement(connection, "CREATE TABLE copied SELECT * FROM stock");
+    Runnable continueCopy = continuation.join();
+
+    execute(other, "ALTER TABLE stock MODIFY quantity INT NOT NULL FIRST");
+    continueCopy.run();
+
+    assertThat(copy.join()).isEqualTo(1412);
+    assertFails(connection, "SELECT * FROM copied", 1146);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.cellgate.sql.catalog;
 
-import io.cellgate.core.shard.Page;
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.core.codec.ByteReader;
@@ -10,6 +8,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.core.shard.Transaction;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +81,8 @@ public record NamedLockStore(Cluster cluster, EventLoop loop, long minPosition) 
     /** Frees the lock if it is the owner's, once the owner's fenced transactions have ended. */
     RELEASE,
     /** As {@link #RELEASE}, while the owner's open transaction has locked the fence key. */
-    RELEASE_IN_TRANSACTION }
+    RELEASE_IN_TRANSACTION
+  }
 
   /** The names of locks are in lower case, and those of the other keys are not. */
   private record Key(int shard, String name) {
@@ -106,15 +107,24 @@ public record NamedLockStore(Cluster cluster, EventLoop loop, long minPosition) 
         attempt ->
             attempt.commit(
                 List.of(getKey(name).createRead()),
-                pages -> attempt.createState(openValue(pages).map(Holder::decode).filter(attempt::isUnexpired))),
+                pages ->
+                    attempt.createState(
+                        openValue(pages).map(Holder::decode).filter(attempt::isUnexpired))),
         callback);
   }
 
   /** Returns the holder after {@code change}. */
   public Cancellable changeLock(
       String name, Change change, Owner owner, Callback<LockState> callback) {
-    List<Key> keys = change == Change.RELEASE ? List.of(getKey(name), getFenceKey(name, owner)) : List.of(getKey(name));
-    return runTransaction( attempt -> attempt.readFirstKey( keys, value -> applyChange(attempt, name, change, owner, value.map(Holder::decode))),
+    List<Key> keys =
+        change == Change.RELEASE
+            ? List.of(getKey(name), getFenceKey(name, owner))
+            : List.of(getKey(name));
+    return runTransaction(
+        attempt ->
+            attempt.readFirstKey(
+                keys,
+                value -> applyChange(attempt, name, change, owner, value.map(Holder::decode))),
         callback);
   }
 
@@ -162,7 +172,8 @@ public record NamedLockStore(Cluster cluster, EventLoop loop, long minPosition) 
       return;
     }
     Optional<Holder> next =
-        change == Change.RELEASE || change == Change.RELEASE_IN_TRANSACTION ? Optional.empty()
+        change == Change.RELEASE || change == Change.RELEASE_IN_TRANSACTION
+            ? Optional.empty()
             : Optional.of(new Holder(owner, attempt.transaction.getPosition() + LEASE.toNanos()));
     List<ShardRequest> writes = new ArrayList<>();
     writes.add(getKey(name).createWrite(next.map(Holder::encode).orElse(null)));
@@ -200,7 +211,8 @@ public record NamedLockStore(Cluster cluster, EventLoop loop, long minPosition) 
   /** {@code body} is idempotent, and is repeated through a failover. */
   private <T> Cancellable runTransaction(Consumer<Attempt<T>> body, Callback<T> callback) {
     DdlOperation operation = new DdlOperation(cluster, loop);
-    operation.runTransaction( minPosition,
+    operation.runTransaction(
+        minPosition,
         Sessions.LOCK_WAIT_TIMEOUT_NANOS,
         DdlExecutor.TRANSIENT_ERRORS,
         (transaction, onResult) -> body.accept(new Attempt<>(transaction, onResult)),
@@ -222,7 +234,9 @@ public record NamedLockStore(Cluster cluster, EventLoop loop, long minPosition) 
   }
 
   private static Optional<ByteReader> openValue(List<Page> pages) {
-    return Optional.of(pages.getFirst().output()).filter(value -> value.length > 0).map(CatalogKeys::openValue);
+    return Optional.of(pages.getFirst().output())
+        .filter(value -> value.length > 0)
+        .map(CatalogKeys::openValue);
   }
 
   /** One transaction, whose reads lock their keys. */
@@ -241,7 +255,9 @@ public record NamedLockStore(Cluster cluster, EventLoop loop, long minPosition) 
 
     /** Locks all {@code keys}, and passes on the value of the first. */
     void readFirstKey(List<Key> keys, Consumer<Optional<ByteReader>> next) {
-      transaction.execute(keys.stream().map(Key::createRead).toList(), Callback.of(pages -> next.accept(openValue(pages)), callback::onFailure));
+      transaction.execute(
+          keys.stream().map(Key::createRead).toList(),
+          Callback.of(pages -> next.accept(openValue(pages)), callback::onFailure));
     }
 
     LockState createState(Optional<Holder> holder) {
@@ -257,7 +273,10 @@ public record NamedLockStore(Cluster cluster, EventLoop loop, long minPosition) 
       return holder.expiryPosition > transaction.getPosition();
     }
 
-    void commit(List<ShardRequest> requests, Function<List<Page>, T> createResult) { transaction.executeAndCommit( requests, Callback.of(pages -> callback.onSuccess(createResult.apply(pages)), callback::onFailure));
+    void commit(List<ShardRequest> requests, Function<List<Page>, T> createResult) {
+      transaction.executeAndCommit(
+          requests,
+          Callback.of(pages -> callback.onSuccess(createResult.apply(pages)), callback::onFailure));
     }
   }
 

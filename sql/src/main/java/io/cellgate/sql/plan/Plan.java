@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param columns empty unless the statement returns rows
  * @param cacheable false if the plan holds the value of a variable
+ * @param isVolatile whether it calls RAND or UUID, so that no result of it may be used again
  * @param tables the stored tables that the statement names
  * @param sessionValues the values that follow the statement's own parameters
  */
@@ -16,6 +17,7 @@ public record Plan(
     List<ResultColumn> columns,
     Access access,
     boolean cacheable,
+    boolean isVolatile,
     List<GuardedTable> tables,
     List<SessionValue> sessionValues,
     Operation operation) {

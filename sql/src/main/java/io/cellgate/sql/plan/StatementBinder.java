@@ -219,7 +219,13 @@ final class StatementBinder {
           table -> requireNoZoneDependence(table.definition(), access == Plan.Access.WRITE));
     }
     return new Plan(
-        columns, access, cacheable, List.copyOf(tables), List.copyOf(sessionValues), operation);
+        columns,
+        access,
+        cacheable,
+        volatileCallCount > 0,
+        List.copyOf(tables),
+        List.copyOf(sessionValues),
+        operation);
   }
 
   /**

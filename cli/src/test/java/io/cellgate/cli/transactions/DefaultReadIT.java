@@ -1,0 +1,44 @@
+package io.cellgate.cli.transactions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads in the default mode, which use the router's cache and its record of recent writes. */
+class DefaultReadIT extends AbstractTransactionIT {
+  private static final int ROW_COUNT = 12;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT UUID() FROM t WHERE id = 10",
+        "SELECT RAND() FROM t WHERE id IN (10, 20)",
+        "SELECT token FROM tokens WHERE id = 10"
+      })
+  void volatileValueIsNeverRepeated(String query) throws Exception {
+    first.execute(
+        "CREATE VIEW tokens AS SELECT id, UUID() AS token FROM t", "SET read_mode = 'replica'");
+
+    assertThat(IntStream.range(0, 1000).mapToObj(_ -> first.run(query))).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM users WHERE code = ", "DELETE FROM t WHERE id = 10 * "})
+  void readIncludesDeleteThatItsRouterHasRepeated(String delete) throws Exception {
+    first.execute(
+        "CREATE TABLE users (id INT PRIMARY KEY, code INT, parent INT, UNIQUE KEY (code), FOREIGN KEY (parent) REFERENCES t (id) ON DELETE CASCADE)",
+        "INSERT INTO users SELECT 100 + k, k, id FROM t");
+    try (Client reader = connect("b")) {
+      reader.execute("SELECT * FROM users", "SET read_mode = 'replica'");
+      for (int code = 1; code <= ROW_COUNT; code++) {
+        var original = first.start(delete + code);
+        second.execute(delete + code);
+
+        assertThat(reader.run("SELECT id FROM users WHERE id = " + (100 + code))).isEmpty();
+        assertThat(Client.await(original)).isIn("0", "1");
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.cellgate.sql.plan;
+
+/**
+ * A locking statement sends nothing to the shard of a row if it misses that row's global index
+ * entry, parent or join partner. It has then learned of a commit on a shard that it did not read.
+ */
+public final class SkippedShards {
+  private SkippedShards() {}
+
+  /** Returns whether {@code plan} may have done so, if it has matched {@code rowCount} rows. */
+  public static boolean maySkipShards(Plan plan, long rowCount) {
+    return plan.getAccess() != Plan.Access.READ && maySkipShards(plan.operation(), rowCount, false);
+  }
+
+  /** {@code hasDependents} is whether each row of {@code operation} leads to other shards. */
+  private static boolean maySkipShards(Operation operation, long rowCount, boolean hasDependents) {
+    return switch (operation) {
+      case Operation.PointRead read -> maySkipShards(read.route(), rowCount, hasDependents);
+      case Operation.KeyListRead read -> maySkipShards(read.query(), rowCount, hasDependents);
+      case Operation.Query query -> maySkipShards(query.route(), rowCount, hasDependents);
+      case Operation.Modify modify -> maySkipShards(modify.route(), rowCount, hasDependents);
+      case Operation.ModifyByKeys modify ->
+          maySkipShards(modify.keyQuery(), rowCount, hasDependents);
+      case Operation.ModifyInRouter modify ->
+          maySkipShards(modify.source().operation(), rowCount, true);
+      case Operation.Tree _ -> true;
+      case Operation.Insert _, Operation.Explain _, Operation.ExplainAnalyze _ -> false;
+    };
+  }
+
+  private static boolean maySkipShards(Route route, long rowCount, boolean hasDependents) {
+    return (hasDependents || route.lookup() != null)
+        && !(rowCount > 0 && route.path().selectsAtMostOneRow());
+  }
+}
