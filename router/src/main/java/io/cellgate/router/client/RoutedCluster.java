@@ -21,6 +21,7 @@ import io.cellgate.router.commit.OutcomeLookup;
 import io.cellgate.router.commit.PrimaryTransaction;
 import io.cellgate.router.cut.CutSession;
 import io.cellgate.router.cut.NamedCutReader;
+import io.cellgate.router.cut.RetentionQueue;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.transport.MalformedMessageException;
 import io.cellgate.transport.Network;
@@ -40,6 +41,7 @@ public final class RoutedCluster implements Cluster {
   private final EventLoop loop;
   private final ClusterClient client;
   private final ReadCache readCache;
+  private final RetentionQueue retentionQueue;
   private final OpenTransactions transactions;
   private final DirectCommits directCommits;
 
@@ -50,6 +52,7 @@ public final class RoutedCluster implements Cluster {
     this.loop = loop;
     this.client = new ClusterClient(monitor, loop, network, this::onNotification);
     this.readCache = new ReadCache(client, results);
+    this.retentionQueue = new RetentionQueue(client);
     this.transactions = new OpenTransactions(client);
     this.directCommits = new DirectCommits(client, loop.nanoTime());
   }
@@ -65,12 +68,12 @@ public final class RoutedCluster implements Cluster {
 
   @Override
   public ShardSession openCut(CutOptions options) {
-    return new CutSession(client, readCache, options);
+    return new CutSession(client, readCache, retentionQueue, options);
   }
 
   @Override
   public void openLongSnapshot(CutOptions options, Callback<ShardSession> callback) {
-    CutSession.openLongSnapshot(client, readCache, options, callback);
+    CutSession.openLongSnapshot(client, readCache, retentionQueue, options, callback);
   }
 
   @Override

@@ -31,6 +31,7 @@ final class CutRetention {
   private static final long MAX_AGE_WITH_DELAY_NANOS = SECONDS.toNanos(5);
 
   private final ClusterClient client;
+  private final RetentionQueue queue;
   private final CutOwner owner;
   private @Nullable SnapshotLease lease;
   private @Nullable Set<Integer> unfinishedShards;
@@ -40,7 +41,8 @@ final class CutRetention {
   /** The shards that checked the cut's freshness for the current statement as they retained it. */
   private @Nullable BitSet checkedShards;
 
-  CutRetention(ClusterClient client, CutOwner owner) {
+  CutRetention(ClusterClient client, RetentionQueue queue, CutOwner owner) {
+    this.queue = queue;
     this.client = client;
     this.owner = owner;
   }
@@ -66,7 +68,13 @@ final class CutRetention {
               client
                   .getLoop()
                   .schedule(
-                      getRetentionDelayNanos(position), () -> retainUnfinishedShards(position));
+                      getRetentionDelayNanos(position),
+                      () ->
+                          scanTimer =
+                              queue.submitRetention(
+                                  position,
+                                  requireNonNull(unfinishedShards)::size,
+                                  () -> retainUnfinishedShards(position)));
         }
         unfinishedShards.add(requests.get(index).shard());
       } else if (unfinishedShards != null) {
@@ -82,7 +90,12 @@ final class CutRetention {
             .getLoop()
             .schedule(
                 getRetentionDelayNanos(firstBatch.position()),
-                () -> retainForStatement(firstBatch));
+                () ->
+                    statementTimer =
+                        queue.submitRetention(
+                            firstBatch.position(),
+                            client::getShardCount,
+                            () -> retainForStatement(firstBatch)));
   }
 
   /** Releases what the statement retained. A later one starts from the history again. */

@@ -50,19 +50,24 @@ public final class CutSession implements ShardSession {
   /** The first batch of the current statement, once it has succeeded. */
   private ReplicaCall.@Nullable Target statementTarget;
 
-  public CutSession(ClusterClient client, ReadCache readCache, CutOptions options) {
+  public CutSession(
+      ClusterClient client,
+      ReadCache readCache,
+      RetentionQueue retentionQueue,
+      CutOptions options) {
     this.client = client;
     this.readCache = readCache;
     this.options = options;
     this.maxStalenessNanos = Math.min(options.maxStalenessNanos(), Cluster.MAX_STALENESS_NANOS);
     this.policy = CutPolicy.create(client, options);
-    this.retention = new CutRetention(client, options.owner());
+    this.retention = new CutRetention(client, retentionQueue, options.owner());
   }
 
   /** Opens a session at a strong cut that is retained on every shard, and never checked again. */
   public static void openLongSnapshot(
       ClusterClient client,
       ReadCache readCache,
+      RetentionQueue retentionQueue,
       CutOptions requested,
       Callback<ShardSession> callback) {
     client
@@ -76,7 +81,7 @@ public final class CutSession implements ShardSession {
                       Math.max(requested.minPosition(), cut.position()),
                       cut.isComplete() ? Cluster.MAX_STALENESS_NANOS : 0,
                       requested.owner());
-              new CutSession(client, readCache, options).retainAllShards(callback);
+              new CutSession(client, readCache, retentionQueue, options).retainAllShards(callback);
             });
   }
 

@@ -111,6 +111,20 @@ final class SlowScanScenarioTest extends Scenario {
     assertThat(getReplica(0, 4).findStatus().retainedSnapshots()).hasSize(769);
   }
 
+  @Test
+  void manySlowStatementsRetainAtALimitedRateAndOutliveTheHistory() {
+    int statementCount = 1500;
+    for (int index = 0; index < statementCount; index++) {
+      new Scan(Recency.ROUTER_WRITES, "account" + index % 8).startJoin();
+    }
+    runForMillis(1500);
+    assertThat(getReplica(0, 4).findStatus().retainedSnapshots()).hasSizeLessThan(900);
+
+    writeForSeconds(12);
+
+    assertThat(scans.getLast().readPage(ListProgram.createFullScan(1, Integer.MAX_VALUE))).isNull();
+  }
+
   /** With site b down, the only follower outside site a is the one in the reader's site. */
   @Test
   void longSnapshotHasHoldersInTwoSitesIfOneIsThePrimary() {
@@ -158,6 +172,18 @@ final class SlowScanScenarioTest extends Scenario {
       gateway.process().execute(() -> session.beginStatement(Footprint.SCAN));
       assertThat(readPage(SCAN)).isNull();
       return this;
+    }
+
+    /** Starts a statement that can still read any shard, and does not wait for its first batch. */
+    void startJoin() {
+      gateway
+          .process()
+          .execute(() -> {
+            session.beginStatement(Footprint.READ);
+            session.execute(
+                List.of(ListProgram.createFullScan(0, Integer.MAX_VALUE)),
+                Callback.of(_ -> {}, failure -> error = failure));
+          });
     }
 
     /** Returns the error, or null. */
