@@ -32,7 +32,7 @@ The MySQL protocol has no way to ask a client to reconnect, and HikariCP pings o
 | Have the pool ping on every borrow (`aliveBypassWindowMs=0`) | A round trip per request, for ever |
 | **Refuse logins, fail pings, and wait (chosen)** | Idle connections leave at their next use, and busy ones at `maxLifetime`, whose minimum is 30 s. So the router waits up to 40 s |
 
-After that it answers the next statement with 1053, which is a definite refusal, where a close could leave a commit's outcome unknown.
+After that it answers the next statement that starts work with 1053, which is a definite refusal, where a close could leave a commit's outcome unknown.
 
 HAProxy needs `on-marked-down shutdown-sessions` for a lost host, and that would also cut the connections of a drained router, whose `/ready` is 503. So `/accepting` answers 404
 for a drain, which HAProxy takes as "no new connections".

@@ -1,6 +1,6 @@
 # N40: Reads after REVOKE, a forged token, and a dump's LOCK TABLES
 
-Verdict: breaks no promise.
+Verdict: fixed. Test: `SessionTokenTest.forgedTokenIsRefusedAndNotKept`
 
 A model tester of clients confirmed three behaviours that the manual describes. I compared each with the promises, and changed none.
 
@@ -14,3 +14,7 @@ A cut-off router cannot learn of a `REVOKE`. It cannot write, and its reads end 
 that the account was allowed to read.
 
 The first and last rows have since changed: `REVOKE` waits for every router, and `LOCK TABLES` locks in the catalog. See [merge-sessions.md](../merge-sessions.md).
+
+So has the second. A token that is over 60 s ahead of the router's site cut fails its own statement with 9001, and is not kept, so it cannot spoil a pooled connection. That needs no wall clock,
+and no read ignores an accepted token. A token that is less far ahead delays reads until the cluster reaches it. The cost: a router whose replicas lag by a minute refuses `SET position_token`, and not only the read behind it.
+An open long snapshot on a cut-off router now ends too; see [K16](K16-revoked-account-keeps-reading.md).

@@ -23,12 +23,14 @@
 
 | Situation | Result |
 |---|---|
-| The connection closes or is reset | Its locks are released |
+| The connection closes or is reset | Its locks are released, once a commit in flight has its outcome |
 | Its router crashes | They expire within 30 s |
 | Its router cannot renew a lock for 20 s | The router closes the connection, before another can take the lock. A running statement gets 9004, since it may have committed |
 | Several connections wait | Each retries every 100 ms, in no order. The wait that would close a cycle gets error 3058, and keeps its locks and transaction |
 | A holder writes | Its transaction commits before another connection takes the lock, or never. That costs a round trip to the lock's shard, which joins the commit |
 | Its router is drained | It stays connected |
+| A waiter disconnects, or exceeds its statement timeout | The wait ends |
+| A holder's account loses its rights | The router closes the connection within 3 s |
 
 A connection holds at most 1,024 locks (error 1226). `IS_USED_LOCK` returns the holder's connection id.
 
@@ -100,17 +102,17 @@ Connection ids are unique in the cluster, and any router forwards `KILL` to the 
 | Change | Applies on every router, also to open connections |
 |---|---|
 | `GRANT` | Within about a second, or at once with its token |
-| `REVOKE`, `DROP USER`, a new password | Before it returns. It waits until every router has confirmed it, or for 7.4 s if one does not. Only an open long snapshot on a router that is cut off continues |
+| `REVOKE`, `DROP USER`, a new password | Before it returns. It waits until every router has confirmed it, or for 7.4 s if one does not |
 
 Without write rights, a connection's reads on primaries get 1142. Connections of a dropped account lose all rights, even if its name is used again.
-As in MySQL, rights are checked when a statement starts: a running statement, `COMMIT` and the fetches of an open cursor are not affected.
+As in MySQL, rights are checked when a statement starts: a running statement and `COMMIT` are not affected. Each fetch of a cursor is checked too.
 
 A router that has not read the accounts for 2 s, as after a pause or in a partition, reads them before it serves an account other than `root`, and waits up to 5 s for that:
 
 | Request | Obeys every change older than | If the accounts cannot be read |
 |---|---|---|
 | A write, a read on primaries, a strong read, the start of a long snapshot | 2.5 s | 9003 |
-| A replica read, `PREPARE` | 2 s, plus the replicas' staleness of up to 5 s | 9001 or 9002. An open long snapshot continues |
+| A replica read, also in a long snapshot; `PREPARE`; a fetch | 2 s, plus the replicas' staleness of up to 5 s | 9001 or 9002 |
 | A login | The same. If its password had changed over 2.5 s before, the connection is closed once a primary is reachable | 1053, or 2013 if the check outlasts `connect_timeout`, as it can while DDL is in doubt |
 | An admin's `KILL` or `SHOW PROCESSLIST` | The same | It covers only that account's connections |
 
@@ -165,7 +167,7 @@ An `@ElementCollection` `List` without `@OrderColumn` loads in any order.
 |---|---|---|---|
 | Is starting, reaches no node, or has reached no readable replica for 5 s | Refused | Closed, except long snapshots | 503 |
 | Is drained | Refused after 1 s | Served, but closed at their next ping without a transaction or lock | 404 |
-| Got `SIGTERM` | The same, for administrators too | The same. It exits once all have been idle for 2 s without a transaction or lock. After 40 s it refuses new statements, and after 45 s it ends open transactions | 404 |
+| Got `SIGTERM` | The same, for administrators too | The same. It exits once all have been idle for 2 s without a transaction or lock. After 40 s it refuses statements that start work, and after 45 s it ends open transactions | 404 |
 
 ### HikariCP with a list of routers
 
@@ -218,7 +220,7 @@ The exceptions are error 1213, and a statement that gets no memory for parsing o
 - Drivers and ORMs queue statements, so after a rollback, autocommit reads and writes of tables get 1213 too, until `ROLLBACK`, `BEGIN`, the refused `COMMIT` or a reset. MySQL would run them.
   That includes a pool's next borrower, so always send `ROLLBACK`. Their `PREPARE` gets 1213 too. Queries without a table, such as `SELECT 1`, `SHOW` and `information_schema` still work.
   `work` must send nothing after `ROLLBACK`, so await each statement, or use `Promise.allSettled` and throw its first error.
-- While those writes are refused, `ROLLBACK TO SAVEPOINT` succeeds, so that an ORM goes on to `ROLLBACK`; MySQL answers 1305. The transaction stays rolled back: `BEGIN` then gets 1213 too.
+- While those writes are refused, `ROLLBACK TO SAVEPOINT` succeeds, so that an ORM goes on to `ROLLBACK`; MySQL answers 1305. The transaction stays rolled back: `BEGIN` then gets 1213 too. With autocommit off, it and `RELEASE SAVEPOINT` succeed after any rollback, so that Django goes on to its refused `COMMIT`.
 - If a `SAVEPOINT` followed the rollback, and no `ROLLBACK TO` matched it before `ROLLBACK`, a nested transaction may still be running. Autocommit reads and writes then stay refused until `BEGIN`, a reset,
   or `ROLLBACK` with `autocommit` off.
 - After the rollback of a read-only transaction, autocommit reads work and writes get 1213, until `ROLLBACK`, `COMMIT` or `BEGIN`.

@@ -1,0 +1,11 @@
+# R59: Slow joins keep the cluster overloaded
+
+Verdict: fixed. Test: `SlowScanScenarioTest.manySlowStatementsRetainAtALimitedRateAndOutliveTheHistory`
+
+Found by a model tester of overload. On 256 shards, 15% of the joins succeeded 30 s after a pause of 3 s, and one node held 9,993 retained cuts.
+
+**Cause.** Each statement that ran for 1 s retained its cut on every shard in three sites. Those requests slowed the next statements beyond 1 s.
+
+**Fix.** `RetentionQueue` lets an event loop retain 128 shards a second, after a burst of 1,024. Statements above that wait in order, and share one `RetainHistory` a second, as open transactions do.
+
+**Cost.** A statement that waits depends on the replicas' history, which lasts at most 60 s and less when memory is short. It is then refused.
