@@ -38,6 +38,7 @@ public final class LoadedRows implements KeyValueReader {
   private final NavigableMap<byte[], KeyRange> scannedRanges = new TreeMap<>(KeyRange.KEY_ORDER);
 
   private int scanEntryCount = MIN_SCAN_ENTRIES;
+  private long memoryBytes;
 
   LoadedRows(Engine engine, EvictionLog.Mark mark) {
     this.engine = engine;
@@ -71,9 +72,17 @@ public final class LoadedRows implements KeyValueReader {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return pointReads
-        .computeIfAbsent(new ByteKey(key), _ -> new Write(key, engine.get(key)))
-        .value();
+    return pointReads.computeIfAbsent(new ByteKey(key), _ -> readKey(key)).value();
+  }
+
+  private Write readKey(byte[] key) {
+    Write entry = new Write(key, engine.get(key));
+    memoryBytes += entry.getMemoryBytes();
+    return entry;
+  }
+
+  public long getMemoryBytes() {
+    return memoryBytes;
   }
 
   @Override
@@ -209,7 +218,9 @@ public final class LoadedRows implements KeyValueReader {
       if (lastEntry == null) {
         finished = true;
       } else {
-        scannedEntries.put(lastEntry.key(), lastEntry);
+        Write replaced = scannedEntries.put(lastEntry.key(), lastEntry);
+        memoryBytes +=
+            lastEntry.getMemoryBytes() - (replaced == null ? 0 : replaced.getMemoryBytes());
       }
       return lastEntry;
     }

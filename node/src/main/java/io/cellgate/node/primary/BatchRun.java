@@ -103,6 +103,7 @@ final class BatchRun {
 
   private void stopBatch() {
     stopWaiting();
+    loader.discardRows();
     transaction.releaseUnclaimedKeys(term.getLocks());
     // The router unlocks the ranges only if it has asked for them.
     if ((transaction.blocksInserts || transaction.locksCheckedRows)
@@ -179,7 +180,7 @@ final class BatchRun {
   /** The transaction keeps its locks meanwhile. */
   private void loadRows(Suspension.OnDisk miss, Runnable onLoaded) {
     loader.load(
-        request.works(),
+        split == null ? request.works() : List.of(split.getRemainingWork()),
         miss,
         RowLoader.LONG_WAIT_NANOS,
         () ->
@@ -310,6 +311,7 @@ final class BatchRun {
       completeBatch(view, List.of(page), null);
     } else {
       view.keepWrites(request.batch());
+      loader.discardLargeRows();
       context
           .primaryQueue()
           .enqueue(context.loop().guardTask(() -> runWithinBudget(() -> runNextPart(parts))));

@@ -10,6 +10,8 @@ import io.cellgate.node.state.Suspension;
 import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.TransactionId;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +66,7 @@ final class DirectPrepare {
           pageIndex,
           (resume, abort) ->
               loader.load(
-                  request.works().subList(pageIndex, request.works().size()),
+                  listRemainingWorks(pageIndex),
                   miss,
                   RowLoader.SHORT_WAIT_NANOS,
                   resume,
@@ -72,7 +74,17 @@ final class DirectPrepare {
     }
   }
 
+  private List<ShardRequest> listRemainingWorks(int pageIndex) {
+    List<ShardRequest> works =
+        new ArrayList<>(request.works().subList(pageIndex, request.works().size()));
+    if (split != null) {
+      works.set(0, split.getRemainingWork());
+    }
+    return works;
+  }
+
   private void abortWithFence() {
+    loader.discardRows();
     if (commits.isDeposed()) {
       call.reply(new Reply.Unavailable(false));
     } else {
@@ -88,10 +100,12 @@ final class DirectPrepare {
         || !tryExecute(request.works().get(pageIndex))) {
       abortWithFence();
     } else if (split != null || pageIndex + 1 < request.works().size()) {
+      loader.discardLargeRows();
       suspendBeforePage(
           split == null ? pageIndex + 1 : pageIndex,
           (resume, _) -> context.primaryQueue().enqueue(context.loop().guardTask(resume)));
     } else {
+      loader.discardRows();
       commits.commit(call, transaction, id, request.participants(), new byte[0]);
     }
   }

@@ -33,6 +33,12 @@ final class SplitPage {
     this.partArguments = program.getPartArguments(work.arguments(), PART_COUNT);
   }
 
+  /** Returns the request for a whole page that starts with the next part. */
+  ShardRequest getRemainingWork() {
+    byte[] continuation = merged == null ? null : merged.continuation();
+    return continuation == null ? work : work.withContinuation(continuation);
+  }
+
   ShardRequest getNextPart() {
     return new ShardRequest(
         work.shard(),

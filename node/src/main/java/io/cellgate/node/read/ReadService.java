@@ -69,7 +69,7 @@ public final class ReadService {
 
   /** A pinned request. While it waits it holds no thread, only entries in the two sets. */
   private static final class PendingRead {
-    final Call call;
+    Call call;
     final CutRequest request;
     final long arrivalNanoTime;
     final long sequence;
@@ -223,6 +223,7 @@ public final class ReadService {
   private void loadRows(PendingRead read, ShardRequest work, Suspension.OnDisk miss) {
     if (read.loader == null) {
       read.loader = new RowLoader(context);
+      read.call = read.loader.discardRowsOnReply(read.call);
     } else if (context.loop().nanoTime() - read.arrivalNanoTime
         >= read.request.options().waitNanos()) {
       read.call.reply(RowLoader.createRefusal(context));

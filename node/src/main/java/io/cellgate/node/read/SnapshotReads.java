@@ -116,7 +116,10 @@ public final class SnapshotReads {
 
   public void handle(Call call, SnapshotRequest request, boolean primary) {
     switch (request) {
-      case SnapshotRequest.ReadSnapshot read -> enqueuePage(call, read, new RowLoader(context));
+      case SnapshotRequest.ReadSnapshot read -> {
+        RowLoader loader = new RowLoader(context);
+        enqueuePage(loader.discardRowsOnReply(call), read, loader);
+      }
       case SnapshotRequest.ScanSnapshot scan ->
           runInTurn(scan.lowPriority(), () -> scanPage(call, scan, primary, null));
       case SnapshotRequest.ScanChanges changes ->

@@ -54,6 +54,7 @@ public final class DiskQueue {
   private final EventLoop loop;
   private final int maxThreads;
   private final int capacity;
+  private final LoadedRowMemory memory;
   private final Deque<Task> tasks = new ArrayDeque<>();
   private final LongAdder reads;
   private final LongAdder readNanos;
@@ -70,11 +71,13 @@ public final class DiskQueue {
   private long overloadEndNanoTime;
   private long expiredWaitNanos;
 
-  DiskQueue(EventLoop loop, int maxThreads, int capacity, Counters counters) {
+  DiskQueue(
+      EventLoop loop, int maxThreads, int capacity, LoadedRowMemory memory, Counters counters) {
     this.loop = loop;
     this.maxThreads = maxThreads;
     this.threadLimit = maxThreads;
     this.capacity = capacity;
+    this.memory = memory;
     this.reads = counters.getCounter("node_disk_reads_total");
     this.readNanos = counters.getCounter("node_disk_read_nanos_total");
     this.refusals = counters.getCounter("node_disk_reads_refused_total");
@@ -112,7 +115,7 @@ public final class DiskQueue {
 
   private void dispatchTasks() {
     int batchSize = getBatchSize();
-    while (!tasks.isEmpty() && threadCount < threadLimit) {
+    while (!tasks.isEmpty() && threadCount < threadLimit && memory.canStartLoad()) {
       List<Task> batch = new ArrayList<>();
       while (batch.size() < batchSize && !tasks.isEmpty()) {
         batch.add(tasks.removeFirst());

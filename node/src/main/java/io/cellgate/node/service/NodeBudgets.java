@@ -76,6 +76,7 @@ public record NodeBudgets(
   private static final int MAX_READ_LOAD_THREADS = 32;
   private static final int MAX_TRANSACTION_LOAD_THREADS = 16;
   private static final int MAX_QUEUED_DISK_READS = 8192;
+  private static final int MIN_LOADED_ROW_BYTES = 4 << 20;
   private static final int MAX_FLUSHES = 2;
   private static final int MAX_SNAPSHOT_SCANS = 8;
   private static final int MAX_SNAPSHOT_COPIES = 8;
@@ -96,6 +97,8 @@ public record NodeBudgets(
     int queueCapacity = Math.min(maxWaitingReads, MAX_QUEUED_DISK_READS);
     MemoryBudget preparedWrites = HeapShare.PREPARED_WRITES.createBudget(memoryBytes);
     long outcomeBytes = HeapShare.CROSS_SHARD_OUTCOMES.computeBytes(memoryBytes);
+    // Both classes of request together, runnable and waiting, take half of the heap's free part.
+    long loadedRowBytes = Math.max(memoryBytes / 4, MIN_LOADED_ROW_BYTES);
     return new NodeBudgets(
         new MemoryBudget(memoryBytes),
         new MemoryBudget(memoryBytes / 2),
@@ -113,8 +116,9 @@ public record NodeBudgets(
         new MemoryBudget(MAX_UNFLUSHED_LOG_BYTES),
         new BulkTransactions(memoryBytes / 4),
         new ConcurrencyLimit(MAX_BLOCKING_TASKS),
-        DiskQueues.create(loop, MAX_READ_LOAD_THREADS, queueCapacity, counters),
-        DiskQueues.create(loop, MAX_TRANSACTION_LOAD_THREADS, queueCapacity, counters),
+        DiskQueues.create(loop, MAX_READ_LOAD_THREADS, queueCapacity, loadedRowBytes, counters),
+        DiskQueues.create(
+            loop, MAX_TRANSACTION_LOAD_THREADS, queueCapacity, loadedRowBytes, counters),
         new ConcurrencyLimit(1),
         new ConcurrencyLimit(1),
         new ConcurrencyLimit(MAX_FLUSHES),

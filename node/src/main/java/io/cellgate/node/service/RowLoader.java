@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.ErrorCode;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.node.state.Suspension;
@@ -31,6 +32,26 @@ public final class RowLoader {
   private static final int MAX_SINGLE_KEY_LOADS = 3;
 
   private static final long MAX_TOTAL_NANOS = SECONDS.toNanos(30);
+
+  /** A dry run ends once it has added this much, which is about the rows of a page. */
+  private static final int MAX_DRY_RUN_BYTES = 8 << 20;
+
+  /** Enough for a page that joins several of the largest rows. */
+  private static final int MAX_LOADED_BYTES = 96 << 20;
+
+  /** An error of the statement, like that for too many computed values. */
+  private static final ErrorCode PAGE_TOO_LARGE =
+      new ErrorCode() {
+        @Override
+        public int getCode() {
+          return 3170;
+        }
+
+        @Override
+        public String getSqlState() {
+          return "HY000";
+        }
+      };
 
   private final NodeContext context;
   private final DiskQueues queues;
@@ -60,11 +81,25 @@ public final class RowLoader {
   public Reply run(ShardRequest work, ShardView view) {
     VersionStore versions = context.state().getVersions();
     if (rows == null || !versions.useLoadedRows(rows)) {
-      rows = null;
+      discardRows();
       return context.programs().run(work, view);
     }
+    long loadedBytes = rows.getMemoryBytes();
     try {
       return context.programs().run(work, view);
+    } catch (Suspension.OnDisk miss) {
+      if (loadedBytes < MAX_LOADED_BYTES) {
+        throw miss;
+      }
+      discardRows();
+      return new Reply.Failed(
+          PAGE_TOO_LARGE,
+          "The statement reads more than %d bytes of rows at once".formatted(MAX_LOADED_BYTES));
+    } catch (Suspension other) {
+      if (!queues.memory().tryChargeWaiting(this, loadedBytes)) {
+        discardRows();
+      }
+      throw other;
     } finally {
       versions.dropLoadedRows();
     }
@@ -91,12 +126,18 @@ public final class RowLoader {
       Runnable onLoaded,
       Consumer<Reply> onRefused) {
     ReplicaScope scope = context.loop();
-    Runnable refusal = () -> onRefused.accept(createRefusal(context));
-    if (totalNanos > MAX_TOTAL_NANOS) {
+    Consumer<Reply> onFailure =
+        reply -> {
+          discardRows();
+          onRefused.accept(reply);
+        };
+    Runnable refusal = () -> onFailure.accept(createRefusal(context));
+    LoadedRows target = rows == null ? context.state().getVersions().createLoadedRows() : rows;
+    long earlierBytes = target.getMemoryBytes();
+    if (totalNanos > MAX_TOTAL_NANOS || !queues.memory().tryChargeWaiting(this, earlierBytes)) {
       scope.execute(refusal);
       return;
     }
-    LoadedRows target = rows == null ? context.state().getVersions().createLoadedRows() : rows;
     ProgramRunner dryRunner =
         isSingleKeyLoad(works, miss) ? null : context.programs().createWithEmptyCache();
     TimedReader timedRows = new TimedReader(target, scope::nanoTime);
@@ -108,15 +149,19 @@ public final class RowLoader {
         maxWaitNanos,
         () -> {
           if (dryRunner != null) {
-            works.forEach(work -> dryRunner.runWithoutResult(work, new DryRunView(timedRows)));
+            DryRunView view =
+                new DryRunView(
+                    timedRows, () -> target.getMemoryBytes() - earlierBytes >= MAX_DRY_RUN_BYTES);
+            works.forEach(work -> dryRunner.runWithoutResult(work, view));
           }
           return loadMiss(target, miss);
         },
         timedRows::getSlowestReadNanos,
         failure -> {
           rows = target;
+          queues.memory().chargeRunnable(this, target.getMemoryBytes());
           totalNanos += scope.nanoTime() - startNanoTime;
-          failure.ifPresentOrElse(onRefused, onLoaded);
+          failure.ifPresentOrElse(onFailure, onLoaded);
         },
         refusal);
   }
@@ -131,9 +176,29 @@ public final class RowLoader {
     }
   }
 
-  /** Frees the rows, before a wait that can be long. */
+  /** Frees the rows, when the request ends and before a wait that can be long. */
   public void discardRows() {
     rows = null;
+    queues.memory().release(this);
+  }
+
+  /** Returns {@code call} with a reply that also frees the rows. */
+  public Call discardRowsOnReply(Call call) {
+    return new Call(
+        call.connection(),
+        call.requestId(),
+        call.clock(),
+        () -> {
+          discardRows();
+          call.onAnswered().run();
+        });
+  }
+
+  /** Frees the rows between two pages or parts, unless they are few enough to keep for the next. */
+  public void discardLargeRows() {
+    if (rows != null && rows.getMemoryBytes() >= MAX_DRY_RUN_BYTES) {
+      discardRows();
+    }
   }
 
   public static Reply createRefusal(NodeContext context) {

@@ -30,7 +30,8 @@ final class DiskQueueTest {
   private final Deque<Runnable> batches = new ArrayDeque<>();
 
   private final DiskQueue queue =
-      DiskQueues.create(new ManualThreads(), MAX_THREADS, CAPACITY, new Counters()).point();
+      DiskQueues.create(new ManualThreads(), MAX_THREADS, CAPACITY, Long.MAX_VALUE, new Counters())
+          .point();
   private final List<Integer> finishedIds = new ArrayList<>();
   private final List<Integer> refusedIds = new ArrayList<>();
   private int nextId;

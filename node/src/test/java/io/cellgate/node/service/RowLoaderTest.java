@@ -29,7 +29,9 @@ import org.junit.jupiter.api.Test;
 
 /** A program reads 50 keys, none of which is in memory. */
 final class RowLoaderTest {
-  private static final ShardProgram PROGRAM =
+  private static final int ROW_BYTES = 1 << 20;
+
+  private ShardProgram program =
       (view, _, _, _) -> {
         for (byte key = 0; key < 50; key++) {
           view.get(new byte[] {key});
@@ -40,6 +42,11 @@ final class RowLoaderTest {
   private final TestLoop loop = new TestLoop();
   private final List<Exception> corruptions = new ArrayList<>();
   private boolean failsReads;
+
+  /** The value of every key on disk. */
+  private byte[] storedValue;
+
+  private int diskReadCount;
   private final NodeContext context = createContext();
   private int loadCount;
 
@@ -78,6 +85,91 @@ final class RowLoaderTest {
         .isInstanceOf(Reply.Rows.class);
   }
 
+  @Test
+  void dryRunSeesItsOwnDeletions() {
+    storedValue = new byte[1];
+    int[] deletionCount = {0};
+    program =
+        (view, _, _, _) -> {
+          while (view.getForUpdate(new byte[1]) != null && ++deletionCount[0] < 1000) {
+            view.delete(new byte[1]);
+          }
+          return null;
+        };
+
+    assertThat(runPage(new byte[] {1})).isInstanceOf(Reply.Rows.class);
+
+    assertThat(deletionCount[0]).as("deletions of the dry run and the real one").isEqualTo(2);
+  }
+
+  @Test
+  void dryRunEndsAfterAPageOfLargeRows() {
+    storedValue = new byte[ROW_BYTES];
+
+    startLoad(new RowLoader(context), new byte[] {1}, () -> {});
+    runReadyTasks();
+
+    assertThat(diskReadCount).isBetween(2, 10);
+  }
+
+  @Test
+  void programThatNeedsTooManyRowsAtOnceFailsWithoutARetry() {
+    storedValue = new byte[4 * ROW_BYTES];
+
+    assertThat(runPage(null))
+        .isInstanceOfSatisfying(
+            Reply.Failed.class, failed -> assertThat(failed.error().getCode()).isEqualTo(3170));
+  }
+
+  @Test
+  void noLoadStartsUntilLoadedRowsAreUsed() {
+    storedValue = new byte[8 * ROW_BYTES];
+    RowLoader first = new RowLoader(context);
+    startLoad(first, null, () -> {});
+    runReadyTasks();
+    boolean[] isLoaded = {false};
+
+    startLoad(new RowLoader(context), null, () -> isLoaded[0] = true);
+    runFor(10 * DiskQueue.TICK_NANOS);
+    assertThat(isLoaded[0]).isFalse();
+
+    first.discardRows();
+    runFor(2 * DiskQueue.TICK_NANOS);
+    assertThat(isLoaded[0]).isTrue();
+  }
+
+  @Test
+  void rowsOfADroppedRequestBlockNoLaterLoad() {
+    storedValue = new byte[8 * ROW_BYTES];
+    startLoad(new RowLoader(context), null, () -> {});
+    runFor(2 * RowLoader.LONG_WAIT_NANOS);
+    boolean[] isLoaded = {false};
+
+    startLoad(new RowLoader(context), null, () -> isLoaded[0] = true);
+    runReadyTasks();
+
+    assertThat(isLoaded[0]).isTrue();
+  }
+
+  private void startLoad(RowLoader loader, byte[] continuation, Runnable onLoaded) {
+    loader.load(
+        List.of(new ShardRequest(0, new byte[0], new byte[0], continuation)),
+        new Suspension.OnDisk(new CacheMissException.Get(new byte[1])),
+        RowLoader.LONG_WAIT_NANOS,
+        onLoaded,
+        _ -> {});
+  }
+
+  private void runFor(long nanos) {
+    boolean[] hasElapsed = {false};
+    loop.schedule(nanos, () -> hasElapsed[0] = true);
+    loop.runUntil(() -> hasElapsed[0]);
+  }
+
+  private void runReadyTasks() {
+    runFor(DiskQueue.TICK_NANOS);
+  }
+
   private void fillQueueOfReads() {
     ReplicaScope scope = context.loop();
     DiskQueue queue = scope.getBudgets().readLoads().point();
@@ -93,7 +185,8 @@ final class RowLoaderTest {
     List<Reply> refusals = new ArrayList<>();
     while (refusals.isEmpty()) {
       try {
-        return loader.run(work, new DryRunView(new HistoryView(context.state().getVersions(), 0)));
+        return loader.run(
+            work, new DryRunView(new HistoryView(context.state().getVersions(), 0), () -> false));
       } catch (Suspension.OnDisk miss) {
         assertThat(++loadCount).as("loads").isLessThan(100);
         loader.load(List.of(work), miss, RowLoader.LONG_WAIT_NANOS, () -> {}, refusals::add);
@@ -121,7 +214,7 @@ final class RowLoaderTest {
         /* loggedOutcomeMemory= */ null,
         /* probeVisitMemory= */ null,
         /* transactionGrowth= */ null,
-        new ProgramRunner(_ -> PROGRAM),
+        new ProgramRunner(_ -> program),
         /* primaryQueue= */ null,
         /* limits= */ null,
         /* counters= */ null,
@@ -137,6 +230,10 @@ final class RowLoaderTest {
             (_, method, arguments) -> {
               if (failsReads) {
                 throw new UncheckedIOException(new IOException("Too many open files"));
+              }
+              if (method.getName().equals("get")) {
+                diskReadCount++;
+                return storedValue;
               }
               return method.getName().equals("getMemoryTier")
                   ? new EmptyMemoryTier()

@@ -445,6 +445,11 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   }
 
   @Override
+  public boolean isSerializable() {
+    return transaction.getCharacteristics().getIsolation(settings) == IsolationLevel.SERIALIZABLE;
+  }
+
+  @Override
   public boolean isReadingPrimaries() {
     return transaction.readsPrimaries();
   }

@@ -129,7 +129,7 @@ public final class QueryStages implements RowSource {
       return List.of();
     }
     return getShards().stream()
-        .map(shard -> UnlockProgram.createRequest(shard, key, query.route().path().descending()))
+        .map(shard -> UnlockProgram.createRequest(shard, query.program().scans().getFirst(), key))
         .toList();
   }
 
@@ -166,6 +166,10 @@ public final class QueryStages implements RowSource {
       }
     }
     return batch;
+  }
+
+  boolean isLocking() {
+    return query.program().locking();
   }
 
   public List<Integer> getShards() {

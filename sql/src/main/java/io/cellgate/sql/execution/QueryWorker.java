@@ -49,6 +49,9 @@ public final class QueryWorker {
   private final QueryMemory memory;
   private final long budgetOwner;
 
+  /** Whether nodes take shared locks for the reads that ask for none. */
+  private final boolean isSerializable;
+
   /** Counts the pages that have arrived until the worker takes them. Both threads lock it. */
   private final QueryMemory receivedPages;
 
@@ -85,6 +88,7 @@ public final class QueryWorker {
     this.memory = memory;
     loop = execution.context.environment().getLoop();
     budgetOwner = execution.context.environment().getBudgetOwner();
+    isSerializable = execution.context.environment().isSerializable();
     receivedPages = execution.createWorkerMemory();
     uncheckedGuards = guardProgram;
     execution.attachWorker(this);
@@ -133,6 +137,9 @@ public final class QueryWorker {
    * @param prefetches whether shards compute the next pages while {@code consumer} runs
    */
   public boolean readRows(QueryStages stages, boolean prefetches, Predicate<EncodedRow> consumer) {
+    if (stages.isLocking() || isSerializable) {
+      lockingReadCount++;
+    }
     QueryStages.Batch batch = null;
     CompletableFuture<List<Page>> pages = null;
     for (int batchCount = 0; ; batchCount++) {
@@ -170,7 +177,6 @@ public final class QueryWorker {
    * Like {@link #readRows}, and releases the locks of the rows that {@code consumer} did not need.
    */
   public boolean readLockedRows(QueryStages stages, Predicate<EncodedRow> consumer) {
-    lockingReadCount++;
     boolean isComplete = readRows(stages, false, consumer);
     // A shard does not know which scan of a statement took a lock.
     List<ShardRequest> requests =

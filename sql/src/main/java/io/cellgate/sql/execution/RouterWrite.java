@@ -8,6 +8,7 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
+import io.cellgate.sql.execution.WriteAttempt.StepRequest;
 import io.cellgate.sql.expression.VolatileValues;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.ShardSet;
@@ -17,7 +18,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,10 +59,14 @@ final class RouterWrite {
   List<ShardRequest> createOptimisticRequests() {
     WriteAttempt attempt = createAttempt();
     Page page = compute(attempt);
-    List<List<ShardRequest>> batches = attempt.createBatches(target.entryProgram());
+    List<List<StepRequest>> batches = attempt.createBatches(target.entryProgram());
     return page == null || page.continuation() != null || batches.size() != 1
         ? List.of()
-        : batches.getFirst();
+        : listRequests(batches.getFirst());
+  }
+
+  private static List<ShardRequest> listRequests(List<StepRequest> batch) {
+    return batch.stream().map(StepRequest::request).toList();
   }
 
   /**
@@ -119,10 +123,10 @@ final class RouterWrite {
   private final class RunningAttempt {
     private final WriteAttempt attempt = createAttempt();
     private final @Nullable Page page = compute(attempt);
-    private final Deque<List<ShardRequest>> batches =
+    private final Deque<List<StepRequest>> batches =
         new ArrayDeque<>(attempt.createBatches(target.entryProgram()));
     private final int savepoint = execution.context.getTransaction().createSavepoint();
-    private final Map<Integer, ByteWriter> outputsByShard = new TreeMap<>();
+    private final Deque<Map.Entry<StepRequest, byte[]>> outputs = new ArrayDeque<>();
     private boolean assumptionsHold = true;
 
     void sendNextBatch(boolean isLast, Consumer<Page> onPage) {
@@ -130,9 +134,9 @@ final class RouterWrite {
         finish(requireNonNull(page), onPage);
         return;
       }
-      List<ShardRequest> requests = batches.removeFirst();
+      List<StepRequest> requests = batches.removeFirst();
       execution.sendBatch(
-          requests,
+          listRequests(requests),
           isLast
               && batches.isEmpty()
               && assumptionsHold
@@ -140,7 +144,7 @@ final class RouterWrite {
               && page.continuation() == null,
           replies -> {
             for (int index = 0; index < replies.size(); index++) {
-              addReply(requests.get(index).shard(), replies.get(index));
+              addReply(requests.get(index), replies.get(index));
             }
             if (batches.isEmpty()) {
               endAttempt(onPage);
@@ -148,13 +152,13 @@ final class RouterWrite {
           });
     }
 
-    private void addReply(int shard, Page reply) {
+    private void addReply(StepRequest request, Page reply) {
       if (execution.isCommitted()) {
         // No attempt follows, and a refusal of memory would fail a committed statement.
         return;
       }
       assumptionsHold &= reply.continuation() == null;
-      outputsByShard.computeIfAbsent(shard, _ -> new ByteWriter()).writeRaw(reply.output());
+      outputs.add(Map.entry(request, reply.output()));
       lockedBytes += reply.output().length;
       execution.memory.addBytes(reply.output().length);
     }
@@ -164,7 +168,10 @@ final class RouterWrite {
       if (assumptionsHold && page != null) {
         finish(page, onPage);
       } else {
-        outputsByShard.forEach((shard, output) -> attempt.addResults(shard, output.toByteArray()));
+        // Each output is dropped once its values are copied, as only one copy is charged.
+        for (var output = outputs.poll(); output != null; output = outputs.poll()) {
+          attempt.addResults(output.getKey(), output.getValue());
+        }
         execution.context.getTransaction().rollbackTo(savepoint);
       }
     }

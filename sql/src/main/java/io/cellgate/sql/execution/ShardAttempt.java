@@ -1,5 +1,7 @@
 package io.cellgate.sql.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.error.ClusterError;
@@ -14,6 +16,7 @@ import io.cellgate.sql.program.EntryProgram.RangeRead;
 import io.cellgate.sql.program.GuardedTable;
 import io.cellgate.sql.program.RemoteStore;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The reads that one {@link WriteAttempt} still needs from one shard, and its writes there. */
 final class ShardAttempt implements RemoteStore {
+  private static final byte[] UNKNOWN_VALUE = {};
+
   private final WriteAttempt attempt;
   private final ShardReads reads;
   private final Map<Long, TableGuard> guardsByTableId = new TreeMap<>();
@@ -32,6 +37,8 @@ final class ShardAttempt implements RemoteStore {
 
   /** The unread part of each range, by the start of the whole range. */
   private final Map<ByteKey, RangeRead> rangeReads = new LinkedHashMap<>();
+
+  private final IdentityHashMap<RangeRead, ByteKey> rangeStartsByRead = new IdentityHashMap<>(1);
 
   private final Map<ByteKey, KeyWrite> writes = new LinkedHashMap<>();
 
@@ -72,11 +79,18 @@ final class ShardAttempt implements RemoteStore {
         steps);
   }
 
-  /** Records the results of all {@link #listSteps} for later attempts. */
-  void addResults(ByteReader output) {
-    parentLocks.values().forEach(lock -> reads.addParent(lock.key(), output.readBoolean()));
-    locks.values().forEach(lock -> reads.addValue(lock, output.readNullableBytes()));
-    rangeReads.keySet().forEach(start -> reads.addRangePage(start, RangePage.readFrom(output)));
+  /** Records for later attempts the results that {@code output} has, of the first {@code steps}. */
+  void addResults(List<EntryProgram.Step> steps, ByteReader output) {
+    for (int index = 0; output.getRemaining() > 0; index++) {
+      switch (steps.get(index)) {
+        case ParentLock lock -> reads.addParent(lock.key(), lock.readResult(output));
+        case KeyLock lock -> reads.addValue(lock, output.readNullableBytes());
+        case RangeRead read ->
+            reads.addRangePage(
+                requireNonNull(rangeStartsByRead.get(read)), RangePage.readFrom(output));
+        case KeyWrite _ -> throw new IllegalStateException("a write step has no output");
+      }
+    }
   }
 
   @Override
@@ -124,17 +138,21 @@ final class ShardAttempt implements RemoteStore {
   }
 
   @Override
-  public boolean lockParentEntry(byte[] key) {
+  public byte @Nullable [] lockParentEntry(byte[] key, boolean needsValue) {
     ByteKey byteKey = new ByteKey(key);
     KeyWrite write = writes.get(byteKey);
     if (write != null) {
-      return write.value() != null;
+      return write.value();
     }
-    Boolean exists = reads.findParentExistence(byteKey);
-    if (exists == null) {
-      parentLocks.putIfAbsent(byteKey, new ParentLock(key));
+    ShardReads.LockedValue parent = reads.findParent(byteKey);
+    if (parent != null) {
+      return parent.value();
     }
-    return exists == null || exists;
+    parentLocks.putIfAbsent(byteKey, new ParentLock(key, needsValue));
+    if (needsValue) {
+      attempt.markIncomplete();
+    }
+    return UNKNOWN_VALUE;
   }
 
   @Override
@@ -157,9 +175,10 @@ final class ShardAttempt implements RemoteStore {
           .forEach((key, write) -> entries.compute(key, (_, _) -> write.value()));
     }
     if (nextKey != null && (read.needsAll() || entries.isEmpty())) {
-      rangeReads.put(
-          start,
-          new RangeRead(new KeyRange(nextKey, range.end()), read.needsAll(), read.needsValues()));
+      RangeRead rest =
+          new RangeRead(new KeyRange(nextKey, range.end()), read.needsAll(), read.needsValues());
+      rangeReads.put(start, rest);
+      rangeStartsByRead.put(rest, start);
       if (isPartlyRead) {
         attempt.markIncomplete();
       }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardReads {
   private final Map<ByteKey, LockedValue> valuesByKey = new HashMap<>();
-  private final Map<ByteKey, Boolean> existenceByParentKey = new HashMap<>();
+  private final Map<ByteKey, LockedValue> parentsByKey = new HashMap<>();
   private final Map<ByteKey, EntryProgram.RangePage> pagesByRangeStart = new HashMap<>();
 
   /** {@code value} is null for an absent key. */
@@ -22,8 +22,8 @@ final class ShardReads {
     return valuesByKey.get(key);
   }
 
-  @Nullable Boolean findParentExistence(ByteKey key) {
-    return existenceByParentKey.get(key);
+  @Nullable LockedValue findParent(ByteKey key) {
+    return parentsByKey.get(key);
   }
 
   /** Returns all that has been read of the range that starts at {@code rangeStart}. */
@@ -36,8 +36,8 @@ final class ShardReads {
         new ByteKey(lock.key()), new LockedValue(value, lock.isExclusive() || value == null));
   }
 
-  void addParent(byte[] key, boolean exists) {
-    existenceByParentKey.put(new ByteKey(key), exists);
+  void addParent(byte[] key, byte @Nullable [] value) {
+    parentsByKey.put(new ByteKey(key), new LockedValue(value, false));
   }
 
   void addRangePage(ByteKey rangeStart, EntryProgram.RangePage page) {

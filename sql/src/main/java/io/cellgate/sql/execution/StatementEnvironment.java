@@ -38,6 +38,11 @@ public interface StatementEnvironment {
     return false;
   }
 
+  /** Returns whether the running statement's transaction is at SERIALIZABLE. */
+  default boolean isSerializable() {
+    return false;
+  }
+
   /** Returns the value of {@code foreign_key_checks}. */
   default boolean checksForeignKeys() {
     return true;

@@ -98,10 +98,13 @@ final class WriteAttempt implements ShardSet {
     isIncomplete = true;
   }
 
+  /** {@code request} encodes {@code steps}. */
+  record StepRequest(ShardRequest request, List<EntryProgram.Step> steps) {}
+
   /** Returns batches to send in order, each with at most one request per shard. */
-  List<List<ShardRequest>> createBatches(byte[] program) {
+  List<List<StepRequest>> createBatches(byte[] program) {
     int maxStepCount = needsSeveralBatches() ? ShardProgram.MAX_KEYS_PER_PAGE : MAX_UNSPLIT_STEPS;
-    List<List<ShardRequest>> batches = new ArrayList<>(1);
+    List<List<StepRequest>> batches = new ArrayList<>(1);
     attemptsByShard.forEach((shard, attempt) -> {
       List<List<EntryProgram.Step>> pages =
           WriteExecution.splitIntoPages(attempt.listSteps(), maxStepCount, Long.MAX_VALUE, _ -> 0);
@@ -112,19 +115,20 @@ final class WriteAttempt implements ShardSet {
         batches
             .get(index)
             .add(
-                new ShardRequest(
-                    shard,
-                    program,
-                    attempt.encodeArguments(idCheckPosition, pages.get(index)),
-                    null));
+                new StepRequest(
+                    new ShardRequest(
+                        shard,
+                        program,
+                        attempt.encodeArguments(idCheckPosition, pages.get(index)),
+                        null),
+                    pages.get(index)));
       }
     });
     return batches;
   }
 
-  /** {@code output} is the concatenated output of all requests to {@code shard}. */
-  void addResults(int shard, byte[] output) {
-    getShardAttempt(shard).addResults(new ByteReader(output));
+  void addResults(StepRequest sent, byte[] output) {
+    getShardAttempt(sent.request.shard()).addResults(sent.steps, new ByteReader(output));
   }
 
   private ShardAttempt getShardAttempt(int shard) {

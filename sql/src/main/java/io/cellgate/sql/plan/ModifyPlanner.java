@@ -115,7 +115,7 @@ final class ModifyPlanner {
     List<SortKey> sortKeys = keySelect.orderBy().stream().map(this::bindOrderItem).toList();
     JoinPlanner.Join join =
         new JoinPlanner(from, ScanOrder.ofRequired(sortKeys), null).chooseJoin();
-    TableScan scan = join.scans().getFirst();
+    TableScan scan = join.scans().getFirst().withEntryLocks(binder.getForeignKeys());
     if (binder.getOptions().requiresSafeUpdates()
         && keySelect.limit() == null
         && scan.path().conditions().contains(KeyCondition.ALL_KEYS)

@@ -1,6 +1,7 @@
 package io.cellgate.sql.plan;
 
 import io.cellgate.core.shard.Locking;
+import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.program.TableScan;
@@ -20,11 +21,13 @@ final class ShardFragment {
   private final List<BoundExpression> arguments = new ArrayList<>();
   private final Map<Integer, Locking> lockingByFirstSlot = new HashMap<>();
   private final int firstArgument;
+  private final ForeignKeyGraph foreignKeys;
   private final FromClause from;
   private final int cheapestFirstTable;
 
   ShardFragment(ShardJoin join, SlotTable slots, StatementBinder binder) {
     firstArgument = binder.getParameterLimit();
+    foreignKeys = binder.getForeignKeys();
     List<BoundTable> tables = new ArrayList<>();
     for (BoundTable table : join.tables()) {
       Locking locking = slots.findLocking(table);
@@ -41,6 +44,10 @@ final class ShardFragment {
             join.joinConditions().stream().map(this::toLocal).toList(),
             tables.getFirst().isStored() ? null : slots.getInlineRows());
     cheapestFirstTable = new RowEstimates(slots, binder).chooseFirstTable(join);
+  }
+
+  ForeignKeyGraph getForeignKeys() {
+    return foreignKeys;
   }
 
   FromClause getFrom() {

@@ -111,7 +111,11 @@ final class ShardQueryPlanner {
       @Nullable BoundExpression groupFilter,
       Projection projection) {
     List<TableScan> scans =
-        join.scans().stream().map(scan -> scan.withLocking(fragment.findLocking(scan))).toList();
+        join.scans().stream()
+            .map(scan ->
+                scan.withLocking(fragment.findLocking(scan))
+                    .withEntryLocks(fragment.getForeignKeys()))
+            .toList();
     // Without LIMIT, sql_select_limit or a later operator can end the query early.
     boolean mergesByKey =
         scans.size() == 1

@@ -7,8 +7,9 @@ import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.catalog.TableGuard;
-import io.cellgate.sql.schema.ForeignKeyLink;
+import io.cellgate.sql.type.ValueBudget;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Locks, reads and changes keys for a write that the router computes, and outputs what it has read.
  * The router has assumed that each locked key is absent, each parent present and each range empty.
- * Otherwise it changes nothing and returns {@link WriteResult#COMMIT_DEFERRED}.
+ * Otherwise it changes nothing and returns {@link WriteResult#COMMIT_DEFERRED}. So it does after
+ * reading a page's bytes, and its output then ends before the remaining steps.
  */
 public record EntryProgram(GuardedTable table) implements ShardProgram {
   /** Bounds a read that needs only one entry. The router's own writes can have deleted some. */
@@ -30,7 +32,9 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
     LOCK,
     PARENT,
     RANGE,
-    WRITE
+    WRITE,
+    /** Since version 8. */
+    PARENT_VALUE
   }
 
   /** One element of a request. All reads precede the writes. */
@@ -39,8 +43,19 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
   /** A key whose value the router does not know yet. It outputs the value. */
   public record KeyLock(byte[] key, boolean isExclusive) implements Step {}
 
-  /** A shared lock on the entry of a parent row. It outputs whether that exists. */
-  public record ParentLock(byte[] key) implements Step {}
+  /**
+   * A shared lock on the entry of a parent row. It outputs whether that exists, and then its value
+   * if {@code needsValue}.
+   */
+  public record ParentLock(byte[] key, boolean needsValue) implements Step {
+    /** Reads the output: null for an absent entry, and an empty value unless {@code needsValue}. */
+    public byte @Nullable [] readResult(ByteReader output) {
+      if (!output.readBoolean()) {
+        return null;
+      }
+      return needsValue ? output.readBytes() : NO_BYTES;
+    }
+  }
 
   /**
    * A locking read of index entries. It outputs a {@link RangePage}, with empty values unless
@@ -94,7 +109,10 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
     switch (step) {
       case KeyLock lock ->
           writer.writeEnum(StepKind.LOCK).writeBytes(lock.key).writeBoolean(lock.isExclusive);
-      case ParentLock lock -> writer.writeEnum(StepKind.PARENT).writeBytes(lock.key);
+      case ParentLock lock ->
+          writer
+              .writeEnum(lock.needsValue ? StepKind.PARENT_VALUE : StepKind.PARENT)
+              .writeBytes(lock.key);
       case RangeRead read -> {
         read.range.writeTo(writer.writeEnum(StepKind.RANGE));
         writer.writeBoolean(read.needsAll).writeBoolean(read.needsValues);
@@ -120,17 +138,29 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
     StepKind[] kinds = StepKind.values();
     RangeScanner scanner = new RangeScanner(view);
     boolean assumptionsHold = true;
+    // A router of version 7 expects the output of every read, so only the value budget bounds
+    // those.
+    boolean canOmitReads = ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      switch (reader.readEnum(kinds)) {
+      StepKind kind = reader.readEnum(kinds);
+      if (kind != StepKind.WRITE && canOmitReads && store.isPageFull()) {
+        return WriteResult.COMMIT_DEFERRED;
+      }
+      switch (kind) {
         case LOCK -> {
           byte[] value = store.lockKey(reader.readBytes(), reader.readBoolean());
+          ValueBudget.chargeValue(value);
           output.writeNullableBytes(value);
           assumptionsHold &= value == null;
         }
-        case PARENT -> {
-          boolean exists = ForeignKeyLink.lockParentEntry(view, reader.readBytes());
-          output.writeBoolean(exists);
-          assumptionsHold &= exists;
+        case PARENT, PARENT_VALUE -> {
+          byte[] value = store.lockExistingKey(reader.readBytes());
+          ValueBudget.chargeValue(value);
+          output.writeBoolean(value != null);
+          if (value != null && kind == StepKind.PARENT_VALUE) {
+            output.writeBytes(value);
+          }
+          assumptionsHold &= value != null;
         }
         case RANGE -> {
           RangePage page =

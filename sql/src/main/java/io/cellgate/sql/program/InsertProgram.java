@@ -14,9 +14,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Inserts rows in order, and outputs an {@link InsertResult}. It has one page: the router divides a
- * large INSERT into several calls, so that no row is sent twice. It returns {@link
- * WriteResult#COMMIT_DEFERRED} if the router must see the output before the commit.
+ * Inserts rows in order, and outputs an {@link InsertResult}. The router divides a large INSERT
+ * into several calls, so that no row is sent twice. A call has several pages only if it meets large
+ * rows. It returns {@link WriteResult#COMMIT_DEFERRED} if the router must see the output before the
+ * commit.
  *
  * @param update the ON DUPLICATE KEY UPDATE clause, which takes precedence over {@code mode}
  */
@@ -166,7 +167,9 @@ public record InsertProgram(GuardedTable table, Mode mode, @Nullable RowUpdate u
       defersCommit = state.readBoolean();
     }
     boolean proceeds = true;
-    for (int count = 0; proceeds && count < maxRowCount && reader.getRemaining() > 0; count++) {
+    for (int count = 0;
+        proceeds && count < maxRowCount && reader.getRemaining() > 0 && !shards.isPageFull();
+        count++) {
       proceeds =
           page.addRow(
               new NewRow(

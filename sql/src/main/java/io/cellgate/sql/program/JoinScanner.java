@@ -195,7 +195,9 @@ final class JoinScanner {
 
   private static @Nullable Locking getEntryLocking(TableScan scan) {
     Locking locking = scan.locking();
-    return locking == null || scan.path().index().isPrimary() ? locking : locking.toGapLocking();
+    return locking == null || scan.path().index().isPrimary() || scan.locksEntries()
+        ? locking
+        : locking.toGapLocking();
   }
 
   private void startEntry(byte[] key) {
@@ -221,7 +223,9 @@ final class JoinScanner {
       return true;
     }
     Locking locking = scan.locking();
-    if (locking != null && !view.getLockingReader().lockRow(isPrimary ? key : value, locking)) {
+    if (locking != null
+        && !(view.getLockingReader().lockRow(isPrimary ? key : value, locking)
+            && (!scan.locksEntries() || view.getLockingReader().lockRow(key, locking)))) {
       return true;
     }
     matched[level] = true;

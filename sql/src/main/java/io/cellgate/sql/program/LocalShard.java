@@ -2,12 +2,11 @@ package io.cellgate.sql.program;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cellgate.core.shard.Locking;
-import io.cellgate.core.shard.LockingReader;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.catalog.IdCounter;
 import io.cellgate.sql.catalog.StatementIds;
+import io.cellgate.sql.schema.ForeignKeyLink;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
 import java.util.List;
@@ -15,11 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The shard on which a program runs, for a write that involves no other. */
 final class LocalShard implements ShardSet, EntryStore {
+  /** A router sizes a request by its own bytes, and small keys can name large rows. */
+  private static final int MAX_READ_BYTES = 4 << 20;
+
   private final TableDefinition table;
   private final ShardView view;
 
   /** The shard's fence, or -1 until a row needs it. */
   private long fence = -1;
+
+  private long readBytes;
 
   LocalShard(TableDefinition table, ShardView view) {
     this.table = table;
@@ -58,14 +62,23 @@ final class LocalShard implements ShardSet, EntryStore {
 
   @Override
   public byte @Nullable [] lockKey(byte[] key, boolean isExclusive) {
-    if (!isExclusive && view.getLatest(key) != null) {
-      LockingReader reader = view.getLockingReader();
-      byte[] value = reader.get(key, Locking.SHARED);
-      if (value != null && reader.lockRow(key, Locking.SHARED)) {
-        return value;
-      }
-    }
-    return view.getForUpdate(key);
+    byte[] value = !isExclusive && view.getLatest(key) != null ? lockExistingKey(key) : null;
+    return value != null ? value : countValue(view.getForUpdate(key));
+  }
+
+  /** Takes a shared lock on {@code key} if it exists, and returns its value. */
+  byte @Nullable [] lockExistingKey(byte[] key) {
+    return countValue(ForeignKeyLink.lockExistingEntry(view, key));
+  }
+
+  @Override
+  public boolean isPageFull() {
+    return readBytes >= MAX_READ_BYTES;
+  }
+
+  private byte @Nullable [] countValue(byte @Nullable [] value) {
+    readBytes += value == null ? 0 : value.length;
+    return value;
   }
 
   @Override

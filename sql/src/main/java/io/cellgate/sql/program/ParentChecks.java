@@ -3,8 +3,10 @@ package io.cellgate.sql.program;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.schema.ForeignKeyLink;
+import io.cellgate.sql.schema.GlobalEntry;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.TableDefinition;
@@ -74,6 +76,34 @@ final class ParentChecks {
     }
     RemoteStore store = shards.getStore(entry.shardHash());
     store.requireVersion(parent);
-    return store.lockParentEntry(entry.key());
+    boolean locksRowShard =
+        requireNonNull(edge.link().parentKey()).shardKeyPart() < 0
+            && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
+    byte[] value = store.lockParentEntry(entry.key(), locksRowShard);
+    if (locksRowShard && value != null && value.length > 0) {
+      lockOnRowShard(edge, parent, values, GlobalEntry.RowLocation.decode(value));
+    }
+    return value != null;
+  }
+
+  /**
+   * Locks what every locking scan of the referenced key locks, since not all of them pass through
+   * its global entry. As in InnoDB, that is the row for a primary key, and else the row's entry.
+   */
+  private void lockOnRowShard(
+      ForeignKeyGraph.Edge edge,
+      GuardedTable parent,
+      Object[] values,
+      GlobalEntry.RowLocation location) {
+    TableDefinition definition = parent.definition();
+    int indexId = edge.getParentIndex().id();
+    RemoteStore store = shards.getStore(location.shardHash());
+    store.requireVersion(parent);
+    store.lockParentEntry(
+        indexId == definition.getDeclaredPrimaryKey().id()
+            ? location.primaryKey()
+            : edge.link()
+                .appendValues(Keys.getIndexPrefix(definition.id(), indexId), table, values),
+        false);
   }
 }

@@ -42,7 +42,7 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
       case EXPORT -> ValueBudget.limitProgram(ExportProgram.readFrom(reader));
       case GUARD -> GuardProgram.readFrom(reader);
       case UNLOCK -> new UnlockProgram();
-      case WRITE_ENTRIES -> EntryProgram.readFrom(reader);
+      case WRITE_ENTRIES -> ValueBudget.limitProgram(EntryProgram.readFrom(reader));
       case GLOBAL_LOOKUP -> GlobalLookupProgram.readFrom(reader);
       case MODIFY -> new SplittableModify(ModifyProgram.readFrom(reader));
     };

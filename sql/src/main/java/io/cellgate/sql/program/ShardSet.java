@@ -18,6 +18,11 @@ public interface ShardSet {
   /** Returns the foreign keys to enforce. A write that needs any is planned for the router. */
   ForeignKeyGraph getForeignKeys();
 
+  /** Returns whether the write has read so much that it must leave later rows to its next page. */
+  default boolean isPageFull() {
+    return false;
+  }
+
   /** Throws if the referential actions of the write reach too many rows. */
   default void countCascadedRow() {}
 

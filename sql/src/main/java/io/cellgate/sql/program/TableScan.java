@@ -3,6 +3,8 @@ package io.cellgate.sql.program;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Locking;
+import io.cellgate.core.version.ClusterVersion;
+import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param outer whether a row of NULLs stands in when no row satisfies {@code joinConditions}
  * @param filters apply to the joined row, after any extension with NULLs
  * @param locking null for a read of the snapshot
+ * @param locksEntries whether {@code locking} applies to the entries of a secondary index too
  */
 public record TableScan(
     GuardedTable table,
@@ -29,7 +32,12 @@ public record TableScan(
     boolean outer,
     List<BoundExpression> joinConditions,
     List<BoundExpression> filters,
-    @Nullable Locking locking) {
+    @Nullable Locking locking,
+    boolean locksEntries) {
+  private static final int INDEX_ONLY_BIT = 1;
+
+  /** Since version 8. */
+  private static final int LOCKS_ENTRIES_BIT = 2;
 
   public TableScan(
       GuardedTable table,
@@ -39,14 +47,34 @@ public record TableScan(
       boolean outer,
       List<BoundExpression> joinConditions,
       List<BoundExpression> filters) {
-    this(table, firstSlot, path, indexOnly, outer, joinConditions, filters, null);
+    this(table, firstSlot, path, indexOnly, outer, joinConditions, filters, null, false);
   }
 
   /** A locking scan reads the rows themselves, since they have the locks. */
   public TableScan withLocking(@Nullable Locking newLocking) {
     boolean readsOnlyIndex = indexOnly && newLocking == null;
     return new TableScan(
-        table, firstSlot, path, readsOnlyIndex, outer, joinConditions, filters, newLocking);
+        table,
+        firstSlot,
+        path,
+        readsOnlyIndex,
+        outer,
+        joinConditions,
+        filters,
+        newLocking,
+        locksEntries);
+  }
+
+  /** Makes the scan lock the entries of a referenced index, which are what a new child locks. */
+  public TableScan withEntryLocks(ForeignKeyGraph foreignKeys) {
+    int indexId = path.index().id();
+    boolean isReferenced =
+        indexId != getDefinition().getDeclaredPrimaryKey().id()
+            && foreignKeys.getEdgesToChildren(getDefinition()).stream()
+                .anyMatch(edge -> edge.getParentIndex().id() == indexId)
+            && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
+    return new TableScan(
+        table, firstSlot, path, indexOnly, outer, joinConditions, filters, locking, isReferenced);
   }
 
   /** Returns a new list of this scan's properties, for EXPLAIN. */
@@ -69,7 +97,8 @@ public record TableScan(
         outer,
         joinConditions.stream().map(mapping).toList(),
         filters.stream().map(mapping).toList(),
-        locking);
+        locking,
+        locksEntries);
   }
 
   public TableDefinition getDefinition() {
@@ -80,14 +109,24 @@ public record TableScan(
   public TableScan removeKeyConditions() {
     AccessPath wholeIndex = new AccessPath(path.index(), List.of(), path.descending());
     return new TableScan(
-        table, firstSlot, wholeIndex, indexOnly, outer, joinConditions, filters, locking);
+        table,
+        firstSlot,
+        wholeIndex,
+        indexOnly,
+        outer,
+        joinConditions,
+        filters,
+        locking,
+        locksEntries);
   }
 
   void writeTo(ByteWriter writer) {
     table.writeTo(writer);
     writer.writeVarInt(firstSlot);
     path.writeTo(writer);
-    writer.writeBoolean(indexOnly).writeBoolean(outer);
+    writer
+        .writeByte((indexOnly ? INDEX_ONLY_BIT : 0) | (locksEntries ? LOCKS_ENTRIES_BIT : 0))
+        .writeBoolean(outer);
     writer
         .writeList(joinConditions, BoundExpression::writeTo)
         .writeList(filters, BoundExpression::writeTo);
@@ -95,14 +134,19 @@ public record TableScan(
   }
 
   static TableScan readFrom(ByteReader reader) {
+    GuardedTable table = GuardedTable.readFrom(reader);
+    int firstSlot = reader.readVarInt();
+    AccessPath path = AccessPath.readFrom(reader);
+    int bits = reader.readByte();
     return new TableScan(
-        GuardedTable.readFrom(reader),
-        reader.readVarInt(),
-        AccessPath.readFrom(reader),
-        reader.readBoolean(),
+        table,
+        firstSlot,
+        path,
+        (bits & INDEX_ONLY_BIT) != 0,
         reader.readBoolean(),
         reader.readList(BoundExpression::readFrom),
         reader.readList(BoundExpression::readFrom),
-        Optionals.read(reader, Locking::readFrom));
+        Optionals.read(reader, Locking::readFrom),
+        (bits & LOCKS_ENTRIES_BIT) != 0);
   }
 }

@@ -6,6 +6,7 @@ import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.schema.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +17,13 @@ import org.jspecify.annotations.Nullable;
 public record UnlockProgram() implements ShardProgram {
   private static final byte[] ENCODED = ProgramDecoder.Kind.UNLOCK.startProgram().toByteArray();
 
-  /** {@code lastSortKey} is from a {@link SelectProgram} that merges by key. */
-  public static ShardRequest createRequest(int shard, byte[] lastSortKey, boolean descending) {
+  /**
+   * {@code lastSortKey} is from a {@link SelectProgram} that merges by the keys of {@code scan}.
+   */
+  public static ShardRequest createRequest(int shard, TableScan scan, byte[] lastSortKey) {
+    boolean descending = scan.path().descending();
     ByteWriter arguments = new ByteWriter();
-    KeyRange.ALL_KEYS
+    KeyRange.ofPrefix(Keys.getIndexPrefix(scan.getDefinition().id(), scan.path().index().id()))
         .getPartAfter(orientKey(lastSortKey, descending), descending)
         .writeTo(arguments);
     return new ShardRequest(shard, ENCODED, arguments.toByteArray(), null);

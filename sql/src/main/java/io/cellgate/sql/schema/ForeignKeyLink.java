@@ -107,8 +107,14 @@ public record ForeignKeyLink(ForeignKey key, int childIndexId, @Nullable ParentK
    * exists.
    */
   public static boolean lockParentEntry(ShardView view, byte[] entryKey) {
+    return lockExistingEntry(view, entryKey) != null;
+  }
+
+  /** Takes a shared lock on {@code entryKey} if it exists, and returns its value. */
+  public static byte @Nullable [] lockExistingEntry(ShardView view, byte[] entryKey) {
     LockingReader reader = view.getLockingReader();
-    return reader.get(entryKey, Locking.SHARED) != null && reader.lockRow(entryKey, Locking.SHARED);
+    byte[] value = reader.get(entryKey, Locking.SHARED);
+    return value != null && reader.lockRow(entryKey, Locking.SHARED) ? value : null;
   }
 
   private SqlType getType(TableDefinition child, int keyPart) {

@@ -2,7 +2,11 @@ package io.cellgate.sql.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.shard.KeyRange;
 import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.testing.MemoryCluster;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +96,29 @@ class QueryFootprintTest {
         database.beginTransaction());
 
     assertThat(cluster.getOperations()).doesNotContain("unlockSurplus");
+  }
+
+  @Test
+  void serializableLimitKeepsTheSharedLocksOfItsSubquery() {
+    database.isSerializable = true;
+
+    database.run(
+        "SELECT id FROM job WHERE id > (SELECT COUNT(*) FROM job WHERE state < 0) ORDER BY id LIMIT 1 FOR UPDATE",
+        database.beginTransaction());
+
+    assertThat(cluster.getOperations()).contains("lockRow").doesNotContain("unlockSurplus");
+  }
+
+  @Test
+  void surplusIsUnlockedOnlyInTheScannedIndex() {
+    database.run("SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE", database.beginTransaction());
+
+    long tableId = database.catalogCache.getCatalog().findTable("app", "job").id();
+    KeyRange unlocked =
+        KeyRange.readFrom(new ByteReader(cluster.getBatches().getLast().getFirst().arguments()));
+    assertThat(unlocked.end())
+        .isEqualTo(
+            KeyRange.ofPrefix(Keys.getIndexPrefix(tableId, IndexDefinition.PRIMARY_ID)).end());
   }
 
   @Test

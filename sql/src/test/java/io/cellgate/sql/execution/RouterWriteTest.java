@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Writes that the router computes in several attempts. */
 class RouterWriteTest {
   private static final int MAX_BATCH_COUNT = 50;
+  private static final int LARGE_ROW_COUNT = 20;
 
   private final TestDatabase database = new TestDatabase(1, PageLimits.ON_PRIMARIES);
 
@@ -86,5 +87,42 @@ class RouterWriteTest {
     database.run(
         "CREATE TABLE users (id INT PRIMARY KEY, token VARCHAR(40) UNIQUE, email VARCHAR(40) UNIQUE)");
     database.run("INSERT INTO users VALUES (1, 'a', 'free'), (2, 'b', 'taken')");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM users WHERE id = 1",
+        "INSERT IGNORE INTO files (id) SELECT id FROM numbers",
+        "REPLACE INTO files (id) SELECT id FROM numbers",
+        "INSERT INTO links SELECT id, id FROM numbers",
+        "INSERT IGNORE INTO blobs (id) SELECT id FROM numbers",
+        "INSERT INTO blobs (id) SELECT id FROM numbers ON DUPLICATE KEY UPDATE body = ''"
+      })
+  void noProgramCallReadsMoreThanAPageOfLargeRows(String sql) {
+    database.run("CREATE TABLE users (id INT PRIMARY KEY)");
+    database.run("CREATE TABLE numbers (id INT PRIMARY KEY)");
+    database.run("CREATE TABLE blobs (id INT PRIMARY KEY, body LONGBLOB)");
+    database.run(
+        "CREATE TABLE files (id INT PRIMARY KEY, user_id INT, body LONGBLOB, FOREIGN KEY (user_id) REFERENCES users (id) ON DELETE CASCADE)");
+    database.run(
+        "CREATE TABLE links (id INT PRIMARY KEY, file_id INT, FOREIGN KEY (file_id) REFERENCES files (id))");
+    database.run("INSERT INTO users VALUES (1)");
+    for (int id = 0; id < LARGE_ROW_COUNT; id++) {
+      database.run("INSERT INTO numbers VALUES (%d)".formatted(id));
+      database.run("INSERT INTO files VALUES (%d, 1, REPEAT('x', 1000000))".formatted(id));
+      database.run("INSERT INTO blobs VALUES (%d, REPEAT('x', 1000000))".formatted(id));
+    }
+    database.cluster.maxReadBytesPerCall = 0;
+
+    database.run(sql);
+
+    assertThat(database.cluster.maxReadBytesPerCall).isBetween(1_000_000L, 6_000_000L);
+    assertThat(database.run("SELECT COUNT(*) FROM files"))
+        .containsExactly(sql.startsWith("DELETE") ? "0" : "" + LARGE_ROW_COUNT);
+    assertThat(database.run("SELECT COUNT(*) FROM blobs WHERE LENGTH(body) > 0"))
+        .containsExactly(sql.contains("UPDATE") ? "0" : "" + LARGE_ROW_COUNT);
+    assertThat(database.run("SELECT COUNT(*) FROM links"))
+        .containsExactly(sql.contains("links") ? "" + LARGE_ROW_COUNT : "0");
   }
 }

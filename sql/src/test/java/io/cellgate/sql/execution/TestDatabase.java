@@ -66,6 +66,7 @@ final class TestDatabase implements StatementEnvironment {
   QueryResources resources;
   long selectLimit = Long.MAX_VALUE;
   boolean zeroAutoIncrementKept;
+  boolean isSerializable;
   private final AutoIncrementAllocator allocator = new AutoIncrementAllocator(catalogCache);
   private LocalDateTime now = LocalDateTime.of(2030, 1, 2, 3, 4, 5, 678_901_000);
 
@@ -289,6 +290,11 @@ final class TestDatabase implements StatementEnvironment {
   @Override
   public long getSelectLimit() {
     return selectLimit;
+  }
+
+  @Override
+  public boolean isSerializable() {
+    return isSerializable;
   }
 
   @Override

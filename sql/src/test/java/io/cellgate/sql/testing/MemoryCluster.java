@@ -39,6 +39,9 @@ public final class MemoryCluster implements Cluster {
   /** The size of all pages that sessions have reported to a meter. */
   public long meteredBytes;
 
+  /** The most bytes of values that one program call has read. */
+  public long maxReadBytesPerCall;
+
   public Consumer<Runnable> jobPermitHandler = Runnable::run;
 
   public MemoryCluster(int shardCount, ShardProgram.Decoder decoder) {

@@ -40,6 +40,7 @@ final class MemoryView implements ShardView, LockingReader {
   private final Set<byte[]> guardedKeys = new TreeSet<>(KeyRange.KEY_ORDER);
   private int remainingOperations;
   private int openCursorCount;
+  private long readBytes;
 
   MemoryView(
       MemoryCluster cluster, int shard, long snapshot, boolean readOnly, List<Runnable> undoLog) {
@@ -52,6 +53,7 @@ final class MemoryView implements ShardView, LockingReader {
 
   void setOperationLimit(int limit) {
     remainingOperations = limit;
+    readBytes = 0;
   }
 
   int getOpenCursorCount() {
@@ -167,7 +169,14 @@ final class MemoryView implements ShardView, LockingReader {
   }
 
   private byte @Nullable [] readKey(byte[] key) {
-    return writes.containsKey(key) ? writes.get(key).orElse(null) : shard.get(key, snapshot);
+    return countValue(
+        writes.containsKey(key) ? writes.get(key).orElse(null) : shard.get(key, snapshot));
+  }
+
+  private byte @Nullable [] countValue(byte @Nullable [] value) {
+    readBytes += value == null ? 0 : value.length;
+    cluster.maxReadBytesPerCall = Math.max(cluster.maxReadBytesPerCall, readBytes);
+    return value;
   }
 
   private void writeKey(byte[] key, Optional<byte[]> value) {
@@ -228,6 +237,7 @@ final class MemoryView implements ShardView, LockingReader {
         value =
             ownWrites.containsKey(key) ? ownWrites.get(key).orElse(null) : shard.get(key, snapshot);
       } while (value == null);
+      countValue(value);
       return true;
     }
 

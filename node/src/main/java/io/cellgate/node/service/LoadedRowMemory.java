@@ -1,0 +1,88 @@
+package io.cellgate.node.service;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.LongSupplier;
+
+/**
+ * Bounds the rows that one class of request has loaded from disk, on all replicas of a node. No
+ * load starts while the requests that can run hold the capacity, and those that wait may hold as
+ * much again. Belongs to the event loop.
+ */
+public final class LoadedRowMemory {
+  /** The limits on waiting requests bound the sum of smaller loads. */
+  private static final int MIN_COUNTED_BYTES = 8 << 10;
+
+  /** A request can be dropped without an answer. One that is only slow loads its rows again. */
+  private static final long MAX_IDLE_NANOS = SECONDS.toNanos(3);
+
+  private record Charge(long byteCount, boolean isRunnable, long nanoTime) {}
+
+  private final long capacityBytes;
+  private final LongSupplier nanoClock;
+
+  /** Oldest first. */
+  private final SequencedMap<RowLoader, Charge> chargesByLoader = new LinkedHashMap<>();
+
+  private long runnableBytes;
+  private long waitingBytes;
+
+  LoadedRowMemory(long capacityBytes, LongSupplier nanoClock) {
+    this.capacityBytes = capacityBytes;
+    this.nanoClock = nanoClock;
+  }
+
+  boolean canStartLoad() {
+    discardIdleRows();
+    return runnableBytes < capacityBytes;
+  }
+
+  /** Charges the rows of a load that has ended. */
+  void chargeRunnable(RowLoader loader, long byteCount) {
+    release(loader);
+    addCharge(loader, byteCount, true);
+  }
+
+  /** Charges the rows that {@code loader} keeps during a wait, or returns false. */
+  boolean tryChargeWaiting(RowLoader loader, long byteCount) {
+    release(loader);
+    discardIdleRows();
+    if (byteCount >= MIN_COUNTED_BYTES && waitingBytes >= capacityBytes) {
+      return false;
+    }
+    addCharge(loader, byteCount, false);
+    return true;
+  }
+
+  void release(RowLoader loader) {
+    Charge charge = chargesByLoader.isEmpty() ? null : chargesByLoader.remove(loader);
+    if (charge != null) {
+      addBytes(-charge.byteCount, charge.isRunnable);
+    }
+  }
+
+  private void addCharge(RowLoader loader, long byteCount, boolean isRunnable) {
+    if (byteCount >= MIN_COUNTED_BYTES) {
+      chargesByLoader.put(loader, new Charge(byteCount, isRunnable, nanoClock.getAsLong()));
+      addBytes(byteCount, isRunnable);
+    }
+  }
+
+  private void addBytes(long byteCount, boolean isRunnable) {
+    if (isRunnable) {
+      runnableBytes += byteCount;
+    } else {
+      waitingBytes += byteCount;
+    }
+  }
+
+  private void discardIdleRows() {
+    for (var oldest = chargesByLoader.firstEntry();
+        oldest != null && nanoClock.getAsLong() - oldest.getValue().nanoTime > MAX_IDLE_NANOS;
+        oldest = chargesByLoader.firstEntry()) {
+      oldest.getKey().discardRows();
+    }
+  }
+}
