@@ -6,10 +6,13 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
-import io.cellgate.core.shard.ShardProgram;
+import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.program.PageBudget;
+import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.schema.ForeignKeyLink;
 import io.cellgate.sql.schema.GlobalEntry;
 import io.cellgate.sql.schema.IndexDefinition;
@@ -90,17 +93,18 @@ final class BackfillPrograms {
     try (Cursor cursor = view.scan(new KeyRange(reader.readBytes(), rows.end()), false)) {
       // A tombstone is listed like a row that is deleted later, so the next page starts after it.
       cursor.stopAtTombstones();
-      for (int cost = 0; cost < ShardProgram.MAX_KEYS_PER_PAGE && cursor.advance(); ) {
+      for (PageBudget budget = new PageBudget(PageLimits.ON_REPLICAS);
+          (keys.isEmpty() || !budget.isExhausted()) && cursor.advance(); ) {
         keys.add(cursor.getKey());
         if (pending != null && !cursor.isTombstone()) {
           pending.checkRow(table, row.reset(cursor.getValue()));
         }
 
         // The size of the listed rows also bounds the transactions that then read them.
-        cost +=
+        budget.chargeKeys(
             cursor.isTombstone()
                 ? Cursor.TOMBSTONE_COST
-                : 1 + cursor.getValue().length / Cursor.VALUE_BYTES_PER_COST;
+                : 1 + cursor.getValue().length / Cursor.VALUE_BYTES_PER_COST);
       }
     }
     JobCheckpoint checkpoint = JobCheckpoint.readFrom(reader);
@@ -113,17 +117,29 @@ final class BackfillPrograms {
     return null;
   }
 
+  /** A continuation is the offset of the next entry in {@code arguments}. */
   static byte @Nullable [] writeGlobalEntries(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     ByteReader reader = new ByteReader(arguments);
     TableGuard.readFrom(reader).require(view);
     boolean isCopy = reader.readBoolean();
+    if (continuation != null) {
+      reader.skip(new ByteReader(continuation).readVarInt() - reader.getOffset());
+    }
+    PageBudget budget = new PageBudget(PageLimits.ON_REPLICAS);
     while (reader.getRemaining() > 0) {
+      if (mustEndPage(budget)) {
+        return new ByteWriter().writeVarInt(reader.getOffset()).toByteArray();
+      }
       byte[] key = reader.readBytes();
       byte[] value = reader.readNullableBytes();
       String message = reader.readString();
-      if (value == null && !ForeignKeyLink.lockParentEntry(view, key)) {
-        throw SqlError.NO_REFERENCED_ROW.toException(message);
+      if (value == null) {
+        byte[] parent = ForeignKeyLink.lockExistingEntry(view, key);
+        if (parent == null) {
+          throw SqlError.NO_REFERENCED_ROW.toException(message);
+        }
+        budget.chargeValue(parent);
       }
       // A row is copied only once, so even an equal entry is that of another row.
       if (value != null
@@ -137,7 +153,7 @@ final class BackfillPrograms {
   /**
    * Indexes the newest version of each listed row that still exists. It outputs the table's guard
    * and the rows' {@link GlobalEntry}s, which the same transaction must write, and without a value
-   * the entries of the parents that it must lock.
+   * the entries of the parents that it must lock. It can end early; see {@link #listRemainingKeys}.
    */
   static byte @Nullable [] writeEntries(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
@@ -149,8 +165,17 @@ final class BackfillPrograms {
     TableDefinition table = guarded.definition();
     StoredRow row = new StoredRow(table);
     List<IndexDefinition> indexes = table.indexes().stream().filter(job::includes).toList();
-    for (byte[] primaryKey : reader.readList(ByteReader::readBytes)) {
+    List<byte[]> primaryKeys = reader.readList(ByteReader::readBytes);
+    PageBudget budget = new PageBudget(PageLimits.ON_PRIMARIES);
+    for (int keyIndex = 0; keyIndex < primaryKeys.size(); keyIndex++) {
+      if (keyIndex > 0 && mustEndPage(budget)) {
+        return new ByteWriter().writeVarInt(keyIndex).toByteArray();
+      }
+      byte[] primaryKey = primaryKeys.get(keyIndex);
       byte[] rowBytes = view.getForUpdate(primaryKey);
+      if (rowBytes != null) {
+        budget.chargeValue(rowBytes);
+      }
       if (rowBytes != null && job.copiesRows()) {
         copyRow(view, table, row.reset(rowBytes), output);
       } else if (rowBytes != null) {
@@ -169,6 +194,21 @@ final class BackfillPrograms {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns those of {@code primaryKeys} that the {@code page} of {@link #writeEntries} has left.
+   */
+  static List<byte[]> listRemainingKeys(List<byte[]> primaryKeys, Page page) {
+    byte[] continuation = page.continuation();
+    return continuation == null
+        ? List.of()
+        : primaryKeys.subList(new ByteReader(continuation).readVarInt(), primaryKeys.size());
+  }
+
+  /** A router of version 7 would ignore a continuation, and leave its index incomplete. */
+  private static boolean mustEndPage(PageBudget budget) {
+    return budget.isExhausted() && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
   }
 
   private static void copyRow(ShardView view, TableDefinition table, Row row, ByteWriter output) {

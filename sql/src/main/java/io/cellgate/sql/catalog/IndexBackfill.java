@@ -6,8 +6,10 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -114,24 +116,53 @@ final class IndexBackfill {
 
   /** Commits {@code request}, which indexes rows, together with their global entries. */
   private void commitEntries(
-      Transaction transaction, ShardRequest request, Callback<byte[]> callback) {
-    if (!writesGlobalEntries) {
-      Sessions.executeAndCommit(transaction, request, callback);
-      return;
-    }
-    transaction.execute(
-        List.of(request),
+      Transaction transaction, ShardRequest request, Callback<Page> callback) {
+    Callback<List<Page>> onPages =
         Callback.of(
             pages -> {
-              byte[] output = pages.getFirst().output();
-              List<ShardRequest> requests =
-                  BackfillPrograms.createGlobalRequests(output, operation.getShardCount());
-              if (requests.isEmpty()) {
-                transaction.commit(
-                    Callback.of(_ -> callback.onSuccess(output), callback::onFailure));
+              Page page = pages.getFirst();
+              if (!writesGlobalEntries && page.continuation() == null) {
+                callback.onSuccess(page);
               } else {
-                transaction.executeAndCommit(
-                    requests, Callback.of(_ -> callback.onSuccess(output), callback::onFailure));
+                commitAfter(
+                    transaction,
+                    writesGlobalEntries
+                        ? BackfillPrograms.createGlobalRequests(
+                            page.output(), operation.getShardCount())
+                        : List.of(),
+                    Callback.of(_ -> callback.onSuccess(page), callback::onFailure));
+              }
+            },
+            callback::onFailure);
+    if (writesGlobalEntries) {
+      transaction.execute(List.of(request), onPages);
+    } else {
+      transaction.executeAndCommit(List.of(request), onPages);
+    }
+  }
+
+  /** Commits after all pages of {@code requests}, which can be empty. */
+  private static void commitAfter(
+      Transaction transaction, List<ShardRequest> requests, Callback<Long> callback) {
+    if (requests.isEmpty()) {
+      transaction.commit(callback);
+      return;
+    }
+    transaction.executeAndCommit(
+        requests,
+        Callback.of(
+            pages -> {
+              List<ShardRequest> unfinished = new ArrayList<>();
+              for (int index = 0; index < pages.size(); index++) {
+                byte[] continuation = pages.get(index).continuation();
+                if (continuation != null) {
+                  unfinished.add(requests.get(index).withContinuation(continuation));
+                }
+              }
+              if (unfinished.isEmpty()) {
+                callback.onSuccess(transaction.getPosition());
+              } else {
+                commitAfter(transaction, unfinished, callback);
               }
             },
             callback::onFailure));
@@ -185,7 +216,7 @@ final class IndexBackfill {
     }
 
     private void listKeys(ShardRequest scan) {
-      runProgram(
+      this.<byte[]>runProgram(
           (transaction, attempt) -> Sessions.executeAndCommit(transaction, scan, attempt),
           output -> nextKeys = BackfillPrograms.decodeKeys(output),
           null);
@@ -205,9 +236,14 @@ final class IndexBackfill {
       List<List<byte[]>> deferredParts = isConcurrent ? List.of() : laterParts;
       int splitSize = Math.ceilDiv(keys.size(), SPLIT_FACTOR);
       ShardRequest write = BackfillPrograms.createWriteRequest(shard, job, keys);
-      runProgram(
+      this.<Page>runProgram(
           (transaction, attempt) -> commitEntries(transaction, write, attempt),
-          _ -> indexParts(deferredParts),
+          page ->
+              indexParts(
+                  Stream.concat(
+                          splitKeys(BackfillPrograms.listRemainingKeys(keys, page), keys.size()),
+                          deferredParts.stream())
+                      .toList()),
           keys.size() == 1
               ? null
               : () ->
@@ -219,13 +255,13 @@ final class IndexBackfill {
     }
 
     /** With {@code onLocked} the program does not queue for a lock: that runs instead. */
-    private void runProgram(
-        BiConsumer<Transaction, Callback<byte[]>> commitProgram,
-        Consumer<byte[]> acceptOutput,
+    private <T> void runProgram(
+        BiConsumer<Transaction, Callback<T>> commitProgram,
+        Consumer<T> acceptOutput,
         @Nullable Runnable onLocked) {
       pendingCount++;
       openTransactionCount++;
-      operation.<byte[]>runTransaction(
+      operation.<T>runTransaction(
           startPosition,
           onLocked == null ? Sessions.LOCK_WAIT_TIMEOUT_NANOS : BATCH_LOCK_WAIT_TIMEOUT_NANOS,
           onLocked == null ? TRANSIENT_ERRORS : BATCH_TRANSIENT_ERRORS,

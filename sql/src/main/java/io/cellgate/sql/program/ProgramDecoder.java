@@ -31,7 +31,7 @@ public final class ProgramDecoder implements ShardProgram.Decoder {
   public ShardProgram decode(byte[] program) {
     ByteReader reader = new ByteReader(program);
     return switch (reader.readEnum(Kind.values())) {
-      case CATALOG -> CatalogPrograms.decode(program);
+      case CATALOG -> ValueBudget.limitProgram(CatalogPrograms.decode(program));
       case POINT_READ -> ValueBudget.limitProgram(PointReadProgram.readFrom(reader));
       case SELECT ->
           DeferredPages.limitOutput(

@@ -102,14 +102,6 @@ public record ForeignKeyLink(ForeignKey key, int childIndexId, @Nullable ParentK
     return writer.toByteArray();
   }
 
-  /**
-   * Takes a shared lock on the {@link ParentEntry#key} {@code entryKey}, and returns whether it
-   * exists.
-   */
-  public static boolean lockParentEntry(ShardView view, byte[] entryKey) {
-    return lockExistingEntry(view, entryKey) != null;
-  }
-
   /** Takes a shared lock on {@code entryKey} if it exists, and returns its value. */
   public static byte @Nullable [] lockExistingEntry(ShardView view, byte[] entryKey) {
     LockingReader reader = view.getLockingReader();

@@ -8,6 +8,8 @@ import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
+import io.cellgate.sql.type.ValueBudget;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +23,20 @@ import org.jspecify.annotations.Nullable;
  */
 public record PendingDefinition(
     int jobId, List<Integer> indexIds, TableDefinition target, List<ForeignKeyLink> links) {
+  /** The {@link ValueBudget} steps for mapping and checking one column of a row. */
+  private static final int STEPS_PER_COLUMN = 8;
+
   public PendingDefinition {
     indexIds = List.copyOf(indexIds);
   }
 
   /** Throws the error of the ALTER TABLE unless {@code row} of {@code table} fits the target. */
   public void checkRow(TableDefinition table, Row row) {
-    for (ColumnDefinition column : target.columns()) {
-      int source = table.findColumnById(column.getId());
+    int[] sources = findSourceColumns(table);
+    Row converted = convertRow(table, row, sources, new ComputedValues());
+    for (int index = 0; index < sources.length; index++) {
+      ColumnDefinition column = target.columns().get(index);
+      int source = sources[index];
       if (source < 0 && lacksInitialValue(column)) {
         if (column.autoIncrement()) {
           throw SqlError.unsupported(
@@ -41,13 +49,13 @@ public record PendingDefinition(
       if (source >= 0 && !column.acceptsAllValuesOf(table.columns().get(source))) {
         checkValue(table.columns().get(source), column, row.getValue(source));
       } else if (source < 0 && column.isGenerated()) {
-        GeneratedColumns.computeStrictly(target.columns(), column, convertRow(table, row));
+        GeneratedColumns.computeStrictly(target.columns(), column, converted);
       }
     }
     if (!target.constraints().checks().isEmpty()) {
       new Warnings()
           .setStrict(true)
-          .runCollecting(() -> TableConstraints.requireChecks(target, convertRow(table, row)));
+          .runCollecting(() -> TableConstraints.requireChecks(target, converted));
     }
   }
 
@@ -64,12 +72,34 @@ public record PendingDefinition(
 
   /** Returns a view of {@code row} of {@code table} with the columns of the target. */
   public Row convertRow(TableDefinition table, Row row) {
+    return convertRow(table, row, findSourceColumns(table), new ComputedValues());
+  }
+
+  /** Returns for each column of the target its index in {@code table}, or -1, in linear time. */
+  private int[] findSourceColumns(TableDefinition table) {
+    ValueBudget.chargeSteps((long) STEPS_PER_COLUMN * target.columns().size());
+    int[] columnsById = new int[table.storageIndexCount()];
+    Arrays.fill(columnsById, -1);
+    for (int column = 0; column < table.columns().size(); column++) {
+      columnsById[table.columns().get(column).getId()] = column;
+    }
+    return target.columns().stream()
+        .mapToInt(ColumnDefinition::getId)
+        .map(id -> id < columnsById.length ? columnsById[id] : -1)
+        .toArray();
+  }
+
+  private Row convertRow(TableDefinition table, Row row, int[] sources, ComputedValues computed) {
     return targetColumn -> {
       ColumnDefinition column = target.columns().get(targetColumn);
-      int source = table.findColumnById(column.getId());
+      int source = sources[targetColumn];
       if (source < 0) {
         return column.isGenerated()
-            ? GeneratedColumns.computeIfValid(target.columns(), column, convertRow(table, row))
+            ? computed.getValue(
+                column,
+                () ->
+                    GeneratedColumns.computeIfValid(
+                        target.columns(), column, convertRow(table, row, sources, computed)))
             : column.absentValue();
       }
       return table.columns().get(source).storageIndex() == column.storageIndex()

@@ -21,6 +21,7 @@ public final class StoredRow implements Row {
   private int locatedCount;
   private byte[] bytes = NO_ROW;
   private int rowLength;
+  private @Nullable ComputedValues computedValues;
 
   public StoredRow(TableDefinition table) {
     columns = table.columns();
@@ -41,6 +42,7 @@ public final class StoredRow implements Row {
     bytes = rowBytes;
     rowLength = length;
     locatedCount = 0;
+    computedValues = null;
     return this;
   }
 
@@ -94,7 +96,9 @@ public final class StoredRow implements Row {
   /** Returns the value of a column that was added or converted after the row was written. */
   private @Nullable Object computeMissingValue(ColumnDefinition column) {
     if (column.isGenerated()) {
-      return GeneratedColumns.computeStrictly(columns, column, this);
+      computedValues = computedValues == null ? new ComputedValues() : computedValues;
+      return computedValues.getValue(
+          column, () -> GeneratedColumns.computeStrictly(columns, column, this));
     }
     List<ColumnConversion> conversions = column.conversions();
     int first = conversions.size() - 1;

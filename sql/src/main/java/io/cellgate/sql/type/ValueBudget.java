@@ -1,6 +1,7 @@
 package io.cellgate.sql.type;
 
 import io.cellgate.core.runtime.BudgetReservation;
+import io.cellgate.core.shard.BackgroundProgram;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.sql.SqlError;
 import java.util.function.BooleanSupplier;
@@ -77,11 +78,13 @@ public final class ValueBudget {
             });
   }
 
-  /** Returns {@code program} with a new budget for each page. */
+  /** Returns {@code program} with a new budget for each page. A background program stays one. */
   public static ShardProgram limitProgram(ShardProgram program) {
-    return (view, arguments, continuation, output) ->
-        ValueBudget.<byte @Nullable []>callLimited(
-            () -> program.execute(view, arguments, continuation, output));
+    ShardProgram limited =
+        (view, arguments, continuation, output) ->
+            ValueBudget.<byte @Nullable []>callLimited(
+                () -> program.execute(view, arguments, continuation, output));
+    return program instanceof BackgroundProgram ? (BackgroundProgram) limited::execute : limited;
   }
 
   public static void chargeValue(@Nullable Object value) {

@@ -42,6 +42,9 @@ public final class MemoryCluster implements Cluster {
   /** The most bytes of values that one program call has read. */
   public long maxReadBytesPerCall;
 
+  /** The largest output of one program call. */
+  public long maxOutputBytes;
+
   public Consumer<Runnable> jobPermitHandler = Runnable::run;
 
   public MemoryCluster(int shardCount, ShardProgram.Decoder decoder) {

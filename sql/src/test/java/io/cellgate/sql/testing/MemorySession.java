@@ -170,6 +170,7 @@ final class MemorySession implements Transaction {
       try {
         byte[] continuation =
             program.execute(view, request.arguments(), request.continuation(), output);
+        cluster.maxOutputBytes = Math.max(cluster.maxOutputBytes, output.getSize());
         return new Page(output.toByteArray(), continuation);
       } catch (MemoryView.SuspendedException e) {
         rollbackTo(savepoint);
