@@ -86,7 +86,9 @@ final class StatementCutScenarioTest extends Scenario {
 
   /** At READ COMMITTED these never get 1213, since no transfer changes a row that they lock. */
   private static final List<String> COPIES =
-      List.of("INSERT INTO links SELECT id + 1000000 * amount, #2 FROM items");
+      List.of(
+          "INSERT INTO links SELECT id + 1000000 * amount, #2 FROM items",
+          "INSERT IGNORE INTO links SELECT id + 1000000 * amount, #2 FROM items");
 
   private static final List<String> LOCKING_STATEMENTS =
       List.of(

@@ -126,6 +126,7 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
   public byte @Nullable [] execute(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     table.guard().require(view);
+    view.getLockingReader().ignorePreviousHolders();
     LocalShard store = new LocalShard(table.definition(), view);
     ByteReader reader = new ByteReader(arguments);
     store.requireCheckedRange(reader.readLong());

@@ -32,6 +32,7 @@ public record PendingDefinition(
 
   /** Throws the error of the ALTER TABLE unless {@code row} of {@code table} fits the target. */
   public void checkRow(TableDefinition table, Row row) {
+    ValueBudget.chargeSteps((long) STEPS_PER_COLUMN * target.columns().size());
     int[] sources = findSourceColumns(table);
     Row converted = convertRow(table, row, sources, new ComputedValues());
     for (int index = 0; index < sources.length; index++) {
@@ -77,7 +78,6 @@ public record PendingDefinition(
 
   /** Returns for each column of the target its index in {@code table}, or -1, in linear time. */
   private int[] findSourceColumns(TableDefinition table) {
-    ValueBudget.chargeSteps((long) STEPS_PER_COLUMN * target.columns().size());
     int[] columnsById = new int[table.storageIndexCount()];
     Arrays.fill(columnsById, -1);
     for (int column = 0; column < table.columns().size(); column++) {
