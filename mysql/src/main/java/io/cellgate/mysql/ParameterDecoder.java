@@ -9,6 +9,7 @@ import java.nio.charset.CharacterCodingException;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -38,7 +39,7 @@ final class ParameterDecoder {
       case DOUBLE -> requireFinite(Double.longBitsToDouble(reader.readInteger(Double.BYTES)));
       case DATE -> readDateTime(readTemporalFields(reader, type, DATETIME_BYTES), false);
       case DATETIME, TIMESTAMP ->
-          readZonedDateTime(readTemporalFields(reader, type, DATETIME_BYTES + Short.BYTES));
+          readZonedDateTime(readTemporalBytes(reader, type, DATETIME_BYTES + Short.BYTES));
       case TIME -> readTime(readTemporalFields(reader, type, TIME_BYTES));
       default -> convertBytes(reader.readLengthEncodedBytes(), type);
     };
@@ -96,25 +97,31 @@ final class ParameterDecoder {
   /** Restores the trailing zero fields that the sender omitted. */
   private static PayloadReader readTemporalFields(
       PayloadReader reader, FieldType type, int fullLength) {
+    return new PayloadReader(
+        Arrays.copyOf(readTemporalBytes(reader, type, fullLength), fullLength));
+  }
+
+  private static byte[] readTemporalBytes(PayloadReader reader, FieldType type, int fullLength) {
     byte[] bytes = reader.readBytes(reader.readByte());
     if (bytes.length > fullLength) {
       throw ProtocolError.WRONG_ARGUMENTS.toException(
           "%s parameter has %d bytes; the maximum is %d".formatted(type, bytes.length, fullLength));
     }
-    return new PayloadReader(Arrays.copyOf(bytes, fullLength));
+    return bytes;
   }
 
-  /** Returns the value in UTC. Its last field is the time zone offset in minutes. */
-  private static Object readZonedDateTime(PayloadReader fields) {
+  /** Only the longest form has a time zone offset, in minutes. It gives an Instant. */
+  private static Object readZonedDateTime(byte[] bytes) {
+    PayloadReader fields = new PayloadReader(Arrays.copyOf(bytes, DATETIME_BYTES + Short.BYTES));
     Object value = readDateTime(fields, true);
     short offsetMinutes = (short) fields.readInteger(Short.BYTES);
-    if (offsetMinutes == 0) {
+    if (bytes.length <= DATETIME_BYTES) {
       return value;
     }
     if (value instanceof LocalDateTime local && Math.abs(offsetMinutes) <= MAX_OFFSET_MINUTES) {
       LocalDateTime utc = local.minusMinutes(offsetMinutes);
       if (utc.getYear() >= 1 && utc.getYear() <= MAX_YEAR) {
-        return utc;
+        return utc.toInstant(ZoneOffset.UTC);
       }
     }
     throw ProtocolError.WRONG_ARGUMENTS.toException(

@@ -10,7 +10,7 @@ public interface PreparedStatement {
    * Runs the statement and answers through {@link ResponseWriter}.
    *
    * @param parameters each null, Long, BigInteger if unsigned, Double, BigDecimal, String, byte[],
-   *     LocalDate, LocalDateTime or Duration
+   *     LocalDate, LocalDateTime, Instant if it has a time zone offset, or Duration
    */
   void execute(@Nullable Object[] parameters);
 

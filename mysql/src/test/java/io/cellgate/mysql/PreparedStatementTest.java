@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -51,9 +52,11 @@ class PreparedStatementTest {
     prepareStatement(1);
     String local = "0d ee070102 0a0000 00000000";
     assertThat(executeStatement("00 01 0c00" + local + "4a01"))
-        .containsExactly(LocalDateTime.of(2030, 1, 2, 4, 30));
+        .containsExactly(Instant.parse("2030-01-02T04:30:00Z"));
     assertThat(executeStatement("00 01 0700" + local + "c4ff"))
-        .containsExactly(LocalDateTime.of(2030, 1, 2, 11, 0));
+        .containsExactly(Instant.parse("2030-01-02T11:00:00Z"));
+    assertThat(executeStatement("00 01 0c00" + local + "0000"))
+        .containsExactly(Instant.parse("2030-01-02T10:00:00Z"));
   }
 
   @ParameterizedTest

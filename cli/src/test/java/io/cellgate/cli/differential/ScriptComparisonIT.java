@@ -26,6 +26,7 @@ class ScriptComparisonIT {
         "alterations",
         "replaced_columns",
         "session_settings",
+        "time_zones",
         "framework_functions",
         "queries",
         "global_indexes",

@@ -8,13 +8,14 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
 import java.util.HexFormat;
 
 /**
  * A parameter of COM_STMT_EXECUTE with an explicit wire type.
  *
- * @param value null; a Number for an integer or floating-point type; a LocalDate, LocalDateTime or
- *     Duration for a temporal type; else a String or byte[]
+ * @param value null; a Number for an integer or floating-point type; a LocalDate, LocalDateTime,
+ *     OffsetDateTime or Duration for a temporal type; else a String or byte[]
  */
 public record WireParameter(FieldType type, boolean unsigned, Object value) {
   public static WireParameter of(FieldType type, Object value) {
@@ -33,6 +34,12 @@ public record WireParameter(FieldType type, boolean unsigned, Object value) {
           writeClock(
               writeDate(output.writeByte(11), dateTime.toLocalDate()),
               Duration.ofNanos(dateTime.toLocalTime().toNanoOfDay()));
+      case OffsetDateTime zoned -> {
+        writeClock(
+            writeDate(output.writeByte(13), zoned.toLocalDate()),
+            Duration.ofNanos(zoned.toLocalTime().toNanoOfDay()));
+        output.writeShortLE(zoned.getOffset().getTotalSeconds() / 60);
+      }
       case Duration time ->
           writeClock(
               output

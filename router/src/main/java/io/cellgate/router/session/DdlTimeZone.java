@@ -6,11 +6,16 @@ import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Literals;
+import io.cellgate.sql.type.Temporals;
 import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +110,9 @@ final class DdlTimeZone {
         if (mayBeTimestamp(table, change.name(), !isTimestamp) != isTimestamp) {
           throw createError("changing a column to or from TIMESTAMP");
         }
+        if (isTemporal(change.column()) && mayBeText(table, change.name())) {
+          throw createError("converting text, which can have an offset, to a date or time");
+        }
       }
       default -> {}
     }
@@ -121,13 +129,27 @@ final class DdlTimeZone {
         clause.expressionText() != null
             ? fillsRows
             : isCurrentTime ? (fillsRows && !isTimestamp) : isTimestamp;
-    if (dependsOnZone) {
+    if (dependsOnZone
+        || (clause.value() instanceof Literal literal
+            && Literals.toValue(literal) instanceof String text
+            && Temporals.hasDatePart(text)
+            && SessionTimeZone.hasOffset(text))) {
       throw createError("this DEFAULT");
     }
   }
 
   private static boolean isTimestamp(DdlStatement.ColumnSpec column) {
     return column.type().name().equalsIgnoreCase(TypeKind.TIMESTAMP.name());
+  }
+
+  private static boolean isTemporal(DdlStatement.ColumnSpec column) {
+    return Set.of("DATE", "DATETIME", "TIME")
+        .contains(column.type().name().toUpperCase(Locale.ROOT));
+  }
+
+  private static boolean mayBeText(@Nullable TableDefinition table, String columnName) {
+    int column = table == null ? -1 : table.findColumn(columnName);
+    return table == null || column < 0 || table.getColumnType(column).getFamily().isStringOrBytes();
   }
 
   /** Returns {@code ifUnknown} for a column that the cached {@code table} lacks. */

@@ -523,6 +523,7 @@ final class Session implements CommandHandler {
     @Override
     public void execute(@Nullable Object[] parameters) {
       try {
+        state.getSettings().planOptions.timeZone().localizeInstants(parameters);
         checkCharacterSet(parameters);
         state.isStatementConverted = false;
         state.exceedsUtf8mb3 =

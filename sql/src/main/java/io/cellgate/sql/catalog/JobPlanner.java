@@ -1,6 +1,7 @@
 package io.cellgate.sql.catalog;
 
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.schema.CheckConstraint;
@@ -83,11 +84,14 @@ final class JobPlanner {
                 || !altered.definition().constraints().equals(table.definition().constraints())
             : !otherJobs.isEmpty() && needsPendingDefinition();
     if (conflicts) {
-      int jobId = otherJobs.getFirst().id();
-      throw ClusterError.LOCK_WAIT_TIMEOUT.toException(
-          "Table '%s' is locked by schema job %d; wait for it, or use ALTER TABLE ... CANCEL JOB %d"
-              .formatted(table.definition().name(), jobId, jobId));
+      throw createLockedError(table.definition(), otherJobs.getFirst().id());
     }
+  }
+
+  static DatabaseException createLockedError(TableDefinition table, int jobId) {
+    return ClusterError.LOCK_WAIT_TIMEOUT.toException(
+        "Table '%s' is locked by schema job %d; wait for it, or use ALTER TABLE ... CANCEL JOB %d"
+            .formatted(table.name(), jobId, jobId));
   }
 
   /**

@@ -9,6 +9,7 @@ import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.ForeignKey;
 import io.cellgate.sql.schema.ForeignKeyLink;
 import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.PendingDefinition;
 import io.cellgate.sql.schema.TableConstraints;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.SqlType;
@@ -54,7 +55,9 @@ final class RelatedTables {
       }
       TableDefinition parent = findParent(key, table);
       if (parent != null) {
-        if (!isAdded) {
+        if (isAdded) {
+          requireNoPendingChange(key, parent);
+        } else {
           requireEqualCollations(key, table, parent);
         }
         checkParent(key, table, parent, isAdded || parent.id() != table.id() ? null : previous);
@@ -104,6 +107,7 @@ final class RelatedTables {
 
   /** Checks a table that gets the name to which an existing key refers. */
   private void checkLateParent(Reference reference, TableDefinition parent) {
+    requireNoPendingChange(reference.key, parent);
     try {
       checkParent(reference.key, reference.child, parent, null);
     } catch (DatabaseException error) {
@@ -227,17 +231,33 @@ final class RelatedTables {
   private void requireSameValues(
       ForeignKey key, List<String> columnNames, TableDefinition previous, TableDefinition table) {
     for (String name : columnNames) {
-      ColumnDefinition column = table.columns().get(table.findColumn(name));
-      int source = previous.findColumnById(column.getId());
       if (checksForeignKeys
-          && (source < 0
-              || previous.columns().get(source).storageIndex() != column.storageIndex()
-              || previous.getColumnType(source).collation() != column.type().collation())) {
+          && !hasSameValues(previous, table.columns().get(table.findColumn(name)))) {
         throw SqlError.FOREIGN_KEY_COLUMN_CHANGED.toException(
             "Cannot change column '%s': used in a foreign key constraint '%s'"
                 .formatted(name, key.name()));
       }
     }
+  }
+
+  /** A job runs {@link #requireSameValues} when it starts, so only for the keys that exist then. */
+  private static void requireNoPendingChange(ForeignKey key, TableDefinition parent) {
+    PendingDefinition pending = parent.pending();
+    if (pending != null
+        && key.parentColumns().stream()
+            .map(parent::findColumn)
+            .anyMatch(column ->
+                column >= 0 && !hasSameValues(pending.target(), parent.columns().get(column)))) {
+      throw JobPlanner.createLockedError(parent, pending.jobId());
+    }
+  }
+
+  /** Returns whether {@code otherVersion} of its table has {@code column}, with equal values. */
+  private static boolean hasSameValues(TableDefinition otherVersion, ColumnDefinition column) {
+    int index = otherVersion.findColumnById(column.getId());
+    return index >= 0
+        && otherVersion.columns().get(index).storageIndex() == column.storageIndex()
+        && otherVersion.getColumnType(index).collation() == column.type().collation();
   }
 
   private void requireUniqueNames(

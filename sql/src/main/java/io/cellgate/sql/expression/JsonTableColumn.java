@@ -14,15 +14,17 @@ import io.cellgate.sql.type.Assignment;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.JsonText;
 import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.Temporals;
 import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.TypeNames;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A column of JSON_TABLE, with its type and path resolved. */
-public record JsonTableColumn(JsonColumn syntax, SqlType type, JsonPath path) {
-  public static JsonTableColumn bind(JsonColumn syntax) {
+public record JsonTableColumn(
+    JsonColumn syntax, SqlType type, JsonPath path, SessionTimeZone timeZone) {
+  public static JsonTableColumn bind(
+      JsonColumn syntax, Collation connectionCollation, SessionTimeZone timeZone) {
     TypeName name = syntax.type();
     SqlType type =
         name == null
@@ -34,15 +36,16 @@ public record JsonTableColumn(JsonColumn syntax, SqlType type, JsonPath path) {
                 name.members(),
                 name.collation() != null
                     ? Collation.forName(name.collation())
-                    : Collation.forCharacterSet(
-                        Objects.requireNonNullElse(name.characterSet(), "utf8mb4")));
+                    : name.characterSet() != null
+                        ? Collation.forCharacterSet(name.characterSet())
+                        : connectionCollation);
     if (type.kind() == TypeKind.BIT
         || type.kind() == TypeKind.ENUM
         || type.kind() == TypeKind.TIMESTAMP
         || (syntax.testsExistence() && !type.getFamily().isNumber())) {
       throw SqlError.unsupported("this " + type.kind() + " column in JSON_TABLE");
     }
-    return new JsonTableColumn(syntax, type, JsonPath.parse(syntax.path()));
+    return new JsonTableColumn(syntax, type, JsonPath.parse(syntax.path()), timeZone);
   }
 
   /** {@code rowNumber} starts at 1. */
@@ -82,11 +85,11 @@ public record JsonTableColumn(JsonColumn syntax, SqlType type, JsonPath path) {
   }
 
   private @Nullable Object convertNode(JsonNode node) {
-    if (type.kind() == TypeKind.JSON) {
-      return JsonText.format(node);
-    }
     if (node.isNull()) {
       return null;
+    }
+    if (type.kind() == TypeKind.JSON) {
+      return JsonText.format(node);
     }
     if (node.isContainerNode()) {
       throw SqlError.JSON_TABLE_VALUE_NOT_SCALAR.toException(
@@ -101,7 +104,21 @@ public record JsonTableColumn(JsonColumn syntax, SqlType type, JsonPath path) {
                 type,
                 type.getFamily().isNumber()
                     ? JsonFunctions.toNumber(node, type.getFamily())
-                    : node.isTextual() ? node.textValue() : JsonText.format(node),
+                    : node.isTextual() ? prepareText(node.textValue()) : JsonText.format(node),
                 syntax.name()));
+  }
+
+  /** MySQL reads the date before a suffix such as the Z of ISO 8601, and applies no ON ERROR. */
+  private Object prepareText(String text) {
+    if (type.kind() == TypeKind.TIME
+        && Temporals.isPartlyValid(type, text)
+        && (Temporals.toTime(text) == null || Temporals.hasIsoSeparator(text))) {
+      throw SqlError.unsupported(
+          "the text %s as a TIME in JSON_TABLE; use a DATETIME or string column"
+              .formatted(Assignment.quote(text)));
+    }
+    return type.getFamily().isTemporal()
+        ? SessionTimeZone.localizeText(Temporals.removeSuffix(text), timeZone.offsetSeconds())
+        : text;
   }
 }

@@ -10,9 +10,11 @@ import io.cellgate.sql.type.TypeKind;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +65,34 @@ public record SessionTimeZone(int offsetSeconds) {
     return isTimestamp(expression)
         || (expression instanceof Call call
             && (call.operator() == Operator.FROM_UNIXTIME
-                || call.operator() == Operator.UNIX_TIMESTAMP))
+                || call.operator() == Operator.UNIX_TIMESTAMP
+                || (parsesLastOperand(call) && canHaveOffset(call.operands().getLast()))))
         || expression.getOperands().stream().anyMatch(SessionTimeZone::dependsOnZone);
+  }
+
+  /**
+   * Like {@link #dependsOnZone(BoundExpression)}, for the value of a column of {@code columnType}.
+   */
+  public static boolean dependsOnZone(BoundExpression value, SqlType columnType) {
+    return dependsOnZone(value)
+        || columnType.kind() == TypeKind.TIMESTAMP
+        || (columnType.getFamily().isTemporal() && canHaveOffset(value));
+  }
+
+  /** Returns whether {@code text} ends with a time zone offset. */
+  public static boolean hasOffset(Object text) {
+    return TEXT_WITH_OFFSET.matcher(TextFormat.toText(text)).find();
+  }
+
+  private static boolean canHaveOffset(BoundExpression value) {
+    return value.type().getFamily().isStringOrBytes()
+        && (!(value instanceof Constant constant)
+            || hasOffset(Objects.requireNonNullElse(constant.value(), "")));
+  }
+
+  private static boolean parsesLastOperand(Call call) {
+    return call.operator() == Operator.DATE_ADD
+        || (CONVERSIONS.contains(call.operator()) && call.type().getFamily().isTemporal());
   }
 
   /** Returns the stored {@code value} of {@code type} as the session shows it. */
@@ -104,8 +132,23 @@ public record SessionTimeZone(int offsetSeconds) {
       SqlType type = SqlType.ofValue(values[index]);
       if (arguments[index] instanceof String text
           && type.getFamily().isTemporal()
-          && TEXT_WITH_OFFSET.matcher(text).find()) {
+          && hasOffset(text)) {
         values[index] = Temporals.convert(type, localizeText(text, offsetSeconds));
+      }
+    }
+  }
+
+  /** Replaces each Instant among the {@code parameters} of a client by its local time. */
+  public void localizeInstants(@Nullable Object[] parameters) {
+    for (int index = 0; index < parameters.length; index++) {
+      if (parameters[index] instanceof Instant instant) {
+        LocalDateTime local =
+            LocalDateTime.ofInstant(instant, ZoneOffset.ofTotalSeconds(offsetSeconds));
+        if (!Temporals.isInRange(local)) {
+          throw SqlError.DATETIME_OVERFLOW.toException(
+              "Parameter %s is out of range in this time zone".formatted(instant));
+        }
+        parameters[index] = local;
       }
     }
   }
@@ -142,8 +185,7 @@ public record SessionTimeZone(int offsetSeconds) {
             .allMatch(operand -> operand.type().getFamily() == TypeFamily.DATETIME)) {
       operands.replaceAll(operand ->
           isLocalTimestamp(operand) ? operand.getOperands().getFirst() : convertToUtc(operand));
-    } else if (call.operator() == Operator.DATE_ADD
-        || (CONVERSIONS.contains(call.operator()) && call.type().getFamily().isTemporal())) {
+    } else if (parsesLastOperand(call)) {
       operands.add(localizeText(operands.removeLast()));
     }
     return operands.equals(call.operands())
@@ -164,10 +206,7 @@ public record SessionTimeZone(int offsetSeconds) {
   }
 
   static Object localizeText(Object text, long offsetSeconds) {
-    LocalDateTime utc =
-        TEXT_WITH_OFFSET.matcher(TextFormat.toText(text)).find()
-            ? Temporals.toDateTime(text)
-            : null;
+    LocalDateTime utc = hasOffset(text) ? Temporals.toDateTime(text) : null;
     return utc == null ? text : TextFormat.toText(utc.plusSeconds(offsetSeconds));
   }
 

@@ -27,7 +27,14 @@ final class JsonTableBinder {
                 new Expression.Cast(table.document(), JSON),
                 context.createResolver(precedingTables, "a table function argument"));
     SelectList.checkItemCount(table.columns().size());
-    List<JsonTableColumn> columns = table.columns().stream().map(JsonTableColumn::bind).toList();
+    List<JsonTableColumn> columns =
+        table.columns().stream()
+            .map(column ->
+                JsonTableColumn.bind(
+                    column,
+                    context.binder().getLiteralCollation(),
+                    context.binder().getOptions().timeZone()))
+            .toList();
     List<BoundExpression> outputs =
         columns.stream()
             .<BoundExpression>map(column -> new ColumnSlot(slots.allocateSlot(), column.type()))

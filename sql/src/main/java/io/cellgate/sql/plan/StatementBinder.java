@@ -202,6 +202,10 @@ final class StatementBinder {
     return condition;
   }
 
+  Collation getLiteralCollation() {
+    return literalCollation;
+  }
+
   TimeLookups getTimeLookups() {
     return timeLookups;
   }
@@ -235,15 +239,18 @@ final class StatementBinder {
   private static void requireNoZoneDependence(TableDefinition table, boolean isWrite) {
     Stream.concat(
             table.constraints().checks().stream()
-                .filter(_ -> isWrite)
-                .map(CheckConstraint::condition),
+                .map(CheckConstraint::condition)
+                .filter(condition ->
+                    isWrite
+                        && SessionTimeZone.dependsOnZone(
+                            condition.bind(table.columns(), null, _ -> {}))),
             table.columns().stream()
                 .filter(column ->
                     isWrite ? column.isGenerated() : column.defaultKind() == DefaultKind.VIRTUAL)
+                .filter(column ->
+                    SessionTimeZone.dependsOnZone(
+                        column.getGeneration().bindValue(table.columns(), _ -> {}), column.type()))
                 .map(ColumnDefinition::getGeneration))
-        .filter(expression ->
-            SessionTimeZone.dependsOnZone(
-                expression.bind(table.columns(), SqlType.STRING, _ -> {})))
         .findFirst()
         .ifPresent(expression -> {
           throw SqlError.unsupported(

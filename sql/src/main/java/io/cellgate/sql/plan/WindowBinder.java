@@ -239,7 +239,12 @@ final class WindowBinder {
           .toException(
               "A RANGE frame has an INTERVAL exactly if its ORDER BY expression is a date or time.");
     }
-    SortKey key = orderKeys.getFirst().mapExpression(UnionTypes::roundQuotient);
+    // The limit is in local time, so the key that it is compared with must be too.
+    SortKey key =
+        orderKeys
+            .getFirst()
+            .mapExpression(UnionTypes::roundQuotient)
+            .mapExpression(binder.getOptions().timeZone()::localizeTimestamp);
     boolean subtracts = isPreceding != key.descending();
     Placeholders placeholders = new Placeholders(resolver);
     if (distance instanceof Expression.Interval interval) {

@@ -85,6 +85,16 @@ public final class Temporals {
         && DATE_BEFORE_TIME.matcher(toText(value)).lookingAt();
   }
 
+  /** Returns {@code text} without what follows its date and time after a letter or a space. */
+  public static String removeSuffix(String text) {
+    Matcher matcher = DELIMITED_DATETIME.matcher(text);
+    return matcher.lookingAt()
+            && matcher.end() < text.length()
+            && (Character.isLetter(text.charAt(matcher.end())) || text.charAt(matcher.end()) == ' ')
+        ? matcher.group()
+        : text;
+  }
+
   /** Returns whether {@code text} has a T between a date and a time. */
   public static boolean hasIsoSeparator(String text) {
     return text.matches(".*\\dT\\d.*");

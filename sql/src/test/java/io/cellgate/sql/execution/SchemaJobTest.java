@@ -236,6 +236,19 @@ class SchemaJobTest {
   }
 
   @Test
+  void foreignKeyToAColumnThatAJobConvertsIsRefused() {
+    database.run("CREATE TABLE parent (id INT PRIMARY KEY, code VARCHAR(20), UNIQUE (code))");
+    database.run("INSERT INTO parent SELECT id, CONCAT(id, ' ') FROM t");
+    database.startDdl(
+        (DdlStatement) Parser.parse("ALTER TABLE parent MODIFY code CHAR(20)").statement());
+    database.loop.runUntil(
+        () -> database.catalogCache.getCatalog().findTable("app", "parent").pending() != null);
+
+    database.assertFails(
+        "CREATE TABLE other (code VARCHAR(20), FOREIGN KEY (code) REFERENCES parent (code))", 1205);
+  }
+
+  @Test
   void locksColumnsButNotOptionsOrItsOwnRepetition() {
     abandonJob(CONVERSION);
     for (String clause :
