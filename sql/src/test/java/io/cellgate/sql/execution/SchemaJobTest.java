@@ -239,8 +239,9 @@ class SchemaJobTest {
   void foreignKeyToAColumnThatAJobConvertsIsRefused() {
     database.run("CREATE TABLE parent (id INT PRIMARY KEY, code VARCHAR(20), UNIQUE (code))");
     database.run("INSERT INTO parent SELECT id, CONCAT(id, ' ') FROM t");
-    database.startDdl(
-        (DdlStatement) Parser.parse("ALTER TABLE parent MODIFY code CHAR(20)").statement());
+    var _ =
+        database.startDdl(
+            (DdlStatement) Parser.parse("ALTER TABLE parent MODIFY code CHAR(20)").statement());
     database.loop.runUntil(
         () -> database.catalogCache.getCatalog().findTable("app", "parent").pending() != null);
 
