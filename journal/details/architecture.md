@@ -11,7 +11,7 @@ so a shard with few writes does not hold a cut back.
 ## Reads
 
 Nodes report their progress in turn to the first two routers of their site, the **trackers**, which republish it to all routers
-in batches. From these reports each router computes the site cut and ranks each shard's replicas:
+in batches. A router that gets no report from a site's trackers for 1 s subscribes to that site's nodes itself. From these reports each router computes the site cut and ranks each shard's replicas:
 
 1. a follower in its own site;
 2. the primary in its own site, for at most 50 reads/s per shard and router thread;

@@ -8,6 +8,7 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.topology.Topology;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.transport.Connection;
 import io.cellgate.transport.protocol.ReplicaReport;
@@ -159,7 +160,8 @@ final class NodeReporter {
       delayedReport = null;
     }
     startPushesIfWritten();
-    boolean onlyProgress = !toAllTrackers;
+    // Routers that subscribe in place of a silent tracker relay nothing to each other.
+    boolean onlyProgress = !toAllTrackers && trackers.size() <= Topology.TRACKERS_PER_SITE;
     message.truncate(0);
     message.writeLong(clock.getPosition()).writeLong(isPushing ? findClosedPosition() : 0);
     for (Source source : sources) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas and routers of a cluster, in the same order on every process. Immutable. */
 public final class Topology {
-  private static final int TRACKERS_PER_SITE = 2;
+  public static final int TRACKERS_PER_SITE = 2;
 
   private final long clusterId;
   private final long initialPosition;
@@ -110,6 +110,15 @@ public final class Topology {
 
   public List<String> getNodeIds() {
     return List.copyOf(replicasByNode.keySet());
+  }
+
+  /** Returns the nodes of {@code site} that host a replica. */
+  public List<String> getNodeIds(String site) {
+    return replicas.stream()
+        .filter(replica -> replica.site().equals(site))
+        .map(ReplicaSpec::nodeId)
+        .distinct()
+        .toList();
   }
 
   public List<ReplicaSpec> getHostedReplicas(String nodeId) {

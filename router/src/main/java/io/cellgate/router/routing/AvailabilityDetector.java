@@ -9,7 +9,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 final class AvailabilityDetector {
   static final String STARTING = "it is starting, and has not reached every shard yet";
 
-  /** Replicas also stay readable for 5 s without a primary, so a failover has 10 s. */
+  /**
+   * Replicas also stay readable for 5 s without a primary, so a failover has 10 s. In a site that
+   * is cut off, the two periods overlap.
+   */
   private static final long LOSS_DELAY_NANOS = SECONDS.toNanos(5);
 
   /** How long a returning router waits for the last shards, which may be down for every router. */
@@ -36,14 +39,20 @@ final class AvailabilityDetector {
 
   /**
    * @param hasAllReports false after a pause of the router, when missing reports mean nothing
+   * @param isolationNanos for how long the router's site has had no contact with another
    */
-  void update(int readableShardCount, int shardCount, boolean hasAllReports, long now) {
+  void update(
+      int readableShardCount,
+      int shardCount,
+      boolean hasAllReports,
+      long isolationNanos,
+      long now) {
     if (hasReadableShard != (readableShardCount > 0) || !hasAllReports) {
       hasReadableShard = readableShardCount > 0;
       changeNanoTime = now;
     }
     long stableNanos = now - changeNanoTime;
-    isCutOff = !hasReadableShard && stableNanos >= LOSS_DELAY_NANOS;
+    isCutOff = !hasReadableShard && Math.max(stableNanos, isolationNanos) >= LOSS_DELAY_NANOS;
     if (readableShardCount == shardCount
         || (hasReadableShard && stableNanos >= PARTIAL_RETURN_DELAY_NANOS)) {
       problem = "";

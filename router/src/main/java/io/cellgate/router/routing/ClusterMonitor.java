@@ -50,7 +50,7 @@ public final class ClusterMonitor {
   private final List<ShardHealth> shards;
 
   private final SiteTracker tracker;
-  private final Subscriptions trackers;
+  private final List<TrackerSubscriptions> siteSubscriptions;
   private final List<FailoverListener> failoverListeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> dataLossListeners = new CopyOnWriteArrayList<>();
   private final Queue<Runnable> updateTasks = new ConcurrentLinkedQueue<>();
@@ -120,17 +120,19 @@ public final class ClusterMonitor {
             clock,
             createReportListener(false),
             this::raiseClosedPosition);
-    SiteTracker.ReportListener relayedListener = createReportListener(true);
-    this.trackers =
-        new Subscriptions(id ->
-            new Subscription(
-                id,
-                loop,
-                network,
-                batch ->
-                    raiseClosedPosition(
-                        SiteTracker.readBatch(batch, shards.size(), clock, relayedListener)),
-                () -> {}));
+    this.siteSubscriptions =
+        topology.getSites().stream()
+            .map(site ->
+                new TrackerSubscriptions(
+                    site,
+                    spec,
+                    shards.size(),
+                    loop,
+                    network,
+                    clock,
+                    createReportListener(true),
+                    this::raiseClosedPosition))
+            .toList();
     updateSubscriptions();
     loop.schedule(UPDATE_INTERVAL_NANOS, this::updateRoutes);
   }
@@ -148,12 +150,7 @@ public final class ClusterMonitor {
 
   private void updateSubscriptions() {
     tracker.setTopology(topology);
-    trackers.setPeers(
-        topology.getSites().stream()
-            .flatMap(site -> topology.getTrackers(site).stream())
-            .map(RouterSpec::id)
-            .filter(id -> !id.equals(spec.id()))
-            .toList());
+    siteSubscriptions.forEach(subscriptions -> subscriptions.setTopology(topology));
   }
 
   public RouterStatus getStatus() {
@@ -312,6 +309,7 @@ public final class ClusterMonitor {
   private void updateRoutes() {
     loop.schedule(UPDATE_INTERVAL_NANOS, this::updateRoutes);
     updateHasAllReports();
+    siteSubscriptions.forEach(TrackerSubscriptions::checkTrackers);
     List<ShardRoute> previousRoutes = routes;
     routes = computeRoutes();
     hosts.extendConfirmation(routes, loop.nanoTime());
@@ -323,6 +321,7 @@ public final class ClusterMonitor {
         (int) routes.stream().filter(ShardRoute::isReadable).count(),
         routes.size(),
         hasAllReports,
+        computeIsolationNanos(),
         lastUpdateNanoTime);
     runUpdateTasks();
     reportFailovers();
@@ -330,7 +329,20 @@ public final class ClusterMonitor {
     tracker.publish();
     if (updateCount++ % UPDATES_PER_BROADCAST == 0) {
       tracker.broadcastClock();
+      siteSubscriptions.forEach(TrackerSubscriptions::broadcastClock);
     }
+  }
+
+  /** Returns for how long no node of another site has reported. */
+  private long computeIsolationNanos() {
+    long nanos = lastUpdateNanoTime - firstReportNanoTime;
+    for (TrackerSubscriptions subscriptions : siteSubscriptions) {
+      if (subscriptions.isRemote()) {
+        nanos = Math.min(nanos, lastUpdateNanoTime - subscriptions.getLastReportNanoTime());
+      }
+    }
+
+    return nanos;
   }
 
   /**

@@ -85,12 +85,7 @@ final class SiteTracker {
   void setTopology(Topology newTopology) {
     topology = newTopology;
     boolean isTracker = topology.getTrackers(router.site()).contains(router);
-    List<String> nodeIds =
-        topology.getReplicas().stream()
-            .filter(replica -> isTracker && replica.site().equals(router.site()))
-            .map(ReplicaSpec::nodeId)
-            .distinct()
-            .toList();
+    List<String> nodeIds = isTracker ? topology.getNodeIds(router.site()) : List.of();
     nodes.setPeers(nodeIds);
     closedPositionsByNode.keySet().retainAll(nodeIds);
     updateLocalSubscribers();

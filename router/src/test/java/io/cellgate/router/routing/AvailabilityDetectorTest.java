@@ -29,7 +29,7 @@ class AvailabilityDetectorTest {
 
   private String runFor(long millis, int readableShardCount, boolean hasAllReports) {
     for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis += 20) {
-      detector.update(readableShardCount, 4, hasAllReports, MILLISECONDS.toNanos(nowMillis));
+      detector.update(readableShardCount, 4, hasAllReports, 0, MILLISECONDS.toNanos(nowMillis));
     }
     return detector.getProblem();
   }

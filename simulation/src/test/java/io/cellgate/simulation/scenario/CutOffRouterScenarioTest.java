@@ -30,8 +30,8 @@ class CutOffRouterScenarioTest extends Scenario {
             .getNetwork()
             .partition((sender, receiver) ->
                 sender.getSite().equals("a") != receiver.getSite().equals("a")));
-    assertNoRouterIsCutOffDuring(9000);
-    runForMillis(2000);
+    assertNoRouterIsCutOffDuring(4900);
+    runForMillis(600);
     assertThat(cluster.getRouters())
         .filteredOn(SimulatedRouter::isCutOff)
         .containsExactly(getRouter("a"));
