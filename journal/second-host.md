@@ -58,7 +58,7 @@ that was cut off a moment ago, which must answer for 5 s. No rule that stays wit
 
 Accounts and named locks follow the rule too ([M604](bugs/M604-resumed-router-accepts-revoked-account.md)). A position jump that both hosts have missed is covered by the node ([M603](bugs/M603-position-jump-hides-suspension.md)). One narrower case remains:
 
-- **Two names for one machine** in the topology file count as two hosts. Two spellings of one address do not.
+- **Containers with addresses of their own** on one machine count as several hosts. Two names or addresses of the router's machine do not ([K7](bugs/K7-two-names-of-one-machine.md)).
 
 ## On real processes
 

@@ -34,7 +34,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,12 +57,18 @@ public final class RouterProcess {
         new EventLoops("control", 1, ProcessContext::haltProcess).getLoops().getFirst();
     NettyNetwork controlNetwork = new NettyNetwork(controlLoop, context.credentials());
     PositionClock clock = context.createClock();
+    MachineNames machineNames =
+        new MachineNames(
+            context.process(),
+            MachineNames.Resolver.SYSTEM,
+            task -> Thread.ofPlatform().daemon().name("host-lookup").start(task));
+    machineNames.refreshNames(config);
     ClusterMonitor monitor =
         controlLoop.callAndWait(() ->
             new ClusterMonitor(
                 config.getTopology(),
                 context.process().toRouterSpec(),
-                processId -> getMachineName(context, processId),
+                processId -> machineNames.getMachineName(context.getCurrentConfig(), processId),
                 controlLoop,
                 controlNetwork,
                 clock,
@@ -128,19 +133,10 @@ public final class RouterProcess {
     context.directory().markListening();
     while (!isLeaving(context)) {
       supervisor.runChecks();
+      machineNames.refreshNames(context.getCurrentConfig());
       Thread.sleep(Duration.ofSeconds(1));
     }
     LOGGER.info("Stopping, because this router is being removed from the cluster");
-  }
-
-  /** A removed process may have been on this router's machine, so it counts as one that is. */
-  private static String getMachineName(ProcessContext context, String processId) {
-    ClusterConfig config = context.getCurrentConfig();
-    String name = config.findMachineName(processId);
-    return name != null
-        ? name
-        : Objects.requireNonNullElse(
-            config.findMachineName(context.process().id()), context.process().host());
   }
 
   private static boolean isLeaving(ProcessContext context) {
