@@ -29,9 +29,17 @@ final class GuardChecker {
         case GuardedWrite.FinalEntries entries -> entryIds.addAll(entries.entryIds());
       }
     }
+    writes.forEach(write -> checkError(write, documentedErrorCodes, violations));
+    if (!writes.isEmpty()
+        && events.stream().noneMatch(GuardedWrite.FinalEntries.class::isInstance)) {
+      violations.addViolation(
+          Anomaly.CLUSTER_FAILURE,
+          "the history is incomplete: it ends before the final read of its %d guarded writes"
+              .formatted(writes.size()));
+      return;
+    }
     Map<Long, List<GuardedWrite>> commitsBySubject = new TreeMap<>();
     for (GuardedWrite write : writes) {
-      checkError(write, documentedErrorCodes, violations);
       if (entryIds.contains(write.entryId())) {
         commitsBySubject.computeIfAbsent(write.subjectId(), _ -> new ArrayList<>()).add(write);
         if (!write.outcome().mayHaveEffect()) {

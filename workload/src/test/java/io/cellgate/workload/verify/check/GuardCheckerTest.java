@@ -58,6 +58,14 @@ class GuardCheckerTest {
         .containsExactly(Anomaly.LOST_WRITE, Anomaly.ABORTED_WRITE, Anomaly.LOW_AVAILABILITY);
   }
 
+  @Test
+  void historyWithoutFinalReadIsIncompleteAndLosesNoWrite() {
+    addWrite(Guard.ENQUEUE, 0, Outcome.SUCCEEDED, false);
+    Violations violations = new Violations(List.of());
+    GuardChecker.checkGuards(events, Set.of(), violations);
+    assertThat(violations.getCounts().keySet()).containsExactly(Anomaly.CLUSTER_FAILURE);
+  }
+
   static GuardedWrite createWrite(Guard guard, long entryId, int observedCount, Outcome outcome) {
     return new GuardedWrite(
         guard, guard.getMinIsolation(), 0, entryId, observedCount, 0, 1, outcome, null);
