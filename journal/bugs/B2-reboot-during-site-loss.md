@@ -7,7 +7,6 @@ Found by a model that injected faults on real machines.
 **Why no fix exists.** While the host is down, two of five replicas are no quorum, and the other three may be running behind a partition. After the reboot, its disk may be a restored one. A write on the lost site's two
 replicas and that disk would then be lost if it counted, which `DiskRuleTest.replicaOnAnOldDiskDoesNotVote` shows.
 
-**Rejected.** `cluster down` could keep the rollback-detection record, so that a stopped node rejoins as a crashed one does. But a planned stop is how a node's disk is moved to another machine, and
-the deleted record is what makes a return from there safe (L3). That would exchange an outage for a lost write.
+**`cluster down` is fixed** (`SiteLossMaintenanceIT`). It keeps the rollback-detection record, so a stopped node rejoins as a crashed one does. That had been rejected because the deleted record made a return from another machine safe, which instance numbers now do ([L3](L3-node-returns-to-first-machine.md)). Stopping the last process of a local cluster still deletes the records. The cost is a few files in `/dev/shm` until the next reboot.
 
-Known issue: If a host reboots or is stopped with `cluster down` while a site is down, its shards that had three replicas left refuse requests until the site returns. Replace the lost nodes with `cluster replace-node`, or accept the risk of `cluster force-recovery`.
+Known issue: If a host reboots while a site is down, its shards that had three replicas left refuse requests until the site returns. Replace the lost nodes with `cluster replace-node`, or accept the risk of `cluster force-recovery`.

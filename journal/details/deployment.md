@@ -15,7 +15,7 @@
 - A change needs a majority of the processes, and one that was added counts, so start it before adding more. Other hosts need no new topology file.
 - Concurrent commands make their changes one after the other. One that is killed during its change delays the next by up to 30 s.
 - A site keeps at least two nodes and one router. An id is never used again, and a removal cannot be cancelled. Interrupting a command stops nothing.
-- The removal of a node that is down ends when it returns, after `replace_after`, or with `cluster repair`, since it may hold the last copy of a cut. If it ends without the node, such a cut is lost.
+- The removal of a node that is down ends when it returns, after `replace_after`, or with `cluster repair`, since it may hold the last copy of a cut. It does not end while the running nodes hold a cut for some shards but not all. A cut of which they hold nothing is lost with the node.
 - A removed node deletes its data and exits; one that was removed while it was down keeps its data. A removed router exits once its clients have left, or after 45 s. Disable their services.
 - To consolidate a cluster with a node per replica, add two or more nodes to each site, and run `cluster remove-node --single-replica-nodes`.
   Set `node_cache_mib` to 0 in the new hosts' file first, since it is per node.
@@ -31,7 +31,7 @@ The node with the primary of shard 0 [moves replicas](replication.md#membership)
 
 A node [copies](replication.md#copying-a-replica) at most four replicas at a time, and leads at most four moves. While it is slow or refuses reads, that falls to one.
 A new replica copies the named and export cuts of the one that it replaces before it votes, one cut at a time. It links the tables that it already has. If a cut does not fit its
-disk or the cut's disk budget, the move waits until the cut is released or expires. Such a move gives way to the repair of its shard.
+disk or the cut's disk budget, the move waits until the cut is released or expires. Any move but a repair gives way to the repair of its shard, and every move ends if its target is being removed.
 A replica that is replaced keeps its data, also through a restart, while a dump or a slow scan reads from it, and until its shard has a primary and two voters hold each of its cuts.
 One that [contradicts its primary](../../docs/site-loss-runbook.md#a-replica-contradicts-its-primary) is never deleted, and the removal of its running node waits for you.
 No request depends on the controller. While shard 0 has no primary no move starts, and a new controller counts `replace_after` from the start.

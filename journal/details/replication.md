@@ -26,7 +26,7 @@ all five with at most two empty disks**. A replica becomes verified in one of tw
 
 | Event | Result |
 |---|---|
-| A process restarts within 10 minutes | Verified at once, even while a site is down. Not after `cluster down`, which deletes the record |
+| A process restarts within 10 minutes | Verified at once, even while a site is down. Not after the `cluster down` of a whole local cluster, which deletes the records |
 | One or two replicas reboot, or get old or empty disks | They catch up and are verified |
 | A third replica reboots while a site is down | The shard waits until that site returns |
 | Power is lost everywhere | The shard resumes when all five replicas run |

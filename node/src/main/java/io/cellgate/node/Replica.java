@@ -17,6 +17,7 @@ import io.cellgate.node.service.SliceQueue;
 import io.cellgate.node.state.EntryDecoder;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.StateTransfer;
+import io.cellgate.replication.CommittedHistory;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
@@ -214,6 +215,15 @@ public final class Replica {
   /** See {@link ReplicatedLog#changeConfiguration}. */
   public @Nullable String changeConfiguration(ShardConfiguration next) {
     return log.changeConfiguration(next);
+  }
+
+  public CommittedHistory getCommittedHistory() {
+    return log.getCommittedHistory();
+  }
+
+  /** See {@link ReplicatedLog#lacksHistory}. */
+  public boolean lacksHistory(CommittedHistory history) {
+    return log.lacksHistory(history);
   }
 
   /** See {@link Node#discardCommitVotes}. */

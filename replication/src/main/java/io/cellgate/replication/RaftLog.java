@@ -329,6 +329,23 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public CommittedHistory getCommittedHistory() {
+    EntryId recorded = log.getRecordedCommit();
+    return new CommittedHistory(
+        recorded.index() > getCommitted().index() ? recorded : getCommitted(), log.getTermStarts());
+  }
+
+  @Override
+  public boolean lacksHistory(CommittedHistory history) {
+    EntryId last = history.last();
+    return last.index() > 0
+        && RecoveryEpoch.fromTerm(last.term()) >= RecoveryEpoch.fromTerm(getTerm())
+        && (last.index() > log.getLast().index()
+            || log.getTermStarts().excludesEntry(last, history.termStarts())
+            || log.hasForkAt(last));
+  }
+
+  @Override
   public LogEntry getCommittedEntry(long index) {
     return replica.pullEntry(index);
   }

@@ -114,6 +114,14 @@ public interface ReplicatedLog {
    */
   void acceptDataLoss(EntryId newestLast, long minEpoch);
 
+  CommittedHistory getCommittedHistory();
+
+  /**
+   * Returns whether this primary certainly lacks a commit of {@code history} that no forced
+   * recovery has discarded. It can read the disk.
+   */
+  boolean lacksHistory(CommittedHistory history);
+
   BackgroundThrottle getBackgroundThrottle();
 
   ReplicationStatus getStatus();

@@ -55,6 +55,12 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
           "Proceed, although other shards need nodes that do not answer, and then wait for all five of their replicas.")
   private boolean acceptQuorumLoss;
 
+  @Option(
+      names = "--accept-unknown-voters",
+      description =
+          "Proceed, although the shards' replicas may have moved to nodes that do not answer. Power those off first.")
+  private boolean acceptUnknownVoters;
+
   @Override
   void execute(ClusterConfig config, PrintWriter output) {
     try (ClusterAdmin admin = new ClusterAdmin(config)) {
@@ -68,6 +74,9 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
       printExcludedProcesses(generationChange.listExcludedIds(), output);
       if (!acceptQuorumLoss) {
         requireOtherQuorums(plans, status, generationChange);
+      }
+      if (!acceptUnknownVoters) {
+        requireKnownVoters(plans, admin.getConfig(), status);
       }
       if (!acceptDataLoss) {
         throw new CommandException(
@@ -246,6 +255,16 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
       throw new CommandException(
           "nothing was changed, because the shards %s need nodes that did not answer, and would have no quorum until all five of their replicas run; reconnect those nodes, or add --accept-quorum-loss"
               .formatted(shards));
+    }
+  }
+
+  private static void requireKnownVoters(
+      List<RecoveryPlan> plans, ClusterConfig config, ClusterStatus status) {
+    List<String> nodeIds = RecoveryPlan.findPossibleVoterNodeIds(plans, config, status);
+    if (!nodeIds.isEmpty()) {
+      throw new CommandException(
+          "nothing was changed, because too few processes with their data answered to confirm the listed replicas. They may have moved to %s, which could continue as a separate cluster; power off those nodes and all that were added since this site last ran, and add --accept-unknown-voters"
+              .formatted(String.join(", ", nodeIds)));
     }
   }
 

@@ -103,7 +103,8 @@ final class GenerationChange {
       // The lease may have expired meanwhile.
       lock.lockProcesses(membersById.keySet());
       requireStates(_ -> new GenerationState(parent, child));
-      TopologyFile.write(config.withSettings(config.getSettings().withGeneration(child)));
+      TopologyFile.updateFile(
+          config, stored -> stored.withSettings(stored.getSettings().withGeneration(child)));
       sendToMembers(new AdminRequest.ActivateGeneration(child));
     }
     sendToMembers(new AdminRequest.DiscardCommitVotes());

@@ -44,7 +44,10 @@ final class LifecycleCommands {
       int runningCount = launcher.findPids(ids).size();
       launcher.stopProcesses(ids);
       runningCount += launcher.killUnlockedProcesses(ids);
-      launcher.releaseResources(ids);
+      // A node's rollback-detection record lets it vote after its next start, even in a site loss.
+      boolean isClusterStopped =
+          isLocalCluster() && launcher.findPids(config.getProcessIds()).isEmpty();
+      launcher.releaseResources(isClusterStopped ? config.getProcessIds() : List.of());
       output.printf(
           "Processes stopped: %d. The data remains in %s.%n", runningCount, config.getDataRoot());
     }

@@ -8,7 +8,11 @@ import io.cellgate.replication.HistoryComparison;
 import io.cellgate.replication.ReplicationStatus;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.ClusterStatus.Replica;
+import io.cellgate.server.admin.PlacementExchange;
+import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.Placement;
 import io.cellgate.server.config.PlacementMap;
+import io.cellgate.server.config.ProcessConfig;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +43,39 @@ record RecoveryPlan(int shard, List<Replica> running, long runningVoterCount) {
     List<String> runningIds = running.stream().map(Replica::id).toList();
     return new RecoveryPlan(
         shard, running, configuration.countVoters(voter -> runningIds.contains(voter.id())));
+  }
+
+  /**
+   * Returns the nodes that are down and host no listed replica of {@code plans}, if moves that the
+   * answering processes have missed can have given them a quorum. Returns none otherwise.
+   */
+  static List<String> findPossibleVoterNodeIds(
+      List<RecoveryPlan> plans, ClusterConfig config, ClusterStatus status) {
+    Set<String> answeringIds = status.collectProcessStatuses().keySet();
+    // A node that started empty has only the placement of its peers.
+    Set<String> emptiedIds =
+        status.replicas().stream()
+            .filter(replica -> replica.state() != null && getLog(replica).emptyDisk())
+            .map(Replica::node)
+            .collect(Collectors.toSet());
+    List<String> witnessIds = PlacementExchange.selectWitnessIds(config);
+    long informedCount =
+        witnessIds.stream()
+            .filter(id -> answeringIds.contains(id) && !emptiedIds.contains(id))
+            .count();
+    Set<String> listedIds =
+        plans.stream()
+            .flatMap(plan -> status.getReplicas(plan.shard()).stream())
+            .map(Replica::node)
+            .collect(Collectors.toSet());
+    List<String> unlistedIds =
+        config.getNodes().stream()
+            .map(ProcessConfig::id)
+            .filter(id -> !answeringIds.contains(id) && !listedIds.contains(id))
+            .toList();
+    return informedCount > witnessIds.size() / 2 || unlistedIds.size() < Placement.QUORUM_SIZE
+        ? List.of()
+        : unlistedIds;
   }
 
   /** Returns the replica with the newest log; of several, the one that confirms the most others. */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -98,7 +99,7 @@ abstract class RemoveCommands extends ClusterSubcommand {
       }
       resizer.waitForMoves(
           progress -> Collections.disjoint(progress.leavingIds(), removedIds), output);
-      TopologyFile.write(admin.getConfig());
+      TopologyFile.updateFile(admin.getConfig(), UnaryOperator.identity());
       if (isLocalCluster()) {
         deleteDirectories(requireNonNull(previousConfig.get()), removedIds, output);
       } else {

@@ -14,7 +14,6 @@ import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.server.config.TopologyFile;
 import io.cellgate.transport.netty.Peer;
 import java.io.PrintWriter;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,7 +74,7 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
                   .map(id -> replaceProcess(config, config.getProcess(id), status))
                   .toList());
       Map<String, ProcessStatus> statuses = admin.getProcessStatuses(otherIds);
-      requireCurrentFile(newConfig, statuses);
+      ProcessAddress.requireCurrentFile(newConfig, statuses);
       Map<String, String> errors = announceAddresses(admin, newConfig, ids, otherIds);
       Map<String, String> refusals = new TreeMap<>(errors);
       refusals.keySet().retainAll(statuses.keySet());
@@ -83,7 +82,9 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
       // An address that some process has stored is irrevocable.
       boolean writesFile = refusals.isEmpty() || informedCount > 0;
       if (writesFile) {
-        TopologyFile.write(newConfig);
+        TopologyFile.updateFile(
+            config,
+            stored -> stored.withProcesses(ids.stream().map(newConfig::getProcess).toList()));
       }
       if (!refusals.isEmpty()) {
         throw new CommandException(
@@ -115,29 +116,6 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
     output.printf(
         "  - on %s, with no data directories for them, run 'cluster start --id %s'%n",
         host, String.join(",", ids));
-  }
-
-  /** Refuses a {@code newConfig} that lacks or contradicts a replacement in {@code statuses}. */
-  private static void requireCurrentFile(
-      ClusterConfig newConfig, Map<String, ProcessStatus> statuses) {
-    Map<String, Peer> peers = newConfig.getPeers();
-    Map<ProcessAddress, String> conflicts = new LinkedHashMap<>();
-    statuses.forEach((reporterId, status) -> {
-      for (ProcessAddress known : status.replacements()) {
-        Peer proposed = peers.get(known.id());
-        if (proposed != null && known.excludes(proposed)) {
-          conflicts.putIfAbsent(
-              known,
-              reporterId + " has " + known.id() + " at " + known.applyTo(proposed).formatBinding());
-        }
-      }
-    });
-    if (!conflicts.isEmpty()) {
-      throw new CommandException(
-          newConfig.getFile()
-              + " lacks an earlier replacement, so nothing was changed; use the current file, or copy the host, port and generation into this one:"
-              + Polling.formatProblems(List.copyOf(conflicts.values())));
-    }
   }
 
   /** Returns the error of each of {@code recipientIds} that did not store all addresses. */

@@ -10,6 +10,7 @@ import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.PlacementExchange;
 import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.admin.Polling;
+import io.cellgate.server.admin.ProcessAddress;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.admin.ResizeLock;
 import io.cellgate.server.config.ClusterConfig;
@@ -18,6 +19,7 @@ import io.cellgate.server.config.Placement;
 import io.cellgate.server.config.PlacementMap;
 import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.server.config.TopologyFile;
+import io.cellgate.server.placement.DeletionRules;
 import io.cellgate.server.placement.MovePlanner;
 import io.cellgate.server.placement.NodeHealth;
 import java.io.PrintWriter;
@@ -30,6 +32,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Adds and removes the processes of a running cluster, and follows the moves. Calls block. */
 public final class ClusterResizer {
@@ -63,7 +67,13 @@ public final class ClusterResizer {
    */
   public List<ProcessConfig> addProcesses(
       Function<ClusterConfig, List<ProcessConfig>> chooseProcesses) {
-    return changeProcesses(chooseProcesses, PlacementMap.State.ACTIVE, ClusterConfig::validate);
+    return changeProcesses(chooseProcesses, PlacementMap.State.ACTIVE, this::checkAddition);
+  }
+
+  /** A new process starts with this topology file, so it must have every replacement. */
+  private void checkAddition(ClusterConfig next) {
+    ProcessAddress.requireCurrentFile(
+        next.validate(), admin.getProcessStatuses(admin.getConfig().getProcessIds()));
   }
 
   /**
@@ -106,6 +116,11 @@ public final class ClusterResizer {
         throw new CommandException("site '" + site + "' would have no router; add another first");
       }
     }
+    next.getNodes().stream()
+        .filter(node -> next.getState(node.id()) == PlacementMap.State.LEAVING)
+        .map(ProcessConfig::site)
+        .distinct()
+        .forEach(site -> requireNodesForInitialReplicas(next, site));
     MovePlanner planner = new MovePlanner(next, _ -> NodeHealth.AVAILABLE);
     planner.planMoves();
     List<String> stuckIds = planner.listStuckNodeIds();
@@ -117,11 +132,30 @@ public final class ClusterResizer {
     }
   }
 
+  /** A repair can have moved replicas out of {@code site}, which must be able to take them back. */
+  private static void requireNodesForInitialReplicas(ClusterConfig next, String site) {
+    long nodeCount =
+        next.getNodes().stream()
+            .filter(node ->
+                node.site().equals(site) && next.getState(node.id()) == PlacementMap.State.ACTIVE)
+            .count();
+    for (int shard = 0; shard < next.getTopology().getShardCount(); shard++) {
+      if (next.getTopology().getInitialReplicas(shard).stream()
+              .filter(replica -> replica.site().equals(site))
+              .count()
+          > nodeCount) {
+        throw new CommandException(
+            "the other nodes of site '%s' cannot take the replicas of shard %d, since a site needs two nodes; add a node first"
+                .formatted(site, shard));
+      }
+    }
+  }
+
   private void announce(PlacementMap updates) {
     // Witnesses are counted without new processes, which do not run yet.
     ClusterConfig before = admin.getConfig();
     admin.getView().merge(updates);
-    TopologyFile.write(admin.getConfig());
+    TopologyFile.updateFile(admin.getConfig(), UnaryOperator.identity());
     Map<String, PlacementReport> reports =
         admin.getExchange().exchange(before.getProcessIds()).reports();
     if (!new PlacementExchange.Round(before, reports).isStoredByMajority()) {
@@ -164,6 +198,18 @@ public final class ClusterResizer {
     if (reports.values().stream().noneMatch(report -> report.primaryShards().contains(0))) {
       obstacles.add("shard 0 has no primary, so no controller runs");
     }
+    if (config.getPlacementMap().shards().values().stream()
+        .anyMatch(shard -> !shard.canAddLearner())) {
+      obstacles.add(
+          "a shard that had a forced recovery moves only after 'cluster finalize-upgrade'");
+    }
+    if (!reports.keySet().containsAll(leavingIds)) {
+      DeletionRules.findUnheldCutIds(config, reports)
+          .forEach(id ->
+              obstacles.add(
+                  "no running node has all of cut %016x, so no removal of a node that is down ends; start that node, or run 'cuts release'"
+                      .formatted(id)));
+    }
     reports.forEach((id, report) -> {
       if (report.snapshots().stream()
           .anyMatch(snapshot ->
@@ -189,6 +235,8 @@ public final class ClusterResizer {
   /**
    * Asks the controller to replace the nodes that are down, and returns whether nothing is left to
    * repair. It must be repeated, because a new controller does not inherit the request.
+   *
+   * @throws CommandException if no move is left, but a shard cannot lose another replica
    */
   public boolean requestRepair() {
     Map<String, PlacementReport> reports =
@@ -200,16 +248,32 @@ public final class ClusterResizer {
             .toList(),
         new AdminRequest.Repair());
     ClusterConfig config = admin.getConfig();
-    return config.getPlacementMap().shards().values().stream()
-            .allMatch(shard -> shard.move() == null)
-        && new MovePlanner(
-                config,
-                id ->
-                    reports.containsKey(id)
-                        ? NodeHealth.fromReport(reports.get(id))
-                        : NodeHealth.FAILED)
-            .planMoves()
-            .isEmpty();
+    boolean isDone =
+        config.getPlacementMap().shards().values().stream().allMatch(shard -> shard.move() == null)
+            && new MovePlanner(
+                    config,
+                    id ->
+                        reports.containsKey(id)
+                            ? NodeHealth.fromReport(reports.get(id))
+                            : NodeHealth.FAILED)
+                .planMoves()
+                .isEmpty();
+    List<Integer> unrepairedShards =
+        IntStream.range(0, config.getTopology().getShardCount())
+            .filter(shard ->
+                config.getShard(shard).countVoters(voter -> reports.containsKey(voter.nodeId()))
+                    <= Placement.QUORUM_SIZE)
+            .boxed()
+            .toList();
+    if (isDone && !unrepairedShards.isEmpty()) {
+      throw new CommandException(
+          "the shards %s have at most %d running replicas, and no node can take another; undrain, start or add a node, and repeat the command:%s"
+              .formatted(
+                  unrepairedShards,
+                  Placement.QUORUM_SIZE,
+                  Polling.formatProblems(getProgress().obstacles())));
+    }
+    return isDone;
   }
 
   /** Prints the progress until {@code isDone}. An interruption does not stop the moves. */

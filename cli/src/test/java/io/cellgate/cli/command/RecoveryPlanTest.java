@@ -6,19 +6,31 @@ import static io.cellgate.replication.HistoryComparison.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.node.NodeStatus;
 import io.cellgate.replication.HistoryComparison;
 import io.cellgate.replication.ReplicationStatus;
 import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.server.admin.AdminReply;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.ClusterStatus.Replica;
 import io.cellgate.server.admin.ClusterStatus.Role;
+import io.cellgate.server.admin.ProcessStatus;
+import io.cellgate.server.admin.ServerStatus;
+import io.cellgate.server.admin.StatusAssembler;
+import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.PlacementMap;
+import io.cellgate.server.config.ProcessConfig;
+import io.cellgate.server.config.TestConfigs;
+import io.cellgate.transport.netty.GenerationState;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -99,6 +111,42 @@ class RecoveryPlanTest {
         Arrays.stream(runningIds).map(id -> createReplica(id, 1, 1, true, Map.of())).toList();
     return RecoveryPlan.fromStatus(
         configuration, new ClusterStatus("", List.of(), List.of(), running));
+  }
+
+  @Test
+  void minorityCannotRuleOutVotersOnUnlistedNodes(@TempDir Path directory) {
+    List<ProcessConfig> added =
+        IntStream.range(0, 3)
+            .mapToObj(index ->
+                ProcessConfig.createNode("added-" + index, "a", "added" + index + ".example", 1, 0))
+            .toList();
+    ClusterConfig initial = TestConfigs.createConfig(directory, 1);
+    ClusterConfig grown =
+        initial.withPlacementMap(PlacementMap.create(added, PlacementMap.State.ACTIVE));
+    assertThat(findPossibleVoterNodeIds(grown, "c")).contains("added-0", "added-1", "added-2");
+    assertThat(findPossibleVoterNodeIds(initial, "c")).isEmpty();
+  }
+
+  private static List<String> findPossibleVoterNodeIds(ClusterConfig config, String answeringSite) {
+    ProcessStatus process =
+        new ProcessStatus(
+            1,
+            0,
+            0,
+            0,
+            1,
+            false,
+            List.of(),
+            GenerationState.INITIAL,
+            ClusterVersion.PROCESS.getState(),
+            Map.of(),
+            new ServerStatus("", Map.of(), Map.of(), null, null));
+    Map<String, AdminReply> replies =
+        config.getProcessIds(answeringSite).stream()
+            .collect(Collectors.toMap(id -> id, _ -> new AdminReply(process, "")));
+    ClusterStatus status = new StatusAssembler(config, replies, false).assembleStatus();
+    return RecoveryPlan.findPossibleVoterNodeIds(
+        List.of(RecoveryPlan.fromStatus(config.getShard(0), status)), config, status);
   }
 
   private RecoveryPlan createPlan(

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Named cuts outlast the removal of all nodes that hold them. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -96,6 +97,32 @@ class CutsDuringMovesIT {
 
     assertThat(listNodeIds()).doesNotContainAnyElementsOf(holderIds);
     assertCutsAreReadable();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R13: no record of a cut outlives the copies on all running nodes",
+      withExceptions = RemovedHolderException.class)
+  void repairDoesNotEndTheRemovalOfTheOnlyNodeWithAnyPartOfACut() throws Exception {
+    List<String> holderIds = createCuts(1);
+    String lastHolderId = holderIds.getFirst();
+    cluster.kill(holderIds.toArray(String[]::new));
+    holderIds.subList(1, 3).forEach(this::deleteCheckpoints);
+    cluster.getLauncher().startProcesses(holderIds.subList(1, 3));
+    cluster.waitUntilServing();
+    startRemoval(List.of(lastHolderId));
+
+    long deadlineNanoTime = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+    while (System.nanoTime() - deadlineNanoTime < 0) {
+      cluster.runCommand("cluster", "repair");
+      if (!listNodeIds().contains(lastHolderId)) {
+        throw new RemovedHolderException();
+      }
+    }
+  }
+
+  private static final class RemovedHolderException extends RuntimeException {
+    private static final long serialVersionUID = 1;
   }
 
   /** Returns the nodes that hold the cuts. */

@@ -112,6 +112,57 @@ class HistoryConflictIT {
     }
   }
 
+  @Test
+  void replacedReplicaWithCommitsThatItsShardLacksIsKept(@TempDir Path backup)
+      throws IOException, SQLException {
+    try (TestCluster cluster = TestCluster.start(1)) {
+      List<ReplicaSpec> replicas = cluster.getConfig().getReplicas(0);
+      ReplicaSpec intact = replicas.getLast();
+      String[] revertedIds = getNodeIds(replicas.subList(0, 4));
+      cluster.runCommand("cluster", "add-node", "--site", intact.site()).requireSuccess();
+      List<Path> directories = new ArrayList<>();
+      for (String id : revertedIds) {
+        DataDirectory directory = new DataDirectory(cluster.getConfig(), id);
+        directories.addAll(
+            List.of(
+                directory.getPath().resolve("state"), directory.createRollbackRecordDirectory()));
+      }
+      cluster.kill(revertedIds);
+      for (int index = 0; index < directories.size(); index++) {
+        replaceTree(directories.get(index), backup.resolve("copy-" + index));
+      }
+      cluster.startStopped();
+      cluster.waitUntilServing();
+      Notes.createTable(() -> cluster.connect("a"));
+      // The log records a commit index with later entries.
+      for (int count = 0; count < 3; count++) {
+        waitUntilApplied(cluster, List.of(intact));
+      }
+
+      cluster.kill(cluster.getConfig().getProcessIds().toArray(String[]::new));
+      for (int index = 0; index < directories.size(); index++) {
+        replaceTree(backup.resolve("copy-" + index), directories.get(index));
+      }
+      cluster
+          .getLauncher()
+          .startProcesses(
+              cluster.getConfig().getProcessIds().stream()
+                  .filter(id -> !id.equals(intact.nodeId()))
+                  .toList());
+      Waiting.waitUntil("a new primary", () -> cluster.getStatus().findPrimary(0) != null);
+      cluster.runCommand("cluster", "repair").requireSuccess();
+      // A primary that sends to a removed replica would find the conflict by itself.
+      cluster.kill(cluster.getStatus().findPrimary(0).node());
+      cluster.startStopped();
+
+      Path marker = getMarker(cluster, intact);
+      Waiting.waitUntil(
+          "the replica stops or is deleted",
+          () -> Files.exists(marker) || Files.notExists(marker.getParent()));
+      assertThat(marker).content().contains("retired replica");
+    }
+  }
+
   /**
    * Reverts three replicas of shard 0 to before the row 7. Returns an intact one that has stopped.
    */

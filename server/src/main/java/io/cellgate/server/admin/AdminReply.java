@@ -1,5 +1,6 @@
 package io.cellgate.server.admin;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,12 +10,22 @@ import org.jspecify.annotations.Nullable;
  *     {@code placement}
  * @param error why it failed, or empty
  * @param placementDigest that of the process's placement map
+ * @param conflictsById the answer to {@link AdminRequest.CompareHistories}
  */
 public record AdminReply(
     @Nullable ProcessStatus status,
     String error,
     long placementDigest,
-    @Nullable PlacementReport placement) {
+    @Nullable PlacementReport placement,
+    @Nullable Map<String, Boolean> conflictsById) {
+  public AdminReply(
+      @Nullable ProcessStatus status,
+      String error,
+      long placementDigest,
+      @Nullable PlacementReport placement) {
+    this(status, error, placementDigest, placement, null);
+  }
+
   public AdminReply(@Nullable ProcessStatus status, String error) {
     this(status, error, 0, null);
   }

@@ -9,6 +9,7 @@ import io.cellgate.transport.netty.ClusterGeneration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A JSON message on {@code Service.ADMIN}. Each is answered in order by an {@link AdminReply}. Any
@@ -21,6 +22,7 @@ import java.util.Set;
   @JsonSubTypes.Type(AdminRequest.SyncPlacement.class),
   @JsonSubTypes.Type(AdminRequest.StartMoves.class),
   @JsonSubTypes.Type(AdminRequest.DeleteReplicas.class),
+  @JsonSubTypes.Type(AdminRequest.CompareHistories.class),
   @JsonSubTypes.Type(AdminRequest.Repair.class),
   @JsonSubTypes.Type(AdminRequest.SetResizeLock.class),
   @JsonSubTypes.Type(AdminRequest.SetFaults.class),
@@ -53,8 +55,20 @@ public sealed interface AdminRequest {
    */
   record StartMoves(List<PlacementMap.Shard> proposals) implements FromAnyMember {}
 
-  /** Permits the deletion of those of {@code ids} that the node knows to be retired. */
-  record DeleteReplicas(Set<String> ids) implements FromAnyMember {}
+  /**
+   * Permits the deletion of those of {@code ids} that the node knows to be retired.
+   *
+   * @param conflictingIds retired replicas that must stop with a conflict marker instead; null from
+   *     a controller of cluster version 7
+   */
+  record DeleteReplicas(Set<String> ids, @Nullable Set<String> conflictingIds)
+      implements FromAnyMember {}
+
+  /**
+   * Asks the node's primaries whether each retired replica of their shards has a commit that they
+   * lack. Needs cluster version 8.
+   */
+  record CompareHistories(List<PlacementReport.History> histories) implements FromAnyMember {}
 
   /** Makes the controller replace the nodes that are down now, without {@code replace_after}. */
   record Repair() implements AdminRequest {}

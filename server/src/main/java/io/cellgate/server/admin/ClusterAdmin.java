@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Status, faults and operator commands for a running cluster. Calls block and are thread-safe. */
 public final class ClusterAdmin implements AutoCloseable {
@@ -133,6 +134,16 @@ public final class ClusterAdmin implements AutoCloseable {
           }
         });
     return errors;
+  }
+
+  /** Returns the {@link AdminReply#conflictsById} of all of {@code nodeIds} that answer. */
+  public Map<String, Boolean> compareHistories(
+      Collection<String> nodeIds, List<PlacementReport.History> histories) {
+    Map<String, Boolean> conflictsById = new LinkedHashMap<>();
+    client.sendRequest(nodeIds, new AdminRequest.CompareHistories(histories)).values().stream()
+        .flatMap(reply -> Stream.ofNullable(reply.conflictsById()))
+        .forEach(conflictsById::putAll);
+    return conflictsById;
   }
 
   /** Returns {@code errorsById} as one "id: error" line each. */

@@ -1,6 +1,7 @@
 package io.cellgate.server.admin;
 
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.CommittedHistory;
 import io.cellgate.server.config.PlacementMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param primaryShards the shards whose primary is here, and has at least the configuration of the
  *     map
  * @param retiredReplicas those that have left their shards, and still have their data here
+ * @param retiredHistories those of the retired replicas that run; null from release 7db1afcd
  */
 public record PlacementReport(
     @Nullable PlacementMap map,
@@ -23,7 +25,19 @@ public record PlacementReport(
     boolean isBusy,
     List<Integer> primaryShards,
     List<ReplicaSpec> retiredReplicas,
-    List<Snapshot> snapshots) {
+    List<Snapshot> snapshots,
+    @Nullable List<History> retiredHistories) {
+  public record History(ReplicaSpec replica, CommittedHistory history) {}
+
+  public @Nullable History findHistory(ReplicaSpec replica) {
+    return retiredHistories == null
+        ? null
+        : retiredHistories.stream()
+            .filter(history -> history.replica().equals(replica))
+            .findFirst()
+            .orElse(null);
+  }
+
   /**
    * A retained snapshot of one replica.
    *

@@ -48,16 +48,19 @@ public final class StopCheck {
   public List<String> findLostQuorums() {
     List<String> problems = new ArrayList<>();
     for (List<ClusterStatus.Replica> replicas : shards) {
+      // A learner replaces a voter at any time, but only once it has caught up.
       Set<String> servingIds =
           streamRemaining(replicas)
               .filter(replica ->
-                  replica.role() != ClusterStatus.Role.RECOVERING && replica.problem().isEmpty())
+                  replica.role() == ClusterStatus.Role.LEARNER
+                      || (replica.role() != ClusterStatus.Role.RECOVERING
+                          && replica.problem().isEmpty()))
               .map(ClusterStatus.Replica::id)
               .collect(Collectors.toSet());
       long remainingCount =
           config
               .getShard(replicas.getFirst().shard())
-              .countVoters(voter -> servingIds.contains(voter.id()));
+              .countVotersThroughMove(voter -> servingIds.contains(voter.id()));
       if (remainingCount < Placement.QUORUM_SIZE) {
         problems.add(
             "shard %d would be left with %d replicas in service, and a quorum takes %d"

@@ -52,7 +52,12 @@ public final class PlacementFile {
     return timesById.entrySet().stream()
         .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
         .limit(MAX_READ_COUNT)
-        .flatMap(entry -> Stream.ofNullable(read(config, entry.getKey())))
+        .flatMap(entry ->
+            Stream.ofNullable(read(config, entry.getKey()))
+                // A directory that the operator has renamed, as in a restore, belongs to no
+                // process.
+                .filter(map ->
+                    config.isKnown(entry.getKey()) || map.processes().containsKey(entry.getKey())))
         .reduce(PlacementMap::merge)
         .map(config::withPlacementMap)
         .orElse(config);

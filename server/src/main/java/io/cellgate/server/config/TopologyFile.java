@@ -8,19 +8,24 @@ import io.cellgate.replication.LogRetention;
 import io.cellgate.server.CommandException;
 import io.cellgate.transport.netty.ClusterGeneration;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -126,19 +131,37 @@ public final class TopologyFile {
     DurableFiles.writeFile(config.getFile(), text.append("\n}\n").toString());
   }
 
+  /**
+   * Applies {@code change} to what the file of {@code config} has now, with the added and removed
+   * processes of {@code config}. It keeps what others have written since {@code config} was read.
+   */
+  public static synchronized void updateFile(
+      ClusterConfig config, UnaryOperator<ClusterConfig> change) {
+    // The topology file is replaced by a rename, so it cannot carry the lock.
+    Path lockFile = config.getFile().resolveSibling("." + config.getFile().getFileName() + ".lock");
+    try (FileChannel channel =
+            FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileLock _ = channel.lock()) {
+      write(change.apply(readCurrent(config).withPlacementMap(config.getPlacementMap())));
+    } catch (IOException e) {
+      throw new CommandException("cannot lock " + lockFile + ": " + e, e);
+    }
+  }
+
+  /** Returns what the file of {@code config} has now, or {@code config} if that is unusable. */
+  private static ClusterConfig readCurrent(ClusterConfig config) {
+    try {
+      ClusterConfig stored = read(config.getFile());
+      return stored.getSettings().clusterId() == config.getSettings().clusterId() ? stored : config;
+    } catch (CommandException _) {
+      return config;
+    }
+  }
+
   /** A forced recovery may have raised the file's generation since {@code config} was read. */
   private static ClusterGeneration findNewestGeneration(ClusterConfig config) {
-    ClusterSettings settings = config.getSettings();
-    try {
-      ClusterSettings stored = read(config.getFile()).getSettings();
-      return stored.clusterId() == settings.clusterId()
-              && stored.generation().compareTo(settings.generation()) > 0
-          ? stored.generation()
-          : settings.generation();
-    } catch (CommandException _) {
-      // A missing or invalid file records no generation.
-      return settings.generation();
-    }
+    return Collections.max(
+        List.of(config.getSettings().generation(), readCurrent(config).getSettings().generation()));
   }
 
   /** Returns {@code text} as a site name or process id, or throws IllegalArgumentException. */

@@ -6,8 +6,11 @@ import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.ProcessConfig;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Decides, from one round that a majority has stored, which replicas and processes are no longer
  * needed.
  */
-final class DeletionRules {
+public final class DeletionRules {
   /**
    * Account changes wait for a router until its accounts have expired, and it may only be paused.
    */
@@ -63,20 +66,41 @@ final class DeletionRules {
   }
 
   /**
+   * Returns the named and export cuts that some of {@code reports} hold, but none for one of the
+   * shards. A node that is down may have that part.
+   */
+  public static List<Long> findUnheldCutIds(
+      ClusterConfig config, Map<String, PlacementReport> reports) {
+    Map<Long, Set<Integer>> shardsByCutId = new TreeMap<>();
+    reports.values().stream()
+        .flatMap(report -> report.snapshots().stream())
+        .filter(snapshot -> snapshot.isDurable() && !snapshot.isBound())
+        .forEach(snapshot ->
+            shardsByCutId
+                .computeIfAbsent(snapshot.id(), _ -> new HashSet<>())
+                .add(snapshot.replica().shard()));
+    shardsByCutId
+        .values()
+        .removeIf(shards -> shards.size() == config.getTopology().getShardCount());
+    return List.copyOf(shardsByCutId.keySet());
+  }
+
+  /**
    * Returns whether the removal of the leaving {@code process}, which is in no shard, can end.
    *
    * @param report null if it did not answer, which it has not for {@code downtime}
-   * @param hasFailed whether the node has been down for {@code replace_after}, or during a repair
+   * @param isAbandoned whether the node has been down for {@code replace_after}, or during a
+   *     repair, and {@link #findUnheldCutIds} finds nothing
    */
   static boolean isRemovable(
       ProcessConfig process,
       @Nullable PlacementReport report,
       Duration downtime,
-      boolean hasFailed) {
+      boolean isAbandoned) {
     if (process.isRouter()) {
       return report == null && downtime.compareTo(ROUTER_DOWNTIME) >= 0;
     }
     // A silent node can have the last copy of a cut.
-    return report == null ? hasFailed : report.isStored() && report.retiredReplicas().isEmpty();
+    return report == null ? isAbandoned : report.isStored() && report.retiredReplicas().isEmpty();
   }
 }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -32,6 +33,7 @@ public final class MovePlanner {
 
   private final ClusterConfig config;
   private final Function<String, NodeHealth> getHealth;
+  private final Predicate<String> isBusy;
   private final Map<String, List<ProcessConfig>> targetsBySite = new HashMap<>();
   private final Set<String> multiHostSites = new HashSet<>();
   private final Map<String, String> hostsByNode = new HashMap<>();
@@ -48,6 +50,15 @@ public final class MovePlanner {
   }
 
   public MovePlanner(ClusterConfig config, Function<String, NodeHealth> getHealth) {
+    this(config, getHealth, _ -> false);
+  }
+
+  /**
+   * @param isBusy whether a node is slow or overloaded, and so the last choice for a repair
+   */
+  MovePlanner(
+      ClusterConfig config, Function<String, NodeHealth> getHealth, Predicate<String> isBusy) {
+    this.isBusy = isBusy;
     this.config = config;
     this.getHealth = getHealth;
     config.getNodes().forEach(node -> hostsByNode.put(node.id(), node.host()));
@@ -157,8 +168,10 @@ public final class MovePlanner {
                 getHealth.apply(node.id()) == NodeHealth.AVAILABLE
                     && canReplace(shards.get(outgoing.shard()), outgoing, node))
             .min(
-                Comparator.comparingInt(
-                    node -> countReplicas(node) + getLoad(node.id()).countsByDuty[duty]));
+                Comparator.comparing(
+                        (ProcessConfig node) -> isLost(outgoing) && isBusy.test(node.id()))
+                    .thenComparingInt(
+                        node -> countReplicas(node) + getLoad(node.id()).countsByDuty[duty]));
     target.ifPresent(node -> addMove(outgoing, node));
     return target.isPresent();
   }

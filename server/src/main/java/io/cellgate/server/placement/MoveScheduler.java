@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Chooses the planned moves that start now. Each instance chooses once. */
 final class MoveScheduler {
@@ -31,6 +30,10 @@ final class MoveScheduler {
   private final Map<Integer, String> primaryNodesByShard = new HashMap<>();
   private final Map<String, Integer> receiveCounts = new HashMap<>();
   private final Map<String, Integer> sendCounts = new HashMap<>();
+
+  /** A repair waits for no other move of its source, whose learner may have stalled. */
+  private final Map<String, Integer> repairSendCounts = new HashMap<>();
+
   private final Set<Integer> movingShards = new HashSet<>();
 
   MoveScheduler(
@@ -42,28 +45,34 @@ final class MoveScheduler {
     this.getHealth = getHealth;
     reports.forEach((id, report) ->
         report.primaryShards().forEach(shard -> primaryNodesByShard.put(shard, id)));
-    config.getPlacementMap().shards().values().stream()
-        .flatMap(shard -> Stream.ofNullable(shard.move()))
-        .forEach(move -> recordTransfer(move.incoming()));
+    for (PlacementMap.Shard shard : config.getPlacementMap().shards().values()) {
+      if (shard.move() != null) {
+        recordTransfer(shard.move().incoming(), isRepairing(shard));
+      }
+    }
   }
 
   /** Returns the next configurations of the shards that start or abandon a move. */
   List<PlacementMap.Shard> chooseProposals() {
-    MovePlanner planner = new MovePlanner(config, getHealth);
+    MovePlanner planner =
+        new MovePlanner(
+            config, getHealth, id -> reports.containsKey(id) && reports.get(id).isBusy());
     List<PlacementMap.Shard> proposals = new ArrayList<>();
+    Set<Integer> abandoningShards = new HashSet<>();
     List<MovePlanner.Move> repairsFirst =
         planner.planMoves().stream().sorted(Comparator.comparing(move -> !isRepair(move))).toList();
     for (MovePlanner.Move move : repairsFirst) {
       int number = move.outgoing().shard();
       PlacementMap.Shard shard = config.getShard(number);
-      if (!planner.canReplace(shard.voters(), move.outgoing(), move.target())) {
-        continue;
-      }
-      if (isRepair(move) && isCopyingCuts(shard) && primaryNodesByShard.containsKey(number)) {
-        proposals.add(
-            PlacementMap.Shard.create(
-                shard.recoveryEpoch(), shard.toConfiguration().withoutLearner()));
-      } else if (canStart(move)) {
+      boolean canReplace = planner.canReplace(shard.voters(), move.outgoing(), move.target());
+      if (canAbandonMove(shard)
+          && (hasLeavingLearner(shard) || (canReplace && isRepair(move) && !isRepairing(shard)))) {
+        if (abandoningShards.add(number)) {
+          proposals.add(
+              PlacementMap.Shard.create(
+                  shard.recoveryEpoch(), shard.toConfiguration().withoutLearner()));
+        }
+      } else if (canReplace && canStart(move)) {
         ReplicaSpec learner =
             ReplicaSpec.createAdded(
                 number, shard.computeSerialNumber() + 1, move.target().site(), move.target().id());
@@ -71,7 +80,7 @@ final class MoveScheduler {
             PlacementMap.Shard.create(
                 shard.recoveryEpoch(),
                 shard.toConfiguration().withLearner(learner, move.outgoing().id())));
-        recordTransfer(learner);
+        recordTransfer(learner, isRepair(move));
       }
     }
     return proposals;
@@ -90,15 +99,26 @@ final class MoveScheduler {
     return getHealth.apply(move.outgoing().nodeId()).isOverdueOrFailed();
   }
 
-  /** Such a move can take hours, and a shard has one at a time, so it gives way to a repair. */
-  private boolean isCopyingCuts(PlacementMap.Shard shard) {
+  /** Any other move gives way to a repair, since it can stall and a shard has one at a time. */
+  private boolean isRepairing(PlacementMap.Shard shard) {
+    ShardConfiguration.Move move = shard.move();
+    return move != null
+        && shard.voters().stream()
+            .anyMatch(voter ->
+                voter.id().equals(move.outgoingId())
+                    && getHealth.apply(voter.nodeId()).isOverdueOrFailed());
+  }
+
+  private boolean canAbandonMove(PlacementMap.Shard shard) {
     ShardConfiguration.Move move = shard.move();
     return move != null
         && !move.joint()
-        && reports.values().stream()
-            .flatMap(report -> report.snapshots().stream())
-            .anyMatch(snapshot ->
-                !snapshot.isBound() && snapshot.replica().id().equals(move.outgoingId()));
+        && primaryNodesByShard.containsKey(move.incoming().shard());
+  }
+
+  private boolean hasLeavingLearner(PlacementMap.Shard shard) {
+    ShardConfiguration.Move move = shard.move();
+    return move != null && config.getState(move.incoming().nodeId()) != PlacementMap.State.ACTIVE;
   }
 
   private boolean canStart(MovePlanner.Move move) {
@@ -108,7 +128,7 @@ final class MoveScheduler {
     return sourceId != null
         && config.getShard(shard).canAddLearner()
         && !movingShards.contains(shard)
-        && hasCapacity(sourceId, sendCounts)
+        && hasCapacity(sourceId, isRepair(move) ? repairSendCounts : sendCounts)
         && hasCapacity(targetId, receiveCounts)
         && requireNonNull(reports.get(targetId)).retiredReplicas().stream()
             .noneMatch(replica -> replica.shard() == shard)
@@ -133,12 +153,13 @@ final class MoveScheduler {
             : MAX_TRANSFERS_PER_NODE);
   }
 
-  private void recordTransfer(ReplicaSpec incoming) {
+  private void recordTransfer(ReplicaSpec incoming, boolean isRepair) {
     movingShards.add(incoming.shard());
     receiveCounts.merge(incoming.nodeId(), 1, Integer::sum);
     String sourceId = primaryNodesByShard.get(incoming.shard());
     if (sourceId != null) {
       sendCounts.merge(sourceId, 1, Integer::sum);
+      repairSendCounts.merge(sourceId, isRepair ? 1 : 0, Integer::sum);
     }
   }
 }

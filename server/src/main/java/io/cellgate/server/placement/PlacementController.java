@@ -1,6 +1,9 @@
 package io.cellgate.server.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.PlacementExchange;
@@ -8,9 +11,13 @@ import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.PlacementMap;
 import io.cellgate.server.config.ProcessConfig;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -89,11 +96,49 @@ public final class PlacementController {
    * majority runs.
    */
   private void deleteRetiredReplicas(PlacementExchange.Round round) {
-    List<ReplicaSpec> deletable = DeletionRules.selectReplicas(round);
+    List<ReplicaSpec> retired = DeletionRules.selectReplicas(round);
+    Map<String, Boolean> conflictsById = compareHistories(retired, round);
+    List<ReplicaSpec> compared =
+        retired.stream().filter(replica -> conflictsById.containsKey(replica.id())).toList();
+    Map<Boolean, Set<String>> idsByConflict =
+        compared.stream()
+            .map(ReplicaSpec::id)
+            .collect(
+                Collectors.partitioningBy(
+                    id -> requireNonNull(conflictsById.get(id)), Collectors.toSet()));
     admin.sendRequest(
-        deletable.stream().map(ReplicaSpec::nodeId).distinct().toList(),
+        compared.stream().map(ReplicaSpec::nodeId).distinct().toList(),
         new AdminRequest.DeleteReplicas(
-            deletable.stream().map(ReplicaSpec::id).collect(Collectors.toSet())));
+            requireNonNull(idsByConflict.get(false)), requireNonNull(idsByConflict.get(true))));
+  }
+
+  /**
+   * Returns by id whether each of {@code retired} has a commit that its shard lacks, and omits
+   * those whose primary does not answer. No primary sends to them, so they cannot tell by
+   * themselves.
+   */
+  private Map<String, Boolean> compareHistories(
+      List<ReplicaSpec> retired, PlacementExchange.Round round) {
+    Map<String, Boolean> conflictsById = new HashMap<>();
+    List<PlacementReport.History> histories = new ArrayList<>();
+    for (ReplicaSpec replica : retired) {
+      PlacementReport.History history =
+          requireNonNull(round.reports().get(replica.nodeId())).findHistory(replica);
+      if (history != null && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+        histories.add(history);
+      } else {
+        conflictsById.put(replica.id(), false);
+      }
+    }
+    Set<Integer> shards =
+        histories.stream().map(history -> history.replica().shard()).collect(Collectors.toSet());
+    List<String> primaryNodeIds =
+        round.reports().entrySet().stream()
+            .filter(report -> !Collections.disjoint(shards, report.getValue().primaryShards()))
+            .map(Map.Entry::getKey)
+            .toList();
+    conflictsById.putAll(admin.compareHistories(primaryNodeIds, histories));
+    return conflictsById;
   }
 
   private void finishRemovals(PlacementExchange.Round round) {
@@ -110,7 +155,8 @@ public final class PlacementController {
                     process,
                     round.reports().get(process.id()),
                     downtimes.getDowntime(process.id()),
-                    downtimes.hasFailed(process.id())))
+                    downtimes.hasFailed(process.id())
+                        && DeletionRules.findUnheldCutIds(config, round.reports()).isEmpty()))
             .toList();
     if (!removed.isEmpty()) {
       List<String> ids = removed.stream().map(ProcessConfig::id).toList();

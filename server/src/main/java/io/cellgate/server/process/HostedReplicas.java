@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
 import io.cellgate.node.Replica;
+import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.NodeReplication;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
@@ -143,6 +144,21 @@ final class HostedReplicas {
         .map(ReplicaSpec::id)
         .filter(ids::contains)
         .forEach(id -> deletionNanoTimes.putIfAbsent(id, System.nanoTime() + DELETION_DELAY_NANOS));
+  }
+
+  /** Stops the retired replicas of {@code selection}, which have commits that their shard lacks. */
+  void stopConflicting(Predicate<ReplicaSpec> selection) {
+    for (ReplicaSpec spec : listStarted().stream().filter(selection).toList()) {
+      loop.execute(() -> {
+        if (node.getReplicas().containsKey(spec.id())) {
+          starter.stopConflicting(
+              spec,
+              new HistoryConflictException(
+                  "the primary lacks the last commit of this retired replica",
+                  /* lossAccepted= */ false));
+        }
+      });
+    }
   }
 
   /** Runs about once a second, and at each change of {@code config}. */

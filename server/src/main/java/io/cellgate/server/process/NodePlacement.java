@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
 import io.cellgate.node.Replica;
+import io.cellgate.replication.CommittedHistory;
 import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.admin.PlacementView;
 import io.cellgate.server.config.ClusterConfig;
@@ -17,8 +19,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,6 +100,7 @@ final class NodePlacement {
       busyEndNanoTime = now + BUSY_NANOS;
     }
     ClusterConfig config = view.getConfig();
+    List<ReplicaSpec> retired = survey.specs().stream().filter(config::isRetired).toList();
     boolean isCurrent = isStored && survey.isComplete();
     return new PlacementReport(
         map,
@@ -108,8 +113,42 @@ final class NodePlacement {
                     >= config.getShard(shard.getKey()).computeSerialNumber())
             .map(Map.Entry::getKey)
             .toList(),
-        survey.specs().stream().filter(config::isRetired).toList(),
-        survey.snapshots());
+        retired,
+        survey.snapshots(),
+        retired.isEmpty() ? List.of() : loop.callAndWait(() -> collectHistories(retired)));
+  }
+
+  /** See {@link AdminRequest.CompareHistories}. Omits the shards whose primary is not here. */
+  Map<String, Boolean> compareHistories(List<PlacementReport.History> histories) {
+    Map<String, Boolean> conflictsById = new HashMap<>();
+    for (PlacementReport.History retired : histories) {
+      ReplicaSpec spec = hosted.findStarted(retired.replica().shard());
+      if (spec != null) {
+        // One task each, because a comparison can read the disk.
+        loop.callAndWait(() -> findConflict(spec, retired.history()))
+            .ifPresent(hasConflict -> conflictsById.put(retired.replica().id(), hasConflict));
+      }
+    }
+    return conflictsById;
+  }
+
+  void stopConflicting(Set<String> retiredIds) {
+    ClusterConfig config = view.getConfig();
+    hosted.stopConflicting(spec -> retiredIds.contains(spec.id()) && config.isRetired(spec));
+  }
+
+  private Optional<Boolean> findConflict(ReplicaSpec spec, CommittedHistory history) {
+    return Optional.ofNullable(node.getReplicas().get(spec.id()))
+        .filter(replica -> replica.findCommittedConfiguration() != null)
+        .map(primary -> primary.lacksHistory(history));
+  }
+
+  private List<PlacementReport.History> collectHistories(List<ReplicaSpec> specs) {
+    return specs.stream()
+        .flatMap(spec ->
+            Stream.ofNullable(node.getReplicas().get(spec.id()))
+                .map(replica -> new PlacementReport.History(spec, replica.getCommittedHistory())))
+        .toList();
   }
 
   void startMoves(List<PlacementMap.Shard> proposals) {

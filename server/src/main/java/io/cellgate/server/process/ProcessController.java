@@ -123,9 +123,20 @@ final class ProcessController {
         requireNode().placement().startMoves(proposals);
         return createPlacementReply(null);
       }
-      case AdminRequest.DeleteReplicas(Set<String> ids) -> {
-        requireNode().placement().permitDeletion(ids);
+      case AdminRequest.DeleteReplicas deletion -> {
+        requireNode().placement().permitDeletion(deletion.ids());
+        requireNode()
+            .placement()
+            .stopConflicting(Objects.requireNonNullElse(deletion.conflictingIds(), Set.of()));
         return createPlacementReply(null);
+      }
+      case AdminRequest.CompareHistories(List<PlacementReport.History> histories) -> {
+        return new AdminReply(
+            null,
+            "",
+            context.placement().getView().getDigest(),
+            null,
+            requireNode().placement().compareHistories(histories));
       }
       case AdminRequest.SetResizeLock lock -> resizeGrant.executeRequest(lock);
       case AdminRequest.Repair _ -> agent.requestRepair();
@@ -174,6 +185,7 @@ final class ProcessController {
         context.placement().tryStore(),
         false,
         false,
+        List.of(),
         List.of(),
         List.of(),
         List.of());

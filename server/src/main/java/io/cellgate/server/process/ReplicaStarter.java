@@ -298,7 +298,8 @@ final class ReplicaStarter {
     startReplica(spec);
   }
 
-  private void stopConflicting(ReplicaSpec spec, HistoryConflictException conflict) {
+  /** Runs on the event loop. */
+  void stopConflicting(ReplicaSpec spec, HistoryConflictException conflict) {
     if (conflict.isLossAccepted()) {
       stopCorrupted(spec, conflict);
       return;

@@ -84,6 +84,18 @@ class StatusAssemblerTest {
     assertThat(status.getNode(members.get(4).nodeId()).stopProblem()).isEmpty();
   }
 
+  @Test
+  void nodeCannotStopIfItsLearnerWouldReplaceAVoterThatTheQuorumNeeds() {
+    ClusterConfig config = TestConfigs.moveLastVoter(TestConfigs.createConfig(directory, 1), 1);
+    List<ReplicaSpec> members = config.getReplicas(0);
+    ClusterStatus status =
+        assembleStates(
+            config,
+            replica ->
+                createState(NodeStatus.Role.REPLICA, members.indexOf(replica) < 2 ? 20 : 0, ""));
+    assertThat(status.getNode(members.getLast().nodeId()).stopProblem()).contains("left with 2");
+  }
+
   private ClusterStatus assembleStatus(ToIntFunction<ReplicaSpec> getLagSeconds) {
     return assembleStates(
         replica -> createState(NodeStatus.Role.REPLICA, getLagSeconds.applyAsInt(replica), ""));

@@ -25,4 +25,18 @@ class PlacementFileTest {
       assertThat(PlacementFile.read(config, "node-a-0")).isIn(null, config.getPlacementMap());
     }
   }
+
+  @Test
+  void renamedDirectoryGivesNoPlacement(@TempDir Path directory) throws IOException {
+    ClusterConfig initial = TestConfigs.createConfig(directory, 1);
+    TopologyFile.write(initial);
+    ClusterConfig moved = TestConfigs.moveLastVoter(initial, 3);
+    PlacementFile.write(moved, "added");
+    assertThat(PlacementFile.readWithTopology(initial.getFile()).getPlacementMap())
+        .isEqualTo(moved.getPlacementMap());
+
+    Files.move(initial.getDataRoot().resolve("added"), initial.getDataRoot().resolve("added.old"));
+    assertThat(PlacementFile.readWithTopology(initial.getFile()).getPlacementMap())
+        .isEqualTo(PlacementMap.EMPTY);
+  }
 }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -172,5 +173,20 @@ class TopologyFileTest {
 
   private boolean readTlsSetting(String fileText) throws IOException {
     return TopologyFile.read(Files.writeString(config.getFile(), fileText)).getSettings().tls();
+  }
+
+  @Test
+  void updateKeepsAReplacementThatWasWrittenMeanwhile() {
+    ClusterConfig outdated = TestConfigs.createConfig(directory, 1);
+    TopologyFile.write(outdated);
+    ProcessConfig replacement = outdated.getNode("node-a-0").createReplacement("new.example", 1, 0);
+    TopologyFile.updateFile(outdated, stored -> stored.withProcesses(List.of(replacement)));
+
+    PlacementMap removal =
+        PlacementMap.create(List.of(outdated.getNode("node-b-0")), PlacementMap.State.LEAVING);
+    TopologyFile.updateFile(outdated.withPlacementMap(removal), UnaryOperator.identity());
+    ClusterConfig stored = TopologyFile.read(outdated.getFile());
+    assertThat(stored.getNode("node-a-0")).isEqualTo(replacement);
+    assertThat(stored.getState("node-b-0")).isEqualTo(PlacementMap.State.LEAVING);
   }
 }

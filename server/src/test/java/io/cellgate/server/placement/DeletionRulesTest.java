@@ -75,9 +75,27 @@ class DeletionRulesTest {
     assertThat(DeletionRules.isRemovable(router, null, Duration.ofSeconds(8), false)).isTrue();
   }
 
+  @Test
+  void cutIsUnheldWhileNoRunningNodeHasOneOfItsShards(@TempDir Path directory) {
+    ClusterConfig twoShards = TestConfigs.createConfig(directory, 2);
+    assertThat(DeletionRules.findUnheldCutIds(twoShards, reports)).isEmpty();
+    addCut(twoShards.getReplicas(0).getFirst(), true);
+    addCut(twoShards.getReplicas(1).getFirst(), false);
+    assertThat(DeletionRules.findUnheldCutIds(twoShards, reports)).containsExactly(1L);
+    addCut(twoShards.getReplicas(1).getLast(), true);
+    assertThat(DeletionRules.findUnheldCutIds(twoShards, reports)).isEmpty();
+  }
+
   private static PlacementReport createReport(boolean isStored) {
     return new PlacementReport(
-        null, isStored, isStored, false, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        null,
+        isStored,
+        isStored,
+        false,
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new ArrayList<>(),
+        List.of());
   }
 
   private PlacementReport getReport(ReplicaSpec replica) {

@@ -169,6 +169,38 @@ class MovePlannerTest {
         .isEqualTo(moving.voters().getFirst().id());
   }
 
+  @Test
+  void moveWithoutCutsGivesWayToARepairAndToTheRemovalOfItsTarget() {
+    addNodes(2);
+    config = TestConfigs.moveLastVoter(config, 1);
+    PlacementMap.Shard moving = config.getShard(0);
+    PlacementMap.Shard abandoned =
+        PlacementMap.Shard.create(0, moving.toConfiguration().withoutLearner());
+    healthById.put(moving.voters().getFirst().nodeId(), NodeHealth.FAILED);
+    assertThat(chooseProposals()).containsOnlyOnce(abandoned);
+
+    healthById.put(moving.voters().getLast().nodeId(), NodeHealth.FAILED);
+    assertThat(chooseProposals()).as("a repair gives way to no other").doesNotContain(abandoned);
+
+    healthById.clear();
+    mergeState(List.of(config.getNode("added")), PlacementMap.State.LEAVING);
+    assertThat(chooseProposals()).containsOnlyOnce(abandoned);
+  }
+
+  @Test
+  void repairAvoidsABusyNode() {
+    addNodes(2, 3);
+    MovePlanner planner =
+        new MovePlanner(
+            config,
+            id -> id.equals("node-a-0") ? NodeHealth.FAILED : NodeHealth.AVAILABLE,
+            "node-a-2"::equals);
+    assertThat(planner.planMoves())
+        .filteredOn(move -> move.outgoing().nodeId().equals("node-a-0"))
+        .isNotEmpty()
+        .noneMatch(move -> move.target().id().equals("node-a-2"));
+  }
+
   private void addNodes(int... indexes) {
     for (String site : config.getTopology().getSites()) {
       for (int index : indexes) {
@@ -201,7 +233,8 @@ class MovePlannerTest {
                     List.of(),
                     snapshots.stream()
                         .filter(snapshot -> snapshot.replica().nodeId().equals(node.id()))
-                        .toList())));
+                        .toList(),
+                    List.of())));
     for (int shard = 0; shard < config.getTopology().getShardCount(); shard++) {
       String primaryNodeId =
           config.getReplicas(shard).stream()

@@ -3,6 +3,7 @@ package io.cellgate.simulation.cluster;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.state.Fragments;
 import io.cellgate.replication.ClosedPosition;
+import io.cellgate.replication.CommittedHistory;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.LogTail;
@@ -163,6 +164,16 @@ final class ObservedLog implements ReplicatedLog {
   @Override
   public EntryId getCommitted() {
     return log.getCommitted();
+  }
+
+  @Override
+  public CommittedHistory getCommittedHistory() {
+    return log.getCommittedHistory();
+  }
+
+  @Override
+  public boolean lacksHistory(CommittedHistory history) {
+    return log.lacksHistory(history);
   }
 
   @Override
