@@ -23,7 +23,19 @@ even within one shard. The periodic probes were 23,600 messages a second.
 The third saves a round trip for some victims. It was dropped because the node cannot know whether the victim still waits, so a cycle that has
 just been broken would cost a second transaction. Wound-wait was not built: it aborts transactions that are merely queued.
 
-The probe's three changes were not measured separately. Periodic probes remain for edges that appear without an event, at delays from 50 to 800 ms.
+The probe's three changes were not measured separately. A wait repeats its probe after 50, 150 and 350 ms, for edges that appear without an event.
+
+## A wait-for graph behind the probes
+
+Probes alone had to be repeated for as long as a wait lasted, and to reach every holder and shard. That work grew with waiters × holders ([F144](bugs/F144-waiting-groups-depose-primary.md)) and with waiters × shards² ([R58](bugs/R58-waiting-scans-depose-primaries.md)),
+and each limit on it left cycles undetected ([F133](bugs/F133-deadlock-with-waiting-holders.md)). Now probes may be dropped, and a second mechanism is complete.
+
+An event loop of a router with a batch that has waited for 400 ms asks every primary for its lock waits. The reply lists a key's holders and waiters once each. The loop then visits the transactions oldest first, and a victim is one that closes a cycle of survivors.
+Every loop computes the same victims, and rolls back only its own.
+
+The shards answer at different times, so the graph has only waits that began before the round. Each wait of a cycle among those ends after the next one, which is impossible without a rollback or a timeout. A second round would prove no more.
+
+One collector for the cluster was rejected by reading: it would send less, but stop with its node. Until cluster version 8 is active there is no graph, and probes repeat every 800 ms.
 
 ## What is left
 

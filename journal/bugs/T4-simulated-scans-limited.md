@@ -42,7 +42,7 @@ A count by origin at 601bb8dd showed two more causes in seed 12, whose busiest s
 | Source | Events | State |
 |---|---|---|
 | Each `GetLastPosition` that waited for a confirmed lease had its own timer of 10 ms | 142,000 | Fixed: `LastPositionService` has one per replica. `roundsThatWaitForAConfirmedLeaseShareOneTimer` counts 5,150 events without it |
-| Deadlock probes. A router sends each to every shard that has not answered the statement, whatever it waits for | 199,000 | Open. The router would have to learn which shards wait for a lock |
+| Deadlock probes. A router sends each to every shard that has not answered the statement, whatever it waits for | 199,000 | Bounded since [R58](R58-waiting-scans-depose-primaries.md), to 2,000 a second for each event loop. They still go to shards without a lock wait |
 
 After the first fix, seeds 1, 3, 7 and 12 stay within the limit, seed 12 with 89,000 events. That is another schedule, and does not show that the probes are bounded.
 Seed 12 was the expected failure, but any change of timing could make it pass or fail. It left the suite, and the open cause has a deterministic test instead.

@@ -56,7 +56,7 @@ the entry is appended, so a hot row is not limited to one write per round trip. 
 
 A commit takes one round trip from its primary's site, and two from another.
 
-Each lock wait sends a deadlock probe along the waiting transactions, through their routers where it leaves the shard.
+Each lock wait sends a deadlock probe along the waiting transactions, through their routers where it leaves the shard. A router whose statement has waited for 400 ms also collects the lock waits of all primaries, and finds the cycles that probes miss.
 
 A cross-shard write logs a PREPARE, with its writes and locks, on each shard where it has any, and is committed if and only if all of them are. The router answers
 after that one replication round, and then sends RESOLVE. A participant that has no RESOLVE after 700 ms asks the others, or after a third of that if its primary has changed.
@@ -95,8 +95,8 @@ B is 1/16 of the heap: 256 MiB by default, and 128 MiB on a node with one replic
 | Requests that wait, for example for a lock, and results that wait for a commit | B | Large ones get error 9002 |
 | Arriving requests over 64 KiB | B/2, or one request; per router half of that, or one request; B/4 more for those up to B/64 or from the same site | Their connections wait in FIFO order, small requests included. Other routers pass a router that is at its limit |
 | Replies queued for routers | B/2, or one reply | A result over 64 KiB gets error 9002 |
-| Deadlock probes that pass to over 16 holders of a lock | 75,000 holders per second | They wait in turn, which delays only a deadlock through several such locks. Each waiter at which another's probe was limited queues for an unlimited probe; a node starts one every 200 ms |
-| Transactions that deadlock probes visited in the last 2 s | B/4 | Probes stop and are repeated, so a deadlock can last until the lock wait timeout |
+| Edges that deadlock probes follow | 25,000 per second | Probes are dropped, and a router's wait-for graph finds the deadlock |
+| Transactions that deadlock probes visited in the last 2 s | B/4 | The same |
 | Open transactions, with their locks and read sets | B; a quarter more for up to 150 ms | From B/4, large ones wait for older ones. At the limit, one that exceeds it alone gets error 1197, and those that wait get 9002. If that is not enough, the read sets on the fullest shard are replaced by one range over all keys, and then the largest transactions are rolled back with error 9002 |
 | Flushes; scans of retained snapshots; replicas that [copy their shard](replication.md#copying-a-replica) | 2; 8; 4 at once | They wait in turn |
 | Copies sent | 24 at once, of 2 MiB each | The receiver asks another replica |

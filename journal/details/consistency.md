@@ -58,7 +58,7 @@ commit that may have been acknowledged already. A statement whose condition is f
 | `REPEATABLE READ` locks a row or gap that changed after its snapshot | The snapshot moves forward if nothing that the transaction read without a lock has changed. Otherwise 1213, where InnoDB would allow a lost update. After 16,384 reads of a shard, or when its memory is short, all of that shard counts as read |
 | The statement that takes that snapshot also locks, as with `FOR UPDATE OF` or a subquery in a locking read | Its unlocked tables have what the previous holders of its locks committed |
 | A shard's primary did not answer when the snapshot was taken | The router asks it again. A later plain read of a row that was written there before its answer gets 1213. `cellgate_router_snapshot_rounds_incomplete_total` counts such snapshots |
-| A deadlock, on one shard or several | The youngest transaction gets 1213. While other waiters fill a node's [budgets for probes](../../docs/architecture.md), detection can outlast the lock wait timeout. Shards lock in parallel, so two statements over the same shards can deadlock where InnoDB's key order would not |
+| A deadlock, on one shard or several | The youngest transaction gets 1213. That usually takes a round trip, and about a second among many waiters or holders. Shards lock in parallel, so two statements over the same shards can deadlock where InnoDB's key order would not |
 | A connection starts a transaction within 2 s of error 1213 | It keeps the age of the failed one. After two conflicts in a row it first reserves the row that had changed, which counts as locked for up to 400 ms. Its first statement waits up to 1 s for that, so every site wins a hot row in turn |
 | A primary fails or moves while the transaction has locks there | 1213, at `COMMIT` at the latest, also without writes |
 | The same, where it has only read | It continues on the next primary. Its snapshot can then move forward only if nothing on that shard has changed |

@@ -1,6 +1,5 @@
 package io.cellgate.node.primary;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
@@ -10,6 +9,7 @@ import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.node.service.BulkTransactions;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
@@ -29,6 +29,9 @@ final class BatchRun {
 
   /** Repeated probes find the few cycles that no new wait or grant reveals. The delay doubles. */
   private static final long MIN_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+  /** From cluster version 8 on, the router's wait-for graph takes over after this delay. */
+  private static final long LAST_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
   private static final long MAX_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(800);
   private static final String NO_QUORUM_CAUSE = "has no primary with a quorum";
@@ -53,6 +56,7 @@ final class BatchRun {
   private final long deadlineNanoTime;
   private long snapshot;
   private @Nullable LockRequest awaitedLock;
+  private long lockWaitNanoTime;
   private int lockWaitCount;
   private int gapWaitCount;
   private int quorumPollCount;
@@ -210,6 +214,7 @@ final class BatchRun {
     }
     boolean isUpgrade = locks.hasKeyLock(lock.key(), transaction.owner);
     awaitedLock = lock;
+    lockWaitNanoTime = context.loop().nanoTime();
     wakeup =
         locks.enqueue(
             lock,
@@ -456,15 +461,13 @@ final class BatchRun {
     return guards;
   }
 
-  LockRequest getAwaitedLock() {
-    return requireNonNull(awaitedLock);
+  @Nullable LockRequest getAwaitedLock() {
+    return awaitedLock;
   }
 
-  /** Returns the owners that this batch waits for. */
-  List<LockOwner> findAwaitedOwners() {
-    return awaitedLock == null
-        ? List.of()
-        : term.getLocks().findAwaitedOwners(awaitedLock, transaction.owner);
+  /** Returns the time since its last lock wait began. */
+  long getLockWaitNanos() {
+    return context.loop().nanoTime() - lockWaitNanoTime;
   }
 
   private void scheduleProbe(long delayNanos) {
@@ -478,7 +481,11 @@ final class BatchRun {
     if (getRemainingNanos() == 0) {
       failLockWait();
     } else {
-      scheduleProbe(Math.min(2 * elapsedDelayNanos, MAX_PROBE_DELAY_NANOS));
+      boolean isLeftToRouter =
+          elapsedDelayNanos >= LAST_PROBE_DELAY_NANOS
+              && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
+      scheduleProbe(
+          isLeftToRouter ? Long.MAX_VALUE : Math.min(2 * elapsedDelayNanos, MAX_PROBE_DELAY_NANOS));
       term.getDeadlockDetector().startProbe(transaction);
     }
   }

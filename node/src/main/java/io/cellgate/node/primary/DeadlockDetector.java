@@ -1,15 +1,13 @@
 package io.cellgate.node.primary;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cellgate.core.error.ClusterError;
-import io.cellgate.core.shard.LockMode;
 import io.cellgate.node.service.NodeContext;
+import io.cellgate.replication.consensus.RateLimiter;
+import io.cellgate.transport.Connection;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.PrimaryRequest.DeadlockProbe;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.TransactionId;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -24,10 +22,8 @@ import java.util.SplittableRandom;
  * initiator's (Chang and Roberts). A chain of n waiters thus costs n log n steps instead of n², and
  * the member with the highest priority still finds a cycle of any length with its next probe.
  *
- * <p>A step to many holders is wide. Its rate is limited, since w waiters for a row with h holders
- * make w × h edges. The probe of a holder finds a cycle with one wide step without that delay. A
- * cycle can have more wide steps than the rate ever grants to one probe, so a waiter at which
- * another's probe is refused queues for an exhaustive probe, which no rate or priority stops.
+ * <p>Probes only make the usual deadlock end at once. A node follows edges at a limited rate, and
+ * few of those to a lock with many holders. Routers find the other cycles from {@link #listWaits}.
  */
 final class DeadlockDetector {
   /** Cycles that are no longer than this are found by any member's probe, and so at once. */
@@ -35,32 +31,47 @@ final class DeadlockDetector {
 
   private static final int MAX_NARROW_STEP_EDGES = 16;
 
-  private record Step(OpenTransaction waiter, DeadlockProbe probe) {}
+  /** Twice the open transactions of a primary, so only repeated holders can exceed it. */
+  private static final int MAX_LISTED_ENTRIES = 65_536;
 
-  /** A {@link LockRequest} that is compared by value. */
-  private record AwaitedLock(ByteBuffer key, LockMode mode, boolean inserts, boolean checksGap) {
-    AwaitedLock(LockRequest request) {
-      this(ByteBuffer.wrap(request.key()), request.mode(), request.inserts(), request.checksGap());
-    }
-  }
+  private static final int MAX_LISTED_BYTES = 24 * MAX_LISTED_ENTRIES;
+
+  private record Step(OpenTransaction waiter, DeadlockProbe probe) {}
 
   private final NodeContext context;
   private final PrimaryTerm term;
-  private final WideStepLimit wideSteps;
+  private final RateLimiter edgeRate;
   private final ProbeVisits visits;
+  private byte[] lastListedKey = {};
 
   DeadlockDetector(NodeContext context, PrimaryTerm term) {
     this.context = context;
     this.term = term;
-    this.wideSteps = new WideStepLimit(context.loop());
+    this.edgeRate = context.loop().getBudgets().wideProbeEdgeRate();
     this.visits = new ProbeVisits(context.loop(), context.probeVisitMemory());
   }
 
   /** Searches for a cycle through {@code waiter}, which waits for a lock here. */
   void startProbe(OpenTransaction waiter) {
-    if (!wideSteps.isQueued(createStepKey(waiter.owner.id, waiter))) {
-      followEdges(waiter, createProbe(waiter.owner.id, INITIAL_HOPS));
+    followEdges(waiter, createProbe(waiter.owner.id, INITIAL_HOPS));
+  }
+
+  /** Answers {@link io.cellgate.transport.protocol.PrimaryRequest.GetLockWaits}. */
+  Reply listWaits(Connection connection) {
+    if (!connection.isWritable() || !connection.canQueue(MAX_LISTED_BYTES)) {
+      return new Reply.Unavailable(false);
     }
+    LockTable.WaitListing listing =
+        term.getLocks().listWaits(lastListedKey, MAX_LISTED_ENTRIES, this::getWaitNanos);
+    lastListedKey = listing.lastKey();
+    return new Reply.LockWaits(listing.groups());
+  }
+
+  private long getWaitNanos(LockOwner waiter) {
+    OpenTransaction transaction = term.findTransaction(waiter);
+    return transaction == null || transaction.running == null
+        ? 0
+        : transaction.running.getLockWaitNanos();
   }
 
   /** Searches for a cycle through {@code holder}, which got a lock and may wait on other shards. */
@@ -70,11 +81,14 @@ final class DeadlockDetector {
 
   /** Passes {@code probe} to all that {@code transaction} waits for here, directly or not. */
   void followEdges(OpenTransaction transaction, DeadlockProbe probe) {
+    if (!hasCapacity()) {
+      return;
+    }
     Deque<Step> steps = new ArrayDeque<>();
     addStep(steps, transaction, probe);
-    while (!steps.isEmpty()) {
+    while (!steps.isEmpty() && hasCapacity()) {
       Step step = steps.remove();
-      for (LockOwner owner : selectBlockers(step)) {
+      for (LockOwner owner : selectBlockers(step, transaction.owner)) {
         OpenTransaction blocker = term.findTransaction(owner);
         if (blocker != null && !followEdge(steps, step, blocker)) {
           // The remaining steps may have passed through the victim.
@@ -84,52 +98,36 @@ final class DeadlockDetector {
     }
   }
 
-  /** A wide step without a permit goes only to the initiator, or to a few that wait here too. */
-  private List<LockOwner> selectBlockers(Step step) {
-    BatchRun batch = step.waiter().running;
-    List<LockOwner> owners = batch == null ? List.of() : batch.findAwaitedOwners();
-    TransactionId initiator = step.probe().initiator();
+  private boolean hasCapacity() {
+    return edgeRate.hasCapacity(context.loop().nanoTime());
+  }
+
+  /**
+   * A step to many holders goes only to {@code first}, where the probe entered this shard, or to a
+   * few that wait here too.
+   */
+  private List<LockOwner> selectBlockers(Step step, LockOwner first) {
+    OpenTransaction waiter = step.waiter();
+    LockRequest lock = waiter.running == null ? null : waiter.running.getAwaitedLock();
+    if (lock == null) {
+      return List.of();
+    }
+    LockTable locks = term.getLocks();
+    List<LockOwner> owners = locks.findAwaitedOwners(lock, waiter.owner, MAX_NARROW_STEP_EDGES + 1);
+    edgeRate.consume(owners.size());
     if (owners.size() <= MAX_NARROW_STEP_EDGES) {
       return owners;
     }
-    WideStepLimit.Key key = createStepKey(initiator, step.waiter());
-    boolean isFirstStep = key.waiter().equals(initiator);
-    if (step.probe().remainingHops() > INITIAL_HOPS) {
-      // Waiters for one lock have the same edges, except that the initiator has none to itself.
-      return isFirstStep
-              || visits.tryAddVisit(step.probe().id(), new AwaitedLock(key.awaitedLock()))
-          ? owners
-          : List.of();
-    }
-    List<LockOwner> initiators =
-        owners.stream().filter(owner -> owner.id.equals(initiator)).toList();
-    if (!initiators.isEmpty()) {
-      return initiators;
-    }
-    if (wideSteps.tryAcquire(key, owners.size())) {
-      return owners;
-    }
-    if (!isFirstStep) {
-      queueExhaustiveProbe(step.waiter());
-    }
-    return owners.stream().filter(this::hasRunningBatch).limit(MAX_NARROW_STEP_EDGES).toList();
-  }
-
-  private void queueExhaustiveProbe(OpenTransaction waiter) {
-    wideSteps.queueExhaustiveProbe(
-        waiter.owner.id,
-        () -> hasRunningBatch(waiter.owner),
-        () -> followEdges(waiter, createExhaustiveProbe(waiter.owner.id)));
+    return first.id.equals(step.probe().initiator())
+            && !first.equals(waiter.owner)
+            && locks.isConflictingHolder(lock, first)
+        ? List.of(first)
+        : owners.stream().filter(this::hasRunningBatch).toList();
   }
 
   private boolean hasRunningBatch(LockOwner owner) {
     OpenTransaction transaction = term.findTransaction(owner);
     return transaction != null && transaction.running != null;
-  }
-
-  private static WideStepLimit.Key createStepKey(TransactionId initiator, OpenTransaction waiter) {
-    return new WideStepLimit.Key(
-        initiator, waiter.owner.id, requireNonNull(waiter.running).getAwaitedLock());
   }
 
   /** Returns false if the edge closes a cycle, and a victim is rolled back. */
@@ -190,7 +188,7 @@ final class DeadlockDetector {
         false);
   }
 
-  /** An overflow would end all transactions of the connection, and waiters repeat their probes. */
+  /** An overflow would end all transactions of the connection, and no probe is indispensable. */
   private void sendToRouter(OpenTransaction transaction, DeadlockProbe probe) {
     if (transaction.connection.isWritable()) {
       NodeLink.writeFrame(transaction.connection, NodeLink.ONE_WAY, context.clock(), probe);

@@ -4,7 +4,7 @@ import static io.cellgate.core.shard.KeyRange.KEY_ORDER;
 
 import io.cellgate.core.shard.KeyRange;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the ranges that contain a key, and stores each once. It is a treap ordered by start. */
@@ -68,22 +68,24 @@ final class IntervalTree<V> {
     return size;
   }
 
-  /** Passes the value of each range that contains {@code key} to {@code action}, in order. */
-  void visitContaining(byte[] key, Consumer<V> action) {
-    visitContaining(root, key, action);
+  /**
+   * Passes the value of each range that contains {@code key} to {@code visitor}, in order, until
+   * that returns false. Returns false if it did.
+   */
+  boolean visitContaining(byte[] key, Predicate<V> visitor) {
+    return visitContaining(root, key, visitor);
   }
 
-  private void visitContaining(@Nullable Entry<V> subtree, byte[] key, Consumer<V> action) {
+  private boolean visitContaining(@Nullable Entry<V> subtree, byte[] key, Predicate<V> visitor) {
     if (subtree == null || KEY_ORDER.compare(subtree.maxEnd, key) <= 0) {
-      return;
+      return true;
     }
-    visitContaining(subtree.left, key, action);
-    if (KEY_ORDER.compare(subtree.range.start(), key) <= 0) {
-      if (subtree.range.contains(key)) {
-        action.accept(subtree.value);
-      }
-      visitContaining(subtree.right, key, action);
+    if (!visitContaining(subtree.left, key, visitor)) {
+      return false;
     }
+    return KEY_ORDER.compare(subtree.range.start(), key) > 0
+        || ((!subtree.range.contains(key) || visitor.test(subtree.value))
+            && visitContaining(subtree.right, key, visitor));
   }
 
   private Entry<V> insertEntry(@Nullable Entry<V> subtree, Entry<V> entry) {

@@ -5,9 +5,13 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.LockMode;
 import io.cellgate.node.state.RangeLock;
+import io.cellgate.transport.protocol.LockWaitGroup;
+import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +36,18 @@ final class LockTable {
   /** A waiter that already has a weaker lock on the key goes first, since the rest wait for it. */
   private record Waiter(
       LockOwner owner, LockRequest request, boolean isHolder, long sequence, Runnable onGranted) {}
+
+  /** The requests of one kind for one key conflict with the same holders. */
+  private record RequestKind(LockMode mode, boolean inserts, boolean checksGap) {
+    RequestKind(LockRequest request) {
+      this(request.mode(), request.inserts(), request.checksGap());
+    }
+  }
+
+  /** {@code lastKey} is where the next listing resumes. */
+  record WaitListing(List<LockWaitGroup> groups, byte[] lastKey) {}
+
+  private static final LockOwner NO_OWNER = new LockOwner(new TransactionId(0, 0), null);
 
   private static final Comparator<Waiter> GRANT_ORDER =
       Comparator.<Waiter, Boolean>comparing(waiter -> !waiter.isHolder())
@@ -68,9 +85,12 @@ final class LockTable {
     return holders;
   }
 
-  /** Returns the wait-for edges of a queued request. No waiter passes the first of its queue. */
-  List<LockOwner> findAwaitedOwners(LockRequest request, LockOwner owner) {
-    List<LockOwner> holders = findConflictingHolders(request, owner);
+  /**
+   * Returns up to {@code maxCount} wait-for edges of a queued request. No waiter passes the first
+   * of its queue.
+   */
+  List<LockOwner> findAwaitedOwners(LockRequest request, LockOwner owner, int maxCount) {
+    List<LockOwner> holders = findConflictingHolders(request, owner, maxCount);
     listedEdgeCount += holders.size();
     NavigableSet<Waiter> queue = queues.get(request.key());
     return !holders.isEmpty() || queue == null || queue.first().owner().equals(owner)
@@ -78,17 +98,104 @@ final class LockTable {
         : List.of(queue.first().owner());
   }
 
+  /** Returns whether {@code holder} has a key lock or a row's range lock that blocks a request. */
+  boolean isConflictingHolder(LockRequest request, LockOwner holder) {
+    byte[] key = request.key();
+    return hasExclusiveLock(key, holder)
+        || (request.conflictsWithKeyLock(LockMode.SHARED) && holder.hasOnlySharedLock(key))
+        || (request.conflictsWithRangeLock(LockMode.SHARED) && hasRangeLock(key, holder));
+  }
+
+  /**
+   * Returns the waits for open transactions, from the first key above {@code previousKey} on, and
+   * then those below it. It stops after the key with which it has {@code maxEntryCount} entries.
+   */
+  WaitListing listWaits(
+      byte[] previousKey, int maxEntryCount, ToLongFunction<LockOwner> getWaitNanos) {
+    List<LockWaitGroup> groups = new ArrayList<>();
+    byte[] lastKey = previousKey;
+    long entryCount = 0;
+    for (var part :
+        List.of(queues.tailMap(previousKey, false), queues.headMap(previousKey, true))) {
+      for (var queue : part.entrySet()) {
+        if (entryCount >= maxEntryCount) {
+          break;
+        }
+        lastKey = queue.getKey();
+        for (LockWaitGroup group : groupWaiters(queue.getValue(), getWaitNanos)) {
+          entryCount += group.getEntryCount();
+          listedEdgeCount += group.holders().size();
+          if (!group.holders().isEmpty() && !group.waiters().isEmpty()) {
+            groups.add(group);
+          }
+        }
+      }
+    }
+    return new WaitListing(groups, lastKey);
+  }
+
+  /** A waiter that no open transaction blocks waits for those that block the first of its queue. */
+  private Collection<LockWaitGroup> groupWaiters(
+      NavigableSet<Waiter> queue, ToLongFunction<LockOwner> getWaitNanos) {
+    Map<RequestKind, LockWaitGroup> groups = new LinkedHashMap<>();
+    for (Waiter waiter : queue) {
+      LockWaitGroup group =
+          groups.computeIfAbsent(new RequestKind(waiter.request()), _ -> createGroup(waiter));
+      if (group.holders().isEmpty() && !waiter.isHolder()) {
+        group = groups.values().iterator().next();
+      }
+      if (waiter.owner().connection != null) {
+        group
+            .waiters()
+            .add(
+                new LockWaitGroup.Waiter(
+                    waiter.owner().id, getWaitNanos.applyAsLong(waiter.owner())));
+      }
+    }
+    return groups.values();
+  }
+
+  private LockWaitGroup createGroup(Waiter waiter) {
+    return new LockWaitGroup(
+        findConflictingHolders(waiter.request(), NO_OWNER).stream()
+            .filter(holder -> holder.connection != null)
+            .map(holder -> holder.id)
+            .toList(),
+        new ArrayList<>());
+  }
+
   List<LockOwner> findConflictingHolders(LockRequest request, LockOwner owner) {
+    return findConflictingHolders(request, owner, Integer.MAX_VALUE);
+  }
+
+  private List<LockOwner> findConflictingHolders(
+      LockRequest request, LockOwner owner, int maxCount) {
     List<LockOwner> holders = new ArrayList<>(0);
     LockOwner exclusiveHolder = exclusiveHolders.get(request.key());
     if (exclusiveHolder != null && isOtherActiveOwner(exclusiveHolder, owner)) {
       holders.add(exclusiveHolder);
     }
     if (request.conflictsWithKeyLock(LockMode.SHARED)) {
-      holders.addAll(sharedHolders.getOrDefault(request.key(), Set.of()));
+      for (LockOwner holder : sharedHolders.getOrDefault(request.key(), Set.of())) {
+        if (holders.size() == maxCount) {
+          break;
+        }
+        if (isOtherActiveOwner(holder, owner)) {
+          holders.add(holder);
+        }
+      }
     }
-    holders.addAll(ranges.getHolders(request.key(), request::conflictsWithRangeLock).keySet());
-    holders.removeIf(holder -> !isOtherActiveOwner(holder, owner));
+    if (holders.size() < maxCount && !ranges.isEmpty()) {
+      ranges.visitHolders(
+          request.key(),
+          request::conflictsWithRangeLock,
+          (holder, _) -> {
+            if (isOtherActiveOwner(holder, owner)) {
+              holders.add(holder);
+            }
+            return holders.size() < maxCount;
+          });
+    }
     return holders;
   }
 
@@ -298,7 +405,7 @@ final class LockTable {
       if (isBlocked && !waiter.isHolder()) {
         break;
       }
-      if (findConflictingHolders(waiter.request(), waiter.owner()).isEmpty()) {
+      if (findConflictingHolders(waiter.request(), waiter.owner(), 1).isEmpty()) {
         waiters.remove();
         grant(key, waiter.request().mode(), waiter.owner());
         waiter.onGranted().run();

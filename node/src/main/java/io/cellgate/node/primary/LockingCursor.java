@@ -102,7 +102,12 @@ final class LockingCursor extends ForwardingCursor {
         return;
       }
       if (!reader.canPassLockedKey(pendingKey, LockMode.GAP, locking, mayMatch)) {
-        reader.awaitAcknowledged(reader.checkConflict(pendingKey, LockMode.GAP, locking, true));
+        List<LockOwner> blockers = reader.checkConflict(pendingKey, LockMode.GAP, locking, true);
+        if (blockers.isEmpty()) {
+          // The check has cancelled a reservation, which was all that blocked the key.
+          continue;
+        }
+        reader.awaitAcknowledged(blockers);
       }
       if (locking.waitPolicy() == Locking.WaitPolicy.SKIP_LOCKED) {
         skipThrough(pendingKey);

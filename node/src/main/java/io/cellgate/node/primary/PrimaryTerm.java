@@ -120,6 +120,8 @@ public final class PrimaryTerm {
         }
         call.reply(new Reply.Released());
       }
+      case PrimaryRequest.GetLockWaits _ ->
+          call.reply(deadlockDetector.listWaits(call.connection()));
       case PrimaryRequest.DeadlockProbe probe -> {
         OpenTransaction holder = findTransaction(call, probe.holder());
         if (holder != null && holder.running != null) {

@@ -29,7 +29,7 @@ final class ProbeVisits {
 
   /**
    * Returns false if the visit is a repetition or does not fit the budget. The probe then stops,
-   * and its waiter sends another.
+   * and a router finds its cycle.
    */
   boolean tryAddVisit(long probeId, Object target) {
     boolean wasIdle = visits.isEmpty() && previousVisits.isEmpty();

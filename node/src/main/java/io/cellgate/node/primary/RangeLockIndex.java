@@ -10,11 +10,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -32,20 +32,23 @@ final class RangeLockIndex {
       new HashMap<>();
 
   /**
-   * Returns the strongest mode in which each owner holds {@code key}, if it passes {@code
-   * modeFilter}.
+   * Passes each owner that holds {@code key} to {@code visitor}, with its strongest mode if that
+   * passes {@code modeFilter}, until the visitor returns false.
    */
-  Map<LockOwner, LockMode> getHolders(byte[] key, Predicate<LockMode> modeFilter) {
-    if (segmentsByOwner.isEmpty()) {
-      return Map.of();
-    }
-    Map<LockOwner, LockMode> holders = new LinkedHashMap<>();
-    segmentsByMode.forEach((mode, segments) -> {
-      if (modeFilter.test(mode)) {
-        segments.visitContaining(key, holder -> holders.put(holder.owner(), mode));
+  void visitHolders(
+      byte[] key, Predicate<LockMode> modeFilter, BiPredicate<LockOwner, LockMode> visitor) {
+    for (Map.Entry<LockMode, IntervalTree<Holder>> segments : segmentsByMode.entrySet()) {
+      if (modeFilter.test(segments.getKey())
+          && !segments
+              .getValue()
+              .visitContaining(key, holder -> visitor.test(holder.owner(), holder.mode()))) {
+        return;
       }
-    });
-    return holders;
+    }
+  }
+
+  boolean isEmpty() {
+    return segmentsByOwner.isEmpty();
   }
 
   boolean isHeld(LockOwner owner, RangeLock lock) {

@@ -119,7 +119,10 @@ class LockTableTest {
         assertThat(index.isHeld(owner, lock)).isFalse();
       }
       for (int key = 0; key < 20; key++) {
-        assertThat(index.getHolders(encodeKey(key), _ -> true)).isEqualTo(expected.get(key));
+        Map<LockOwner, LockMode> holders = new HashMap<>();
+        index.visitHolders(
+            encodeKey(key), _ -> true, (holder, heldMode) -> holders.put(holder, heldMode) == null);
+        assertThat(holders).isEqualTo(expected.get(key));
       }
     }
     owners.forEach(owner -> index.remove(owner, KeyRange.ALL_KEYS));

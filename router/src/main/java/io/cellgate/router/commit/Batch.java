@@ -125,9 +125,22 @@ final class Batch {
     return isCancelled;
   }
 
-  /** Sends {@code request} to each shard that has not answered, and so can wait for a lock. */
-  void sendToWaitingShards(Request request) {
-    awaitedParticipants.forEach(participant -> participant.send(request));
+  /** Returns whether it began by {@code nanoTime}, and a shard has not answered. */
+  boolean isWaitingSince(long nanoTime) {
+    return nanoTime - startNanoTime >= 0 && !awaitedParticipants.isEmpty();
+  }
+
+  /**
+   * Sends {@code request} to each shard that has not answered, and so can wait for a lock. It skips
+   * a full connection, whose overflow would end all its transactions. Returns the shard count.
+   */
+  int sendToWaitingShards(Request request) {
+    for (Participant participant : awaitedParticipants) {
+      if (participant.link != null && participant.link.isWritable()) {
+        participant.send(request);
+      }
+    }
+    return awaitedParticipants.size();
   }
 
   private void sendFirstAttempt() {

@@ -34,24 +34,24 @@ public final class OpenTransactions {
 
   private final ClusterClient client;
   private final Map<TransactionId, PrimaryTransaction> transactions = new HashMap<>();
+  private final DeadlockMonitor deadlocks;
   private boolean isScheduled;
   private @Nullable StrongCut lastRound;
   private Map<Integer, Long> lastLimitByShard = Map.of();
 
   public OpenTransactions(ClusterClient client) {
     this.client = client;
+    this.deadlocks = new DeadlockMonitor(client, transactions);
   }
 
   public void onProbe(PrimaryRequest.DeadlockProbe probe) {
-    PrimaryTransaction holder = transactions.get(probe.holder());
-    if (holder != null) {
-      holder.onProbe(probe);
-    }
+    deadlocks.onProbe(probe);
   }
 
   void add(PrimaryTransaction transaction) {
     transactions.put(transaction.id, transaction);
     scheduleRetention();
+    deadlocks.ensureScheduled();
   }
 
   void remove(PrimaryTransaction transaction) {

@@ -318,16 +318,12 @@ public final class PrimaryTransaction implements Transaction {
     return !active || (running != null && running.isCancelled());
   }
 
-  /** Passes {@code probe} on to where this transaction may be waiting, or ends a deadlock. */
-  void onProbe(PrimaryRequest.DeadlockProbe probe) {
-    if (running == null) {
-      return;
-    }
-    if (probe.hasFoundCycle()) {
-      abort(ClusterError.CONFLICT.toException(PrimaryRequest.DeadlockProbe.ERROR_MESSAGE));
-    } else {
-      running.sendToWaitingShards(probe);
-    }
+  @Nullable Batch getRunningBatch() {
+    return running;
+  }
+
+  void abortAsDeadlockVictim() {
+    abort(ClusterError.CONFLICT.toException(PrimaryRequest.DeadlockProbe.ERROR_MESSAGE));
   }
 
   void abort(DatabaseException cause) {

@@ -9,41 +9,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each group of transactions locks one row for share, and waits for the next group's row. */
 final class WaitingGroupsScenarioTest extends Scenario {
   private static final int GROUP_COUNT = 4;
   private static final int PROBE_ROUND_MILLIS = 800;
 
-  /** A rate-limited probe follows at most 33 × 16 edges here. The rest is for the granted rate. */
-  private static final int MAX_EDGES_PER_WAITER = 1000;
+  /** Each wait-for graph lists a holder once. */
+  private static final int MAX_EDGES_PER_WAITER = 10;
 
-  private static final class EdgeLimitException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    EdgeLimitException(long edgeCount) {
-      super(
-          "One round of probes listed %d edges per waiter; expected at most %d"
-              .formatted(edgeCount, MAX_EDGES_PER_WAITER));
-    }
-  }
-
-  @Test
-  void probesOfSmallGroupsListBoundedEdges() {
-    assertThat(countListedEdgesPerWaiter(16)).isBetween(16L, (long) MAX_EDGES_PER_WAITER);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "F144: a rate-limited probe step lists all holders of its lock",
-      withExceptions = EdgeLimitException.class)
-  void probesOfLargeGroupsListBoundedEdges() {
-    long edgeCount = countListedEdgesPerWaiter(700);
-    if (edgeCount > MAX_EDGES_PER_WAITER) {
-      throw new EdgeLimitException(edgeCount);
-    }
+  @ParameterizedTest
+  @ValueSource(ints = {16, 700})
+  void detectionListsBoundedEdges(int groupSize) {
+    assertThat(countListedEdgesPerWaiter(groupSize)).isBetween(1L, (long) MAX_EDGES_PER_WAITER);
   }
 
   private long countListedEdgesPerWaiter(int groupSize) {

@@ -222,6 +222,16 @@ public sealed interface PrimaryRequest extends Request {
     }
   }
 
+  /** Answered by {@link Reply.LockWaits}. It exists from cluster version 8 on. */
+  record GetLockWaits() implements PrimaryRequest {
+    static final int TAG = 57;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG);
+    }
+  }
+
   /**
    * States that {@code initiator} waits, directly or not, for a lock of {@code holder}. A node
    * sends it to the holder's router, which passes it to the nodes where the holder is running. A

@@ -25,6 +25,7 @@ public sealed interface Reply extends Message {
       case TooOld.TAG -> new TooOld(reader.readLong());
       case Failed.TAG -> new Failed(DatabaseException.readFrom(reader));
       case RowChanged.TAG -> new RowChanged(DatabaseException.readFrom(reader), reader.readBytes());
+      case LockWaits.TAG -> new LockWaits(reader.readList(LockWaitGroup::readFrom));
       case Reserved.TAG -> new Reserved();
       case Executed.TAG -> Executed.readFields(reader);
       case Outcome.TAG -> Outcome.readFields(reader);
@@ -275,6 +276,16 @@ public sealed interface Reply extends Message {
     public void writeTo(ByteWriter writer) {
       error.writeTo(writer.writeByte(TAG));
       writer.writeBytes(key);
+    }
+  }
+
+  /** The lock waits of a primary's open transactions for one another. */
+  record LockWaits(List<LockWaitGroup> groups) implements Reply {
+    static final int TAG = 57;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeList(groups, LockWaitGroup::writeTo);
     }
   }
 

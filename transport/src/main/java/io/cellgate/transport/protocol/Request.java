@@ -109,6 +109,7 @@ public sealed interface Request extends Message
           new GetTransactionStatus(TransactionId.readFrom(reader), reader.readBoolean());
       case SealVote.TAG -> new SealVote(TransactionId.readFrom(reader));
       case GetResolveReports.TAG -> new GetResolveReports();
+      case PrimaryRequest.GetLockWaits.TAG -> new PrimaryRequest.GetLockWaits();
       case DeadlockProbe.TAG -> DeadlockProbe.readFields(reader);
       default -> throw new IllegalArgumentException("unknown request tag " + tag);
     };
