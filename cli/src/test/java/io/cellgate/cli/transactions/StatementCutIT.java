@@ -95,6 +95,17 @@ class StatementCutIT extends AbstractTransactionIT {
     assertThat(await(join)).isEqualTo("80");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "R15: the subquery of ON DUPLICATE KEY UPDATE also runs if there is no duplicate",
+      withExceptions = AssertionError.class)
+  void upsertWithoutADuplicateIgnoresTheErrorOfItsSubquery() throws Exception {
+    assertThat(
+            first.run(
+                "INSERT INTO t VALUES (1, 0, 0) ON DUPLICATE KEY UPDATE v = (SELECT 1 UNION SELECT 2)"))
+        .isEqualTo("1");
+  }
+
   private void createOrders() throws SQLException {
     first.execute(
         "CREATE TABLE orders (id INT PRIMARY KEY, seller_id INT, code INT UNIQUE, n INT, KEY (seller_id) GLOBAL)",

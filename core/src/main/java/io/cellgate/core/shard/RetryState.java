@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param startPosition of the first attempt, which sets the priority for locks
  * @param abortNanoTime of the last attempt
  * @param changedRow what the last attempt had read before another transaction changed it, if known
+ * @param nodeFailures those that the last statement of the last attempt has met
  */
 public record RetryState(
-    long startPosition, long abortNanoTime, int attemptCount, @Nullable ChangedRow changedRow) {
+    long startPosition, long abortNanoTime, int attemptCount, @Nullable ChangedRow changedRow, NodeFailureCounter nodeFailures) {
   /** A stored key on a shard. */
   public record ChangedRow(int shard, byte[] key) {}
 }

@@ -1,5 +1,7 @@
 package io.cellgate.router.cluster;
 
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.core.shard.NodeFailureCounter;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -87,6 +89,7 @@ public final class ReplicaCall {
   private int outstandingCount;
   private int latestReplicaIndex;
   private @Nullable Reply refusal;
+  private @Nullable NodeFailureCounter nodeFailures;
   private boolean isCutFixed;
   private boolean isRead;
   private boolean isCountedAsWaiting;
@@ -223,12 +226,28 @@ public final class ReplicaCall {
             client.getProber().recordReply(links.getLatency(replicaIndex), isTimed, now, reply);
             client.getProber().considerProbe(links, reply, createRequest);
           }
+          if (isRead && reply instanceof Reply.Unavailable(boolean wasSent) && wasSent) {
+            recordNodeFailure(links.getMember(replicaIndex).spec(), now);
+          }
           onReply(reply, replicaIndex);
         };
     if (maxStalenessNanos == ReadOptions.UNCHECKED) {
       links.getLink(replicaIndex).call(request, callback);
     } else {
       client.getClockChecks().callAfterCheck(links.getLink(replicaIndex), request, callback);
+    }
+  }
+
+  private void recordNodeFailure(ReplicaSpec replica, long sendNanoTime) {
+    if (nodeFailures == null) {
+      nodeFailures = new NodeFailureCounter();
+    }
+    nodeFailures.recordFailure(
+        replica.nodeId(), replica.site(), sendNanoTime, client.getLoop().nanoTime());
+    if (nodeFailures.isExhausted()) {
+      refusal =
+          new Reply.Failed(
+              ClusterError.NOT_FRESH, "Refused: shard " + shard + " " + NodeFailureCounter.CAUSE);
     }
   }
 
@@ -317,6 +336,9 @@ public final class ReplicaCall {
   }
 
   private int chooseUntriedReplica() {
+    if (nodeFailures != null && nodeFailures.isExhausted()) {
+      return -1;
+    }
     return links.chooseReplica(
         target.position(), triedMask | excludedMask, client.getLoop().nanoTime());
   }

@@ -1,5 +1,6 @@
 package io.cellgate.router.commit;
 
+import io.cellgate.core.shard.NodeFailureCounter;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -119,6 +120,9 @@ final class PrimaryCall {
       return;
     }
     extendDeadline(sendNanoTime);
+    if (mayHaveEffect) {
+      recordNodeFailure(sendNanoTime);
+    }
     if (mayHaveEffect && commitId != null) {
       new CommitDriver(
               client,
@@ -128,6 +132,17 @@ final class PrimaryCall {
           .queryStatus();
     } else {
       retryOrFail();
+    }
+  }
+
+  private void recordNodeFailure(long sendNanoTime) {
+    for (ShardLinks.Member member : client.getLinks(participant.shard).getMembers()) {
+      if (member.link().equals(participant.link)) {
+        transaction
+            .getNodeFailures()
+            .recordFailure(
+                member.spec().nodeId(), member.spec().site(), sendNanoTime, client.getLoop().nanoTime());
+      }
     }
   }
 
@@ -170,7 +185,10 @@ final class PrimaryCall {
   }
 
   private void retryOrFail() {
-    if (participant.hasLocks) {
+    if (transaction.getNodeFailures().isExhausted()) {
+      // Not 1213, which the router would retry in a new transaction.
+      refuseCall(ClusterError.NO_PRIMARY, NodeFailureCounter.CAUSE);
+    } else if (participant.hasLocks) {
       callback.accept(new Reply.Failed(createLostPrimaryError(participant.shard)));
     } else {
       retryUntilTimeout(this::waitForPrimary, ClusterError.NO_PRIMARY, "has no reachable primary");
@@ -211,12 +229,15 @@ final class PrimaryCall {
       deadlineNanoTime = now + TIMEOUT_NANOS;
     }
     if (now - deadlineNanoTime > 0) {
-      callback.accept(
-          new Reply.Failed(
-              timeoutError,
-              "Refused: shard " + participant.shard + " " + cause + "; nothing was written"));
+      refuseCall(timeoutError, cause);
     } else {
       scheduleRetry.accept(deadlineNanoTime);
     }
+  }
+
+  private void refuseCall(ClusterError error, String cause) {
+    callback.accept(
+        new Reply.Failed(
+            error, "Refused: shard " + participant.shard + " " + cause + "; nothing was written"));
   }
 }

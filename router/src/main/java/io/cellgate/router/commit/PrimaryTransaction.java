@@ -1,5 +1,6 @@
 package io.cellgate.router.commit;
 
+import io.cellgate.core.shard.NodeFailureCounter;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -57,6 +58,10 @@ public final class PrimaryTransaction implements Transaction {
   private final LockRelease lockRelease;
   private final @Nullable RetryState previousAttempt;
   private RetryState.@Nullable ChangedRow changedRow;
+
+  /** Those of the running statement. The first statement continues the previous attempt's. */
+  private NodeFailureCounter nodeFailures;
+
   private long lockWaitTimeoutNanos;
   private long position;
   private int nextBatch;
@@ -93,6 +98,8 @@ public final class PrimaryTransaction implements Transaction {
         retry != null && client.getLoop().nanoTime() - retry.abortNanoTime() < MAX_RETRY_DELAY_NANOS
             ? retry
             : null;
+    this.nodeFailures =
+        previousAttempt == null ? new NodeFailureCounter() : previousAttempt.nodeFailures();
     TransactionId newId = client.createId();
     this.id =
         previousAttempt == null
@@ -110,6 +117,9 @@ public final class PrimaryTransaction implements Transaction {
     endStatement();
     snapshot.beginStatement(nextBatch, footprint);
     mayStatementWrite = footprint.mayWrite();
+    if (nextBatch > 0) {
+      nodeFailures = new NodeFailureCounter();
+    }
   }
 
   @Override
@@ -221,6 +231,10 @@ public final class PrimaryTransaction implements Transaction {
     return openTransactions.collectLimits(round);
   }
 
+  NodeFailureCounter getNodeFailures() {
+    return nodeFailures;
+  }
+
   PageMeter getPageMeter() {
     return pageMeter;
   }
@@ -282,7 +296,7 @@ public final class PrimaryTransaction implements Transaction {
       return null;
     }
     int attemptCount = previousAttempt == null ? 1 : previousAttempt.attemptCount() + 1;
-    return new RetryState(id.position(), client.getLoop().nanoTime(), attemptCount, changedRow);
+    return new RetryState(id.position(), client.getLoop().nanoTime(), attemptCount, changedRow, nodeFailures);
   }
 
   void recordChangedRow(int shard, byte[] key) {

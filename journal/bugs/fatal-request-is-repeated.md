@@ -1,0 +1,13 @@
+# A request that stops a node is sent to one node after another
+
+Verdict: partly fixed. Test: `FatalRequestScenarioTest`, `NodeFailureCounterTest`
+
+Found by a model that read the reports of statements that exhaust a node's heap or block its event loop. The router took each such failure for an ordinary one, and sent the request to the next primary or replica.
+
+**Fix.** `NodeFailureCounter` counts the nodes whose connection closed while a statement was outstanding there. After two, the statement gets 9003, or 9001 on replicas, which the router does not retry. An unknown commit is resolved first.
+The count passes to the router's next attempt after 1213. A planned transfer closes no connection. Nodes of one site that fail within a second count once, and so do requests that were sent before the previous failure.
+
+**Cost.** A harmless statement that meets two failures in turn is refused too.
+
+**Limits.** This only reduces the damage of other bugs. A slow read is hedged to further replicas before any node fails, and a batch reaches all its shards at once. Each page of a read on replicas has its own count.
+Clients, DDL and schema jobs retry 9003, and each retry starts a new count.
