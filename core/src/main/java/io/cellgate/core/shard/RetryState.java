@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param nodeFailures those that the last statement of the last attempt has met
  */
 public record RetryState(
-    long startPosition, long abortNanoTime, int attemptCount, @Nullable ChangedRow changedRow, NodeFailureCounter nodeFailures) {
+    long startPosition,
+    long abortNanoTime,
+    int attemptCount,
+    @Nullable ChangedRow changedRow,
+    NodeFailureCounter nodeFailures) {
   /** A stored key on a shard. */
   public record ChangedRow(int shard, byte[] key) {}
 }

@@ -1,7 +1,5 @@
 package io.cellgate.router.cluster;
 
-import io.cellgate.core.topology.ReplicaSpec;
-import io.cellgate.core.shard.NodeFailureCounter;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -9,6 +7,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.NodeFailureCounter;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.router.routing.ShardRoute.Rank;
 import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.ReadOptions;

@@ -1,12 +1,12 @@
 package io.cellgate.router.commit;
 
-import io.cellgate.core.shard.NodeFailureCounter;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.NodeFailureCounter;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ShardLinks;
 import io.cellgate.transport.protocol.NodeLink;
@@ -141,7 +141,10 @@ final class PrimaryCall {
         transaction
             .getNodeFailures()
             .recordFailure(
-                member.spec().nodeId(), member.spec().site(), sendNanoTime, client.getLoop().nanoTime());
+                member.spec().nodeId(),
+                member.spec().site(),
+                sendNanoTime,
+                client.getLoop().nanoTime());
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.cellgate.router.commit;
 
-import io.cellgate.core.shard.NodeFailureCounter;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +8,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Footprint;
+import io.cellgate.core.shard.NodeFailureCounter;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.shard.RetryState;
@@ -296,7 +296,8 @@ public final class PrimaryTransaction implements Transaction {
       return null;
     }
     int attemptCount = previousAttempt == null ? 1 : previousAttempt.attemptCount() + 1;
-    return new RetryState(id.position(), client.getLoop().nanoTime(), attemptCount, changedRow, nodeFailures);
+    return new RetryState(
+        id.position(), client.getLoop().nanoTime(), attemptCount, changedRow, nodeFailures);
   }
 
   void recordChangedRow(int shard, byte[] key) {
