@@ -39,5 +39,5 @@ The code has both, with 256 probes to limit memory. That raises the load at whic
   reported the node's lease; the node had answered nothing, since `confirmLease` refused. Such frames are no evidence now. Both seeds pass on their commit with only these two changes.
 - Those two were the only failures of seeds 1 to 12,500, on 0e93d8e7 with the fix of copies. After their fixes, seeds 12,501 to 21,000 and 500,001 to 501,000 passed, on 601bb8dd, 795ee911 and ce5edcc5.
 
-Open: seed 2012907 fails `Liveness` on f8e57f94 and 3a45eed1. Several transactions on four shards wait for each other's locks for 42 to 50 s while deadlock probes circulate, and no victim is chosen. The cause is not known, and there is no test.
+Seed 2012907 fails `Liveness` on f8e57f94 and 3a45eed1, with lock waits of 42 to 50 s. It is a backlog, and not one deadlock: see [K19](bugs/K19-deadlock-lasts-40-seconds.md).
 It was the only failure in 22,000 seeds on f8e57f94. Of 32,000 on 072ec637, only seed 1028982 failed, by [L1](bugs/L1-undetected-revert.md).
