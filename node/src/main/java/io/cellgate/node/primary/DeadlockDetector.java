@@ -47,7 +47,7 @@ final class DeadlockDetector {
   DeadlockDetector(NodeContext context, PrimaryTerm term) {
     this.context = context;
     this.term = term;
-    this.edgeRate = context.loop().getBudgets().wideProbeEdgeRate();
+    this.edgeRate = context.loop().getBudgets().probeEdgeRate();
     this.visits = new ProbeVisits(context.loop(), context.probeVisitMemory());
   }
 

@@ -31,10 +31,7 @@ import io.cellgate.replication.consensus.RateLimiter;
  * @param awaitedCheckpoints checkpoints of retained snapshots for which a request waits
  * @param deferredCheckpoints those for which none waits
  * @param stateImports replicas that receive their shard's whole state
- * @param wideProbeSteps deadlock probes that pass from one waiter to many holders
- * @param permittedProbeSteps those of them that got a permit and have not used it
- * @param wideProbeEdgeRate the edges of such steps that need no permit
- * @param exhaustiveProbes deadlock probes that are exempt from the limits on such steps
+ * @param probeEdgeRate the edges that deadlock probes follow
  * @param mediumWriteRate the writes of medium transactions that overtake waiting bulk writes
  * @param stateSendRate the bytes of the states that this node sends
  */
@@ -65,10 +62,7 @@ public record NodeBudgets(
     ConcurrencyLimit awaitedCheckpoints,
     ConcurrencyLimit deferredCheckpoints,
     ConcurrencyLimit stateImports,
-    ConcurrencyLimit wideProbeSteps,
-    RecentKeySet permittedProbeSteps,
-    RateLimiter wideProbeEdgeRate,
-    ConcurrencyLimit exhaustiveProbes,
+    RateLimiter probeEdgeRate,
     RateLimiter mediumWriteRate,
     RateLimiter stateSendRate) {
   private static final long MAX_UNFLUSHED_LOG_BYTES = 256 << 20;
@@ -81,11 +75,8 @@ public record NodeBudgets(
   private static final int MAX_SNAPSHOT_SCANS = 8;
   private static final int MAX_SNAPSHOT_COPIES = 8;
   private static final int MAX_STATE_IMPORTS = 8;
-  private static final long WIDE_PROBE_EDGES_PER_SECOND = 25_000;
+  private static final long PROBE_EDGES_PER_SECOND = 25_000;
   private static final long STATE_SEND_BYTES_PER_SECOND = 64 << 20;
-
-  /** Granting this many permits takes over 2 s, and a waiter repeats its probe within 0.8 s. */
-  private static final int MAX_PERMITTED_PROBE_STEPS = 8192;
 
   /** Over the 7 s of history, that rate takes about a tenth of its budget. */
   private static final int MEDIUM_WRITE_FILL_SECONDS = 64;
@@ -127,10 +118,7 @@ public record NodeBudgets(
         new ConcurrencyLimit(1),
         new ConcurrencyLimit(1),
         new ConcurrencyLimit(MAX_STATE_IMPORTS),
-        new ConcurrencyLimit(1),
-        new RecentKeySet(MAX_PERMITTED_PROBE_STEPS),
-        new RateLimiter(WIDE_PROBE_EDGES_PER_SECOND, nanoTime),
-        new ConcurrencyLimit(1),
+        new RateLimiter(PROBE_EDGES_PER_SECOND, nanoTime),
         new RateLimiter(memoryBytes / MEDIUM_WRITE_FILL_SECONDS, nanoTime),
         new RateLimiter(STATE_SEND_BYTES_PER_SECOND, nanoTime));
   }
