@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Opens what earlier releases stored: a cluster with a log tail and an undecided transaction, two
  * exports and a token. compatibility/create-fixture.sh wrote them; format-1 is 711bf83, killed.
- * 8202c94-killed and b02c3719-killed have shared nodes, and the others a node per replica.
+ * 8202c94-killed and the later ones have shared nodes, and the others a node per replica.
  */
 @ParameterizedClass
 @ValueSource(
@@ -38,7 +38,8 @@ import org.junit.jupiter.params.provider.ValueSource;
       "711bf83-stopped",
       "8202c94-killed",
       "8202c94-stopped",
-      "b02c3719-killed"
+      "b02c3719-killed",
+      "7db1afcd-killed"
     })
 class CompatibilityIT {
   private static final List<String> UNICODE_14_FIXTURES = List.of("format-1", "711bf83-stopped");

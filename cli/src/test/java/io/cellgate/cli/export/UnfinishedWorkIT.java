@@ -6,34 +6,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Continues an export and three index builds that were running when a cluster of release b02c3719
+ * Continues an export and three index builds that were running when a cluster of an earlier release
  * was killed. In each table, {@code amount} is {@code id * 37 % ROW_COUNT}.
  */
+@ParameterizedClass
+@ValueSource(strings = {"b02c3719-killed", "7db1afcd-killed"})
 class UnfinishedWorkIT {
   private static final int ROW_COUNT = 240;
 
-  @TempDir static Path directory;
+  @Parameter String fixture;
+  @TempDir static Path temporaryDirectory;
+  private static Path directory;
 
   private static TestCluster cluster;
 
-  @BeforeAll
-  static void startCluster() throws IOException {
-    cluster = CompatibilityFixtures.startCluster("b02c3719-killed", directory);
+  @BeforeParameterizedClassInvocation
+  static void startCluster(String fixture) throws IOException {
+    directory = Files.createDirectory(temporaryDirectory.resolve(fixture));
+    cluster = CompatibilityFixtures.startCluster(fixture, directory);
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation
   static void stopCluster() {
     cluster.close();
   }
