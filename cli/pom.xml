@@ -133,10 +133,30 @@
               <goal>unpack-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>rocksdbjni,netty-tcnative-boringssl-static</includeArtifactIds>
+              <includeArtifactIds>rocksdbjni,netty-tcnative-boringssl-static,netty-transport-native-epoll</includeArtifactIds>
               <includes>librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so,META-INF/native/*.so</includes>
               <fileMappers>
                 <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+              </fileMappers>
+              <outputDirectory>${distribution.directory}/native</outputDirectory>
+              <markersDirectory>${distribution.directory}/native/.markers</markersDirectory>
+            </configuration>
+          </execution>
+          <!-- The temporary directory may be mounted with noexec. Both libraries have one name. -->
+          <execution>
+            <id>unpack-zstd-libraries</id>
+            <phase>package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>zstd-jni</includeArtifactIds>
+              <includes>linux/amd64/*.so,linux/aarch64/*.so</includes>
+              <fileMappers>
+                <org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                  <pattern>^linux/(\w+)/.*$</pattern>
+                  <replacement>libzstd-jni-linux-$1.so</replacement>
+                </org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
               </fileMappers>
               <outputDirectory>${distribution.directory}/native</outputDirectory>
               <markersDirectory>${distribution.directory}/native/.markers</markersDirectory>
