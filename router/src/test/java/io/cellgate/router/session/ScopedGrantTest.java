@@ -37,6 +37,21 @@ class ScopedGrantTest extends SessionFixture {
   }
 
   @Test
+  void viewShowsItsQueryOnlyToAReaderOfItsTables() throws SQLException {
+    String query = "SELECT view_definition, security_type FROM information_schema.views";
+    assertFails(ann, "SHOW CREATE VIEW cards", 1345);
+    assertFails(ann, "SHOW CREATE TABLE cards", 1345);
+    assertThat(queryRow(ann, query)).doesNotContain("payments").contains("INVOKER");
+
+    execute(connection, "GRANT SELECT ON app.payments TO ann");
+    try (Connection reader = server.connectAs("ann", "p")) {
+      assertThat(queryRow(reader, "SHOW CREATE VIEW cards"))
+          .contains("SQL SECURITY INVOKER", "payments");
+      assertThat(queryRow(reader, query)).contains("payments");
+    }
+  }
+
+  @Test
   void grantedTablesWork() throws SQLException {
     execute(
         ann,

@@ -272,6 +272,11 @@ public final class Catalog {
     visible.databases.keySet().removeIf(name -> !grants.showsDatabase(name));
     visible.tables.values().removeIf(table -> isHidden.test(table.definition()));
     visible.views.values().removeIf(view -> isHidden.test(view.shape()));
+    visible.views.replaceAll((_, view) ->
+        view.listQueriedTables().stream()
+                .allMatch(table -> grants.allowsAccess(table, AccessLevel.READ_ONLY))
+            ? view
+            : view.withoutQuery());
     Catalog copy = new Catalog(generation, position, visible);
     copy.doneRowCounts.putAll(doneRowCounts);
     return copy;
@@ -283,6 +288,10 @@ public final class Catalog {
 
   public @Nullable TableStatistics findStatistics(long tableId) {
     return objects.statistics.get(tableId);
+  }
+
+  boolean isReadOnly() {
+    return objects.isReadOnly;
   }
 
   /** Throws error 1290 while a restore applies another cluster's changes to the tables. */

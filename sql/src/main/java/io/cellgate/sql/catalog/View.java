@@ -1,11 +1,13 @@
 package io.cellgate.sql.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.GrantScope;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.schema.ColumnDefinition;
@@ -74,6 +76,28 @@ public record View(
 
   public Select parseQuery() {
     return (Select) Parser.parse(queryText).statement();
+  }
+
+  /** Lists the tables and views that the query names. */
+  List<GrantScope> listQueriedTables() {
+    return Parser.parse(queryText).tableUses().stream()
+        .map(use ->
+            new GrantScope(
+                requireNonNullElse(use.name().database(), shape.database()), use.name().name()))
+        .toList();
+  }
+
+  /** Returns a copy, only for display, for an account that may not read all its tables. */
+  View withoutQuery() {
+    return new View(shape, version, "", hasColumnList, definer, resolutionHash);
+  }
+
+  /** Throws error 1345 for the result of {@link #withoutQuery}. */
+  public void requireVisibleQuery() {
+    if (queryText.isEmpty()) {
+      throw SqlError.VIEW_NOT_EXPLAINABLE.toException(
+          "EXPLAIN/SHOW can not be issued; lacking privileges for underlying table");
+    }
   }
 
   public TableGuard getGuard() {

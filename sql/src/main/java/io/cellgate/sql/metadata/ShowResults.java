@@ -72,6 +72,7 @@ record ShowResults(
       case CREATE_TABLE, CREATE_VIEW -> {
         View view = findView();
         if (view != null) {
+          view.requireVisibleQuery();
           view.checkDefinition(catalog);
           yield ViewTables.describeDefinition(view);
         }

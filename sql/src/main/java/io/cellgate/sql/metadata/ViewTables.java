@@ -44,7 +44,7 @@ final class ViewTables {
             "NONE",
             "NO",
             view.definer() + "@%",
-            "DEFINER",
+            "INVOKER",
             Collation.DEFAULT.getCharacterSet(),
             collation.getName());
       }
@@ -62,7 +62,7 @@ final class ViewTables {
     return MetadataTable.ofRow(
         List.of("View", "Create View", "character_set_client", "collation_connection"),
         view.shape().name(),
-        "CREATE ALGORITHM=UNDEFINED DEFINER=%s@`%%` SQL SECURITY DEFINER VIEW %s%s AS %s"
+        "CREATE ALGORITHM=UNDEFINED DEFINER=%s@`%%` SQL SECURITY INVOKER VIEW %s%s AS %s"
             .formatted(
                 CreateStatements.quoteIdentifier(view.definer()),
                 CreateStatements.quoteIdentifier(view.shape().name()),
