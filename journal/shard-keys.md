@@ -48,7 +48,7 @@ The first attempt compared the positions that replicas report to routers. A site
 Two more faults were found by reading, and have tests there. A router that had not yet repaired the catalog could complete a job whose copy a recovery had cut; the completion now checks each shard's recovery epoch.
 And the repair took a shard that had lost only the completion for one without rows, so it did not rebuild an index that was added later.
 
-A forced recovery from a disk image that is older than the copy still loses the rows that the job moved to that shard.
+A forced recovery from a disk image that is older than the copy still loses the rows that the job moved to that shard from others; see [R11](bugs/R11-key-change-then-old-image.md).
 
 ## What a second model reader found
 

@@ -8,9 +8,9 @@ import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
+import io.cellgate.sql.catalog.DamagedIndexRebuilder;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.catalog.SchemaJobMonitor;
-import io.cellgate.sql.catalog.UniqueIndexRebuilder;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +27,7 @@ final class CatalogRefresher {
   private final EventLoop loop;
   private final Cluster cluster;
   private final CatalogCache catalogs;
-  private final UniqueIndexRebuilder rebuilder;
+  private final DamagedIndexRebuilder rebuilder;
   private final AtomicBoolean isReadingOnRequest = new AtomicBoolean();
   private final SchemaJobMonitor jobs;
   private final PrivateTables privateTables;
@@ -41,7 +41,7 @@ final class CatalogRefresher {
     this.loop = loop;
     this.cluster = cluster;
     this.catalogs = catalogs;
-    this.rebuilder = new UniqueIndexRebuilder(cluster, loop, catalogs);
+    this.rebuilder = new DamagedIndexRebuilder(cluster, loop, catalogs);
     this.jobs = new SchemaJobMonitor(cluster, loop, catalogs);
   }
 

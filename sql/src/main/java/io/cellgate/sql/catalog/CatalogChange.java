@@ -60,6 +60,11 @@ final class CatalogChange {
     return isEmpty;
   }
 
+  /** Overrides the counter that the reset of table {@code tableId} leaves. */
+  void setCounter(long tableId, long highestReserved) {
+    writes.put(CatalogKeys.getCounterKey(tableId), CatalogKeys.encodeNumber(highestReserved));
+  }
+
   List<ShardRequest> createRequests(IntStream shards) {
     byte[] arguments =
         new ByteWriter()

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The next generation of a catalog while a DDL transaction edits it. */
@@ -133,6 +134,20 @@ final class CatalogEditor {
       }
     });
     return resets;
+  }
+
+  /**
+   * Returns, by the id of its copy, each table whose counter must move to another shard. That is so
+   * only if its job was restored from a cluster with another shard count.
+   */
+  Map<Long, CatalogTable> findMovedCounters() {
+    Map<Long, CatalogTable> sources = new TreeMap<>();
+    counterSourceIds.forEach((copyId, sourceId) -> {
+      if (IdCounter.getShard(copyId, shardCount) != IdCounter.getShard(sourceId, shardCount)) {
+        sources.put(copyId, requireNonNull(original.findTableById(sourceId)));
+      }
+    });
+    return sources;
   }
 
   /** Completes a job that only builds indexes, and returns it. */

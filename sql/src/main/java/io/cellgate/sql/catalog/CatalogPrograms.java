@@ -31,7 +31,8 @@ public final class CatalogPrograms {
     CLEAR_ENTRIES(RestorePrograms::clearEntries),
     RESTORE_ENTRIES(RestorePrograms::writeEntries),
     END_RESTORE_STEP(RestorePrograms::endStep),
-    REQUIRE_NO_DATA_LOSS(CatalogRepair::requireNoDataLoss);
+    REQUIRE_NO_DATA_LOSS(CatalogRepair::requireNoDataLoss),
+    REPEAT_LOST_COPY(LostCopy::copyPage);
 
     @SuppressWarnings("ImmutableEnumChecker") // A ShardProgram is immutable by contract.
     private final ShardProgram program;

@@ -10,6 +10,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.core.shard.Transaction;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
@@ -34,22 +35,31 @@ import org.slf4j.LoggerFactory;
 final class CatalogRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogRepair.class);
 
-  /** {@code builds} are the indexes that lack entries on a shard, and are now write-only. */
-  record Result(Catalog catalog, List<SchemaJob> jobs) {}
+  /**
+   * @param jobs build the indexes that lack entries on a shard, and are now write-only
+   * @param lostCopies unless this is empty, nothing was repaired, because they must run first
+   */
+  record Result(Catalog catalog, List<SchemaJob> jobs, List<LostCopy> lostCopies) {}
 
   private final Transaction transaction;
   private final int shardCount;
   private final Catalog cached;
+  private final boolean hasRepeatedCopies;
   private final Callback<Result> callback;
   private final List<Integer> shardsWithDataLoss = new ArrayList<>();
   private final NavigableMap<Long, Catalog> catalogsByGeneration = new TreeMap<>();
 
   /** The snapshot of {@code transaction} includes {@code cached}. */
   CatalogRepair(
-      Transaction transaction, int shardCount, Catalog cached, Callback<Result> callback) {
+      Transaction transaction,
+      int shardCount,
+      Catalog cached,
+      boolean hasRepeatedCopies,
+      Callback<Result> callback) {
     this.transaction = transaction;
     this.shardCount = shardCount;
     this.cached = cached;
+    this.hasRepeatedCopies = hasRepeatedCopies;
     this.callback = callback;
   }
 
@@ -137,7 +147,7 @@ final class CatalogRepair {
   private void compareGenerations(Catalog expected, List<Long> generations) {
     if (shardsWithDataLoss.isEmpty()
         && generations.stream().allMatch(generation -> generation == expected.getGeneration())) {
-      callback.onSuccess(new Result(expected, List.of()));
+      callback.onSuccess(new Result(expected, List.of(), List.of()));
     } else {
       readCatalogs(generations);
     }
@@ -163,6 +173,11 @@ final class CatalogRepair {
 
   private void commitNewestCatalog(List<Long> generations) {
     Catalog newest = catalogsByGeneration.lastEntry().getValue();
+    List<LostCopy> lostCopies = listLostCopies(newest, generations);
+    if (!lostCopies.isEmpty() && !hasRepeatedCopies) {
+      callback.onSuccess(new Result(newest, List.of(), lostCopies));
+      return;
+    }
     CatalogEditor editor =
         new CatalogEditor(
             newest, Math.max(cached.getGeneration() + 1, transaction.getPosition()), shardCount);
@@ -171,8 +186,11 @@ final class CatalogRepair {
       TableBuilder builder = new TableBuilder(table);
       // A running job would not notice that its work on a shard was lost.
       table.getRunningJobs().forEach(job -> builder.endJob(job, createDataLossError()));
+      boolean hasLostCopy =
+          lostCopies.stream().anyMatch(copy -> copy.target().id() == table.definition().id());
       builder.resetIndexes(index ->
           index.damaged()
+              || (hasLostCopy && !index.isPrimary())
               || lacksEntries(table, index)
               || (!shardsWithDataLoss.isEmpty() && index.isGlobal(table.definition())));
       editor.putTable(builder);
@@ -197,10 +215,30 @@ final class CatalogRepair {
               "Repaired the catalog after a forced recovery. The shards had generations {}, and this router {}",
               generations,
               cached.getGeneration());
+          lostCopies.forEach(copy ->
+              LOGGER.warn(
+                  "Shard {} had lost a key change of table {}.{}, and may lack the rows that it moved there from other shards",
+                  copy.shard(),
+                  copy.target().database(),
+                  copy.target().name()));
           Catalog repaired =
               new Catalog(editor.getGeneration(), transaction.getPosition(), editor.getObjects());
-          callback.onSuccess(new Result(repaired, jobs));
+          callback.onSuccess(new Result(repaired, jobs, List.of()));
         }));
+  }
+
+  private List<LostCopy> listLostCopies(Catalog newest, List<Long> generations) {
+    List<LostCopy> copies = new ArrayList<>();
+    for (int shard = 0; shard < shardCount; shard++) {
+      Catalog stored = requireNonNull(catalogsByGeneration.get(generations.get(shard)));
+      if (stored.getGeneration() < newest.getGeneration()
+          && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+        for (CatalogTable table : newest.copyObjects().tables.values()) {
+          copies.addAll(LostCopy.listLostCopies(shard, stored, table));
+        }
+      }
+    }
+    return copies;
   }
 
   /** A shard that lacks the table has none of its rows, and so needs no entries. */
@@ -213,7 +251,7 @@ final class CatalogRepair {
   }
 
   /** A shard that has lost the completion of a key change has the rows of its copy. */
-  private static @Nullable TableDefinition findTableOrCopy(Catalog catalog, long tableId) {
+  static @Nullable TableDefinition findTableOrCopy(Catalog catalog, long tableId) {
     CatalogTable table = catalog.findTableById(tableId);
     return table != null
         ? table.definition()

@@ -1,5 +1,6 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -8,6 +9,7 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.schema.IndexDefinition;
@@ -15,7 +17,9 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -34,6 +38,9 @@ public final class DdlExecutor {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DdlExecutor.class);
   private static final List<ClusterError> RETRYABLE_ERRORS = List.of(ClusterError.CONFLICT);
+
+  /** A statement or a read of the catalog can be waiting for a repair. */
+  private static final int MAX_COPY_PAGES_PER_REPAIR = 64;
 
   /** Completing a job is idempotent, and is worth waiting for a failover. */
   static final List<ClusterError> TRANSIENT_ERRORS =
@@ -136,8 +143,16 @@ public final class DdlExecutor {
    * and returns it. Indexes whose entries were lost are then built again in the background.
    */
   public void repairCatalog(Callback<Catalog> callback) {
+    repairCatalog(/* hasRepeatedCopies= */ false, callback);
+  }
+
+  private void repairCatalog(boolean hasRepeatedCopies, Callback<Catalog> callback) {
     Consumer<CatalogRepair.Result> onRepaired =
         result -> {
+          if (!result.lostCopies().isEmpty()) {
+            repeatLostCopies(result.lostCopies(), MAX_COPY_PAGES_PER_REPAIR, callback);
+            return;
+          }
           Catalog catalog = cache.publishCatalog(result.catalog());
           result.jobs().forEach(job -> rebuildIndexes(job, catalog.getPosition(), () -> {}));
           callback.onSuccess(catalog);
@@ -148,9 +163,46 @@ public final class DdlExecutor {
             Sessions.LOCK_WAIT_TIMEOUT_NANOS,
             RETRYABLE_ERRORS,
             (transaction, attempt) ->
-                new CatalogRepair(transaction, cluster.getShardCount(), cache.getCatalog(), attempt)
+                new CatalogRepair(
+                        transaction,
+                        cluster.getShardCount(),
+                        cache.getCatalog(),
+                        hasRepeatedCopies,
+                        attempt)
                     .start(),
             Callback.of(onRepaired, callback::onFailure));
+  }
+
+  /** Then repairs the catalog. Fails after {@code pageCount} pages; the next repair continues. */
+  private void repeatLostCopies(List<LostCopy> copies, int pageCount, Callback<Catalog> callback) {
+    if (copies.isEmpty()) {
+      repairCatalog(/* hasRepeatedCopies= */ true, callback);
+      return;
+    }
+    LostCopy copy = copies.getFirst();
+    if (pageCount == 0) {
+      callback.onFailure(
+          ClusterError.SCHEMA_CHANGED.toException(
+              "Shard %d has lost a key change of table '%s' in a forced recovery, and is still copying its rows; retry the statement"
+                  .formatted(copy.shard(), copy.target().name())));
+      return;
+    }
+    ShardRequest request = copy.createRequest(cluster.getShardCount());
+    new DdlOperation(cluster, loop)
+        .<byte[]>runTransaction(
+            cache.getCatalog().getPosition(),
+            Sessions.LOCK_WAIT_TIMEOUT_NANOS,
+            RETRYABLE_ERRORS,
+            (transaction, attempt) -> Sessions.executeAndCommit(transaction, request, attempt),
+            Callback.of(
+                output -> {
+                  if (new ByteReader(output).readBoolean()) {
+                    repeatLostCopies(copies.subList(1, copies.size()), pageCount, callback);
+                  } else {
+                    repeatLostCopies(copies, pageCount - 1, callback);
+                  }
+                },
+                callback::onFailure));
   }
 
   /** An index that fails stays unreadable, so that SHOW INDEX tells the operator about it. */
@@ -253,6 +305,7 @@ public final class DdlExecutor {
             callback::onSuccess,
             error -> {
               if (error.hasCode(ClusterError.SCHEMA_CHANGED)
+                  || error.hasCode(SqlError.READ_ONLY_SERVER)
                   || TRANSIENT_ERRORS.stream().anyMatch(error::hasCode)) {
                 callback.onFailure(error);
               } else {
@@ -341,6 +394,49 @@ public final class DdlExecutor {
       callback.onSuccess(new Commit<>(result, locked.getPosition()));
       return;
     }
+    moveCounters(
+        transaction,
+        editor.findMovedCounters().entrySet().iterator(),
+        change,
+        Callback.of(
+            _ -> commitChange(transaction, editor, change, result, callback), callback::onFailure));
+  }
+
+  /**
+   * Locks and reads the counter of each source table, and gives it to the copy in {@code change}.
+   */
+  private void moveCounters(
+      Transaction transaction,
+      Iterator<Map.Entry<Long, CatalogTable>> sourcesByCopyId,
+      CatalogChange change,
+      Callback<CatalogChange> callback) {
+    if (!sourcesByCopyId.hasNext()) {
+      callback.onSuccess(change);
+      return;
+    }
+    Map.Entry<Long, CatalogTable> source = sourcesByCopyId.next();
+    transaction.execute(
+        List.of(
+            IdCounter.createReserveRequest(
+                source.getValue(),
+                cluster.getShardCount(),
+                IdCounter.Reservation.NONE,
+                IdCounter.NOT_SCANNED)),
+        Callback.of(
+            pages -> {
+              change.setCounter(
+                  source.getKey(), IdCounter.decode(pages.getFirst().output()).highestReserved());
+              moveCounters(transaction, sourcesByCopyId, change, callback);
+            },
+            callback::onFailure));
+  }
+
+  private <T> void commitChange(
+      Transaction transaction,
+      CatalogEditor editor,
+      CatalogChange change,
+      T result,
+      Callback<Commit<T>> callback) {
     List<ShardRequest> requests =
         new ArrayList<>(change.createRequests(IntStream.range(0, cluster.getShardCount())));
     if (editor.replacesTableByCopy()) {

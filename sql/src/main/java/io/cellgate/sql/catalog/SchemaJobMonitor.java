@@ -22,8 +22,14 @@ import org.slf4j.LoggerFactory;
 public final class SchemaJobMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(SchemaJobMonitor.class);
 
-  /** Each router adds a random part of this, so that usually only one resumes a job. */
+  private static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(2);
   private static final long RESUME_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  /**
+   * Each router adds a random part of this to a timeout, so that usually only one takes a job over.
+   * With two sample intervals, a job is resumed within the documented 20 s.
+   */
+  private static final long MAX_TIMEOUT_JITTER_NANOS = SECONDS.toNanos(4);
 
   /** Longer than a live job waits for a lock or a failover. */
   private static final long CANCEL_TIMEOUT_NANOS = SECONDS.toNanos(120);
@@ -39,6 +45,10 @@ public final class SchemaJobMonitor {
 
     private long rowCount = -1;
     private long nextCheckNanoTime;
+
+    /** The job has stopped if {@code rowCount} is unchanged until then. */
+    private long deadlineNanoTime;
+
     private boolean isBusy;
   }
 
@@ -51,7 +61,8 @@ public final class SchemaJobMonitor {
   /** Is called periodically, and sends nothing unless a job is running. */
   public void checkJobs() {
     Catalog catalog = catalogs.getCatalog();
-    List<SchemaJob> jobs = catalog.getRunningJobs();
+    // The jobs of a cluster that is being restored are those of its source.
+    List<SchemaJob> jobs = catalog.isReadOnly() ? List.of() : catalog.getRunningJobs();
     progressByJob.keySet().retainAll(jobs);
     for (SchemaJob job : jobs) {
       Progress progress = progressByJob.computeIfAbsent(job, _ -> new Progress());
@@ -77,6 +88,10 @@ public final class SchemaJobMonitor {
     long rowCount = JobCheckpoint.countRows(checkpoints);
     if (rowCount != progress.rowCount) {
       progress.rowCount = rowCount;
+      restartTimeout(progress);
+      return;
+    }
+    if (loop.nanoTime() - progress.deadlineNanoTime < 0) {
       scheduleCheck(progress);
       return;
     }
@@ -84,14 +99,14 @@ public final class SchemaJobMonitor {
         "Schema job {} of table id {} has stopped; taking it over", job.id(), job.tableId());
     Callback<Long> onCompletion =
         Callback.of(
-            _ -> scheduleCheck(progress),
+            _ -> restartTimeout(progress),
             error -> {
               LOGGER.warn(
                   "Schema job {} of table id {} did not complete: {}",
                   job.id(),
                   job.tableId(),
                   error.getMessage());
-              scheduleCheck(progress);
+              restartTimeout(progress);
             });
     DdlExecutor executor = new DdlExecutor(cluster, loop, catalogs);
     if (progress.statement != null) {
@@ -104,11 +119,16 @@ public final class SchemaJobMonitor {
     }
   }
 
-  private void scheduleCheck(Progress progress) {
-    progress.isBusy = false;
-    progress.nextCheckNanoTime =
+  private void restartTimeout(Progress progress) {
+    progress.deadlineNanoTime =
         loop.nanoTime()
             + (progress.statement != null ? RESUME_TIMEOUT_NANOS : CANCEL_TIMEOUT_NANOS)
-            + loop.getRandom().nextLong(RESUME_TIMEOUT_NANOS);
+            + loop.getRandom().nextLong(MAX_TIMEOUT_JITTER_NANOS);
+    scheduleCheck(progress);
+  }
+
+  private void scheduleCheck(Progress progress) {
+    progress.isBusy = false;
+    progress.nextCheckNanoTime = loop.nanoTime() + SAMPLE_INTERVAL_NANOS;
   }
 }

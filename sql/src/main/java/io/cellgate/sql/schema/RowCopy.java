@@ -28,9 +28,13 @@ public record RowCopy(byte[] markerKey, byte[] sourceKey, List<Entry> entries) {
       @Nullable Supplier<DatabaseException> duplicateError) {}
 
   public static byte[] getMarkerKey(TableDefinition table, byte[] sourceKey) {
-    int prefixLength = Keys.getIndexPrefix(table.id(), IndexDefinition.PRIMARY_ID).length;
+    return getMarkerKey(table.id(), requireNonNull(table.pending()).jobId(), sourceKey);
+  }
+
+  public static byte[] getMarkerKey(long tableId, int jobId, byte[] sourceKey) {
+    int prefixLength = Keys.getIndexPrefix(tableId, IndexDefinition.PRIMARY_ID).length;
     return new ByteWriter()
-        .writeRaw(Keys.getIndexPrefix(table.id(), requireNonNull(table.pending()).jobId()))
+        .writeRaw(Keys.getIndexPrefix(tableId, jobId))
         .writeRaw(sourceKey, prefixLength, sourceKey.length - prefixLength)
         .toByteArray();
   }
@@ -48,12 +52,18 @@ public record RowCopy(byte[] markerKey, byte[] sourceKey, List<Entry> entries) {
     for (int column = 0; column < values.length; column++) {
       values[column] = converted.getValue(column);
     }
+    assignRowId(target, values, markerKey);
+    return new RowCopy(markerKey, sourceKey, listEntries(target, values));
+  }
+
+  /** Completes {@code values} if {@code target} has a row id that the source row lacks. */
+  public static void assignRowId(
+      TableDefinition target, @Nullable Object[] values, byte[] markerKey) {
     if (values[0] == null && target.columns().getFirst().isRowId()) {
       // Generated row ids are positive. A collision fails the job, and the next job has other
       // hashes.
       values[0] = ShardHash.computeHash(new ByteWriter().writeRaw(markerKey)) | Long.MIN_VALUE;
     }
-    return new RowCopy(markerKey, sourceKey, listEntries(target, values));
   }
 
   private static List<Entry> listEntries(TableDefinition target, @Nullable Object[] values) {

@@ -5,20 +5,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.KeyRange;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.DamagedIndexRebuilder;
 import io.cellgate.sql.catalog.DdlExecutor;
-import io.cellgate.sql.catalog.UniqueIndexRebuilder;
 import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.schema.IndexDefinition;
+import io.cellgate.sql.schema.Keys;
+import io.cellgate.sql.schema.StoredRow;
+import io.cellgate.sql.schema.TableDefinition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shards that lose DDL, as in a forced recovery. */
 class CatalogRepairTest {
@@ -89,7 +99,7 @@ class CatalogRepairTest {
   void failedRebuildOfUniqueIndexIsRepeated() {
     damageUniqueIndexWithDuplicates();
     var rebuilder =
-        new UniqueIndexRebuilder(database.cluster, database.loop, database.catalogCache);
+        new DamagedIndexRebuilder(database.cluster, database.loop, database.catalogCache);
     runRebuilder(rebuilder, 100);
     assertThatThrownBy(() -> database.run("INSERT INTO u VALUES (1, 3, 8)"))
         .hasMessageContaining("'by_code' lost entries");
@@ -152,7 +162,7 @@ class CatalogRepairTest {
         .contains("UNIQUE KEY `owner` ", "KEY `owner_2` ");
   }
 
-  private void runRebuilder(UniqueIndexRebuilder rebuilder, int seconds) {
+  private void runRebuilder(DamagedIndexRebuilder rebuilder, int seconds) {
     for (int second = 0; second < seconds; second++) {
       rebuilder.startOverdueRebuilds();
       while (database.loop.runNextTask()) {}
@@ -206,6 +216,90 @@ class CatalogRepairTest {
     database.assertStorageIsConsistent();
     Catalog repaired = database.catalogCache.getCatalog();
     assertThat(repairCatalog()).isSameAs(repaired);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PARTITION BY KEY (code)",
+        "DROP PRIMARY KEY",
+        "DROP PRIMARY KEY, ADD PRIMARY KEY (id, code)",
+        "ADD extra INT DEFAULT 2 FIRST, MODIFY code VARCHAR(9) NOT NULL PARTITION BY KEY (code)",
+        "PARTITION BY KEY (code); ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (code)"
+      })
+  void keepsTheRowsThatALostKeyChangeLeftOnTheirShard(String clauses) {
+    createKeyChangeRows();
+    List<String> idsOnShard = listIdsOnShard(1);
+    Stream.of(("ALTER TABLE t " + clauses).split("; ")).forEach(database::run);
+    List<String> movedIds = new ArrayList<>(listIdsOnShard(1));
+    assertThat(movedIds.removeAll(idsOnShard)).isTrue();
+    List<String> expectedIds = new ArrayList<>(database.run("SELECT id FROM t ORDER BY id"));
+    expectedIds.removeAll(movedIds);
+
+    recoverShardAndIndexes(1);
+
+    assertThat(database.run("SELECT id FROM t ORDER BY id")).isEqualTo(expectedIds);
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R11: the rows that the key change moved to the shard exist nowhere",
+      withExceptions = AssertionError.class)
+  void keepsTheRowsThatALostKeyChangeMovedToTheShard() {
+    createKeyChangeRows();
+    database.run("ALTER TABLE t PARTITION BY KEY (code)");
+
+    recoverShardAndIndexes(1);
+
+    assertThat(database.run("SELECT COUNT(*) FROM t")).containsExactly("3000");
+  }
+
+  @Test
+  void abandonedRebuildOfANonUniqueIndexIsRepeated() {
+    database.run("CREATE INDEX by_code ON t (code)");
+    revertShard(1);
+    repairCatalog();
+    database.loop.discardTasks();
+    assertThat(hasReadableIndexes()).isFalse();
+
+    runRebuilder(
+        new DamagedIndexRebuilder(database.cluster, database.loop, database.catalogCache), 200);
+
+    assertThat(hasReadableIndexes()).isTrue();
+    database.assertStorageIsConsistent();
+  }
+
+  /** The rows of one shard need several pages. */
+  private void createKeyChangeRows() {
+    database.run("DELETE FROM t");
+    database.run(
+        IntStream.range(0, 3000)
+            .mapToObj(id -> "(%d, %d)".formatted(id, 7 * id + 1000))
+            .collect(Collectors.joining(",", "INSERT INTO t VALUES ", "")));
+    database.run("CREATE INDEX by_code ON t (code)");
+    savedEntries = IntStream.range(0, SHARD_COUNT).mapToObj(database.cluster::getEntries).toList();
+  }
+
+  private List<String> listIdsOnShard(int shard) {
+    TableDefinition table = database.catalogCache.getCatalog().findTable("app", "t");
+    KeyRange rows = KeyRange.ofPrefix(Keys.getIndexPrefix(table.id(), IndexDefinition.PRIMARY_ID));
+    int column = table.columns().stream().map(ColumnDefinition::name).toList().indexOf("id");
+    return database.cluster.getEntries(shard).subMap(rows.start(), rows.end()).values().stream()
+        .map(row -> String.valueOf(new StoredRow(table).reset(row).getValue(column)))
+        .toList();
+  }
+
+  private void recoverShardAndIndexes(int shard) {
+    revertShard(shard);
+    database.cluster.raiseRecoveryEpoch(shard);
+    repairCatalog();
+    database.loop.runUntil(this::hasReadableIndexes);
+  }
+
+  private boolean hasReadableIndexes() {
+    return database.catalogCache.getCatalog().findTable("app", "t").indexes().stream()
+        .allMatch(IndexDefinition::readable);
   }
 
   @Test

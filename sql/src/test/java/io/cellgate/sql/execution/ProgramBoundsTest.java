@@ -13,6 +13,7 @@ import io.cellgate.sql.program.ProgramDecoder;
 import io.cellgate.sql.testing.MemoryCluster;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -49,7 +50,7 @@ final class ProgramBoundsTest {
 
   /** No statement sends these. Exports and restores choose and test their own page sizes. */
   private static final Set<String> KINDS_OF_TOOLS =
-      Set.of("EXPORT", "SCAN_ENTRIES", "CLEAR_ENTRIES", "RESTORE_ENTRIES");
+      Set.of("EXPORT", "SCAN_ENTRIES", "CLEAR_ENTRIES", "RESTORE_ENTRIES", "FIND_ENTRIES");
 
   private final TestDatabase database = new TestDatabase(2, PageLimits.ON_PRIMARIES);
   private final MemoryCluster cluster = database.cluster;
@@ -85,8 +86,10 @@ final class ProgramBoundsTest {
       database.assertStorageIsConsistent();
     }
     analyzeTable("files");
-
     assertCallsAreBounded("ANALYZE TABLE");
+    repairLostKeyChange();
+
+    assertCallsAreBounded("the repair of a lost key change");
     assertThat(listUnusedKinds())
         .allMatch(kind -> KINDS_WITHOUT_TABLE_ROWS.contains(kind) || KINDS_OF_TOOLS.contains(kind));
   }
@@ -167,6 +170,18 @@ final class ProgramBoundsTest {
   private void createSmallRows(int rowCount) {
     database.run("CREATE TABLE t (id INT PRIMARY KEY, k INT NOT NULL)");
     database.run("INSERT INTO t VALUES " + joinTerms(rowCount, id -> "(%d, %d)".formatted(id, id)));
+  }
+
+  private void repairLostKeyChange() {
+    createSmallRows(LARGE_ROW_COUNT);
+    database.run("ALTER TABLE t ADD body LONGTEXT");
+    database.run("UPDATE t SET body = REPEAT('x', 1000000)");
+    NavigableMap<byte[], byte[]> image = cluster.getEntries(1);
+    database.run("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, k)");
+    cluster.replaceEntries(1, image);
+    // A statement that meets different catalogs repairs them.
+    database.run("CREATE TABLE later (id INT PRIMARY KEY)");
+    assertThat(database.run("SELECT COUNT(*) FROM t")).containsExactly("" + LARGE_ROW_COUNT);
   }
 
   private void analyzeTable(String name) {

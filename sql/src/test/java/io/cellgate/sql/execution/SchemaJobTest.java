@@ -20,8 +20,10 @@ import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.RowFormat;
 import io.cellgate.sql.schema.StoredRow;
 import io.cellgate.sql.schema.TableDefinition;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -304,6 +306,50 @@ class SchemaJobTest {
         .flatMap(shard -> database.cluster.getEntries(shard).values().stream())
         .filter(value -> new String(value, UTF_8).contains(text))
         .count();
+  }
+
+  @Test
+  void resumesAJobWithin20SecondsOfItsLastProgress() {
+    SchemaJobMonitor monitor =
+        new SchemaJobMonitor(database.cluster, database.loop, database.catalogCache);
+    var _ = startJob("ALTER TABLE t ADD KEY (code)");
+    monitor.checkJobs();
+    byte[] checkpointPrefix = {0, 'b'};
+    database.loop.runUntil(() ->
+        database.cluster.getEntries(0).ceilingKey(checkpointPrefix)[1] == checkpointPrefix[1]);
+    database.loop.discardTasks();
+
+    runMonitor(monitor, 20);
+
+    assertThat(getJobs()).singleElement().asString().startsWith("COMPLETED");
+  }
+
+  @Test
+  void refusalByARestoreDoesNotFailAJob() {
+    abandonJob("ALTER TABLE t ADD UNIQUE (code)");
+    byte[] restoreMarkerKey = {0, 'x'};
+    NavigableMap<byte[], byte[]> entries = new TreeMap<>(database.cluster.getEntries(1));
+    entries.put(restoreMarkerKey, new byte[1]);
+    database.cluster.replaceEntries(1, entries);
+    database.cluster.startRecording();
+
+    runMonitor(new SchemaJobMonitor(database.cluster, database.loop, database.catalogCache), 30);
+
+    byte[] writeCatalogProgram = {0, 1};
+    assertThat(database.cluster.getBatches().stream().flatMap(List::stream))
+        .noneMatch(request -> Arrays.equals(request.program(), writeCatalogProgram));
+    entries = new TreeMap<>(database.cluster.getEntries(1));
+    entries.remove(restoreMarkerKey);
+    database.cluster.replaceEntries(1, entries);
+    assertThat(resumeJob()).startsWith("COMPLETED");
+  }
+
+  private void runMonitor(SchemaJobMonitor monitor, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      monitor.checkJobs();
+      while (database.loop.runNextTask()) {}
+      database.loop.advanceTime(SECONDS.toNanos(1));
+    }
   }
 
   private CompletableFuture<Long> startDdl(String sql) {
