@@ -6,10 +6,10 @@
 |---|---|---|
 | What is copied | Stored entries, scanned from an export's checkpoint | Table files are faster, but keys have no hash prefix, so another shard count must read every entry anyway |
 | How it is loaded | Ordinary transactions of 1 MiB, from a router's client inside the command | Ingestion needs a log command, and files on all five replicas. It is probably the only way to 200 MB/s per node |
-| Visibility | Table ids are kept, and the catalog is committed last. A marker refuses DDL meanwhile | New ids would allow a used cluster, but they are in index values and foreign keys |
+| Visibility | Table ids are kept, and the catalog becomes visible last. A marker refuses DDL meanwhile | New ids would allow a used cluster, but they are in index values and foreign keys |
 | Delayed requests | The marker holds a step number that only rises | Idempotence is not enough: a late duplicate could undo a later change |
 | Indexes | Copied, and placed by a hash that is computed from the key and checked against the source shard | Building them again needs each unfinished job's rules |
-| Deletions | Routed by their key. One of a unique index without the shard key goes to every target shard whose hashes overlap the source shard's | The log has no old values. At first all deletions went to those shards, which multiplies a transaction's size |
+| Deletions | Routed by their key. One of a unique index without the shard key is looked up on every target shard whose hashes overlap the source shard's | The log has no old values. At first all deletions went to those shards, which multiplies a transaction's size |
 | Writes while following | A flag in the restored catalog, which routers check. They know no table without it | A check of the marker on nodes costs every write a lookup |
 | Entries without an index in the catalog | Skipped if their ids are below the catalog's next ids, and so dropped; else an error | Skipping all of them would hide a lost table |
 | Temporary tables | Copied; the target's routers drop them | `CREATE TABLE ... SELECT` renames one, so skipping its rows would restore it empty |
@@ -50,8 +50,4 @@ and so were the rows at 12 tokens. With SIGTERM to both commands, the switch too
 
 ## Missing
 
-- A source transaction above the target's limit on PREPAREs stops a restore that follows. So does a catalog above it, which is an estimated 1,000 tables on 256 shards.
-- A key change that was running ends with its counter on another shard if the shard count differs. The counter then restarts above the highest row, and can repeat the ids of deleted ones.
-- An index without `UNIQUE` that was being rebuilt after a forced recovery stays write-only in the restored cluster.
-
-These three are from reading the code.
+- A source transaction above the target's limit on PREPAREs stops a restore that follows.

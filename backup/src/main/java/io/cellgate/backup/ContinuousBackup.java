@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.backup.archive.Archive;
-import io.cellgate.backup.archive.BackupManifest;
-import io.cellgate.backup.archive.ChangeSegment;
 import io.cellgate.backup.archive.StreamHead;
 import io.cellgate.backup.stream.ChangeStream;
 import io.cellgate.backup.stream.ShardChange;
@@ -14,16 +12,21 @@ import io.cellgate.backup.stream.StreamCursor;
 import io.cellgate.backup.stream.StreamLostException;
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.export.cut.NodeClient;
+import io.cellgate.sql.catalog.RestorePrograms;
 import java.io.PrintWriter;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Archives the change stream, and takes a full backup beside it if the stream has none. A stream
@@ -33,6 +36,7 @@ public final class ContinuousBackup {
   private static final long SEGMENT_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long CATCH_UP_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(10);
+  private static final long REFUSAL_POLL_INTERVAL_NANOS = SECONDS.toNanos(5);
 
   /** How long replicas keep their log for a stopped process, within their disk limit. */
   private static final Duration LOG_LEASE = Duration.ofDays(1);
@@ -44,6 +48,9 @@ public final class ContinuousBackup {
   private final CountDownLatch stopRequest;
   private final long writerId = new SecureRandom().nextLong();
   private long nextReportNanoTime = System.nanoTime();
+
+  /** Whether the current stream continues a complete backup. */
+  private volatile boolean hasBackup;
 
   public ContinuousBackup(
       NodeClient client,
@@ -60,39 +67,61 @@ public final class ContinuousBackup {
 
   /** Returns once the archive has every write that was acknowledged before the stop request. */
   public void archiveUntilStopped() throws InterruptedException {
-    archive.requireCluster(client.getTopology().getClusterId());
-    StreamHead head = archive.findNewestStream();
+    archive.readContents().requireCluster(client.getTopology().getClusterId());
+    StreamHead head = FullBackup.findIntactStream(archive, output);
     while (true) {
       try {
-        followStream((head == null ? createStream() : head).withWriter(writerId));
+        followStream(head == null ? createStream() : archive.resumeStream(head, writerId));
         return;
       } catch (StreamLostException e) {
         output.println(
             "Warning: " + e.getMessage() + ". Starting a new stream and a new full backup.");
         output.flush();
         head = null;
+        waitUntilBackupIsAllowed();
       }
     }
   }
 
+  private void waitUntilBackupIsAllowed() throws InterruptedException {
+    String printedReason = null;
+    while (true) {
+      StreamLostException refusal = createFullBackup().findRefusal();
+      if (refusal == null) {
+        return;
+      }
+      if (!Objects.equals(refusal.getMessage(), printedReason)) {
+        printedReason = refusal.getMessage();
+        output.println("Waiting, because " + printedReason + ".");
+        output.flush();
+      }
+      if (stopRequest.await(REFUSAL_POLL_INTERVAL_NANOS, NANOSECONDS)) {
+        throw refusal;
+      }
+    }
+  }
+
+  private FullBackup createFullBackup() {
+    return new FullBackup(client, archive, options, output);
+  }
+
   private StreamHead createStream() throws InterruptedException {
     StreamCursor cursor = ChangeStream.createCursor(client, options.timeout());
-    return new StreamHead(
-        archive.createStreamId(),
+    return archive.createStream(
         client.getTopology().getClusterId(),
         cursor,
         FullBackup.convertToTime(client, cursor.position()),
-        0,
-        cursor.position(),
-        List.of());
+        writerId);
   }
 
   private void followStream(StreamHead start) throws InterruptedException {
-    archive.writeHead(start);
     ChangeStream stream = new ChangeStream(client, start.cursor(), options.timeout());
     ExecutorService executor = Executors.newSingleThreadExecutor();
     try {
-      Future<BackupManifest> backup = executor.submit(() -> ensureBackup(start.id()));
+      hasBackup =
+          archive.readContents().getRanges().stream()
+              .anyMatch(range -> range.backup().streamId().equals(start.id()));
+      Future<?> backup = executor.submit(() -> ensureBackup(start.id()));
       StreamHead head = start;
       long delayNanos;
       do {
@@ -116,7 +145,8 @@ public final class ContinuousBackup {
       ParallelTasks.getResult(backup);
       printPosition(head);
     } catch (StreamLostException e) {
-      stream.retainLog(start.id().hashCode(), start.cursor(), Duration.ZERO);
+      stream.retainLog(
+          start.id().hashCode(), start.cursor(), /* isRestorable= */ false, Duration.ZERO);
       throw e;
     } finally {
       executor.shutdownNow();
@@ -124,24 +154,45 @@ public final class ContinuousBackup {
     }
   }
 
-  private BackupManifest ensureBackup(String streamId) throws InterruptedException {
-    BackupManifest backup =
-        archive
-            .streamBackups()
-            .filter(existing -> existing.streamId().equals(streamId))
-            .findFirst()
-            .orElse(null);
-    while (backup == null || !backup.streamId().equals(streamId)) {
-      backup = new FullBackup(client, archive, options, output).createBackup();
+  private @Nullable Void ensureBackup(String streamId) throws InterruptedException {
+    while (!hasBackup) {
+      // A backup is always one of the newest stream.
+      archive.requireNewestStream(streamId);
+      hasBackup = createFullBackup().createBackup().streamId().equals(streamId);
     }
-    return backup;
+    return null;
+  }
+
+  /** Returns a position at or above every write that was acknowledged before the call. */
+  private long readCurrentPosition() throws InterruptedException {
+    long startNanoTime = System.nanoTime();
+    Set<Integer> answeredShards = new HashSet<>();
+    while (true) {
+      // The primaries' answers raise the client's clock.
+      client
+          .listRetainedSnapshots()
+          .forEach((replica, reply) -> {
+            if (reply.primary() && reply.readable()) {
+              answeredShards.add(replica.shard());
+            }
+          });
+      if (answeredShards.size() == client.getTopology().getShardCount()) {
+        return client.getPosition();
+      }
+      if (System.nanoTime() - startNanoTime > options.timeout().toNanos()) {
+        throw new BackupException(
+            "stopped with an archive that may lack the latest writes, because a shard has had no reachable primary for %d s"
+                .formatted(options.timeout().toSeconds()));
+      }
+      NANOSECONDS.sleep(CATCH_UP_INTERVAL_NANOS);
+    }
   }
 
   private StreamHead archiveRemainder(ChangeStream stream, StreamHead start)
       throws InterruptedException {
-    // The primaries' answers raise the client's clock above every acknowledged write.
-    client.listRetainedSnapshots();
-    long stopPosition = client.getPosition();
+    // After a restore of its disks, the cluster's clock is below the cursor. The cursor advances
+    // only if every shard has confirmed its history.
+    long stopPosition = Math.max(readCurrentPosition(), start.cursor().position() + 1);
     long startNanoTime = System.nanoTime();
     StreamHead head = start;
     while (head.cursor().position() < stopPosition) {
@@ -159,37 +210,31 @@ public final class ContinuousBackup {
       throws InterruptedException {
     List<ShardChange> changes = stream.readBatch();
     StreamCursor cursor = stream.getCursor();
-    if (archive.readHead(head.id()).writers().getLast().id() != writerId) {
-      throw new BackupException(
-          "another 'backup --follow' has taken over " + archive.getLocation());
+    if (changes.stream().anyMatch(ContinuousBackup::isLoadingStep)) {
+      throw StreamLostException.createLoadError();
     }
+    // Positions stand still while the whole cluster is down, so the present clock misdates earlier
+    // ones.
+    long elapsedNanos = cursor.position() - head.cursor().position();
     Instant time =
-        cursor.position() == head.cursor().position()
-            ? head.time()
+        elapsedNanos == 0 || stream.precedesRestart()
+            ? head.time().plusNanos(elapsedNanos)
             : FullBackup.convertToTime(client, cursor.position());
-    if (!changes.isEmpty()) {
-      archive.writeSegment(
-          head,
-          new ChangeSegment(
-              head.segmentCount(), head.segmentPosition(), cursor.position(), time, changes));
-    }
-    StreamHead next =
-        new StreamHead(
-            head.id(),
-            head.clusterId(),
-            cursor,
-            time,
-            head.segmentCount() + (changes.isEmpty() ? 0 : 1),
-            changes.isEmpty() ? head.segmentPosition() : cursor.position(),
-            head.writers());
-    archive.writeHead(next);
-    stream.retainLog(head.id().hashCode(), cursor, LOG_LEASE);
+    StreamHead next = archive.appendChanges(head, changes, cursor, time);
+    stream.retainLog(head.id().hashCode(), cursor, hasBackup, LOG_LEASE);
     return next;
+  }
+
+  private static boolean isLoadingStep(ShardChange change) {
+    return change.writes().size() == 1
+        && change.writes().getFirst().value() != null
+        && RestorePrograms.isLoadingStep(List.of(change.writes().getFirst().key()));
   }
 
   private void reportIfDue(StreamHead head) {
     if (System.nanoTime() - nextReportNanoTime >= 0) {
       nextReportNanoTime = System.nanoTime() + REPORT_INTERVAL_NANOS;
+      archive.requireNewestStream(head.id());
       printPosition(head);
     }
   }

@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.backup.archive.Archive;
 import io.cellgate.backup.archive.BackupManifest;
+import io.cellgate.backup.archive.DamagedFileException;
 import io.cellgate.backup.archive.StreamHead;
 import io.cellgate.backup.stream.ChangeStream;
 import io.cellgate.backup.stream.StreamLostException;
+import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.core.shard.KeyRange;
@@ -63,15 +65,20 @@ public final class FullBackup {
   /** Returns once the backup is complete and durable. */
   public BackupManifest createBackup() throws InterruptedException {
     long clusterId = client.getTopology().getClusterId();
-    archive.requireCluster(clusterId);
-    StreamHead stream = archive.findNewestStream();
+    archive.readContents().requireCluster(clusterId);
+    // In this order, a prune keeps the segments from this head on.
     String id = archive.startBackup();
+    StreamHead stream = findIntactStream(archive, output);
     DurableCut cut = retainRepairedCut(id);
     Instant time = convertToTime(client, cut.position());
     String token = PositionToken.encode(clusterId, cut.position());
     output.println("Backing up the cut " + token + ".");
     output.flush();
     try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      StreamLostException refusal = findRefusal(cut);
+      if (refusal != null) {
+        throw refusal;
+      }
       var _ =
           timer.scheduleWithFixedDelay(
               () -> client.renewLease(cut.snapshotId(), CUT_LEASE), 1, 1, SECONDS);
@@ -108,14 +115,51 @@ public final class FullBackup {
     }
   }
 
+  /** Returns the head of the newest stream, or null if there is none or it is damaged. */
+  static @Nullable StreamHead findIntactStream(Archive archive, PrintWriter output) {
+    try {
+      return archive.findNewestStream();
+    } catch (DamagedFileException e) {
+      output.println("Warning: " + e.getMessage() + ". Its stream cannot be continued.");
+      output.flush();
+      return null;
+    }
+  }
+
+  /** Returns why the cluster's present state must not become the archive's latest, or null. */
+  @Nullable StreamLostException findRefusal() throws InterruptedException {
+    DurableCut cut = createRetainer("backup check").retainSnapshot(0, options.timeout);
+    try {
+      return findRefusal(cut);
+    } finally {
+      client.releaseCut(cut.snapshotId());
+    }
+  }
+
+  private @Nullable StreamLostException findRefusal(DurableCut cut) throws InterruptedException {
+    ShardReader reader = createReader(cut, 0);
+    if (RestorePrograms.decodeIsLoading(
+        reader.requestPage(RestorePrograms.createMarkerRequest(0)).getPage().output())) {
+      return StreamLostException.createLoadError();
+    }
+    Page nextTableId = reader.requestPage(RestorePrograms.createNextTableIdRequest(0)).getPage();
+    return !RestorePrograms.hasTableAllocation(new ByteReader(nextTableId.output()))
+            && archive.readContents().getRanges().stream().anyMatch(archive::hasTables)
+        ? StreamLostException.createEmptyClusterError(archive.getLocation())
+        : null;
+  }
+
+  private SnapshotRetainer createRetainer(String name) {
+    return new SnapshotRetainer(
+        client, SnapshotKind.EXPORT, name, CUT_LEASE, options.diskBudgetBytes);
+  }
+
   /**
    * Retains a cut that includes the routers' repair after every forced recovery. Before that, the
    * shards' catalogs and global indexes can disagree, and a restored cluster would not repair them.
    */
   private DurableCut retainRepairedCut(String id) throws InterruptedException {
-    SnapshotRetainer retainer =
-        new SnapshotRetainer(
-            client, SnapshotKind.EXPORT, "backup " + id, CUT_LEASE, options.diskBudgetBytes);
+    SnapshotRetainer retainer = createRetainer("backup " + id);
     long startNanoTime = System.nanoTime();
     while (true) {
       DurableCut cut = retainer.retainSnapshot(0, options.timeout);

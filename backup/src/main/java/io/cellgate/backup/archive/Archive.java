@@ -2,19 +2,23 @@ package io.cellgate.backup.archive;
 
 import io.cellgate.backup.BackupException;
 import io.cellgate.backup.store.ObjectStore;
+import io.cellgate.backup.stream.ShardChange;
+import io.cellgate.backup.stream.StreamCursor;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.sql.catalog.RestorePrograms;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * backups/ID/manifest           {@link BackupManifest}, written last
  * streams/ID/SEQUENCE-WRITER.changes   {@link ChangeSegment}
  * streams/ID/head               {@link StreamHead}
+ * heads/ID/POSITION             a copy of the head, which no delayed write replaces by an older one
  * </pre>
  *
  * An id is a serial number, the time of its creation and a random part.
@@ -36,6 +41,7 @@ public final class Archive {
 
   private static final String BACKUPS = "backups";
   private static final String STREAMS = "streams";
+  private static final String HEAD_COPIES = "heads";
   private static final String MANIFEST = "manifest";
   private static final String INCOMPLETE = "incomplete";
   private static final String HEAD = "head";
@@ -61,6 +67,10 @@ public final class Archive {
     return store.getLocation("");
   }
 
+  public ArchiveContents readContents() {
+    return new ArchiveContents(this);
+  }
+
   /** Returns the id of a new backup, which counts once {@link #completeBackup} returns. */
   public String startBackup() {
     String id = createId(BACKUPS);
@@ -81,6 +91,21 @@ public final class Archive {
     requireDataFiles(backup);
     files.writeFile(getBackupFile(backup.id(), MANIFEST), backup.encode());
     store.deleteFile(getBackupFile(backup.id(), INCOMPLETE));
+    confirmCluster(backup.clusterId(), () -> deleteBackup(backup.id()));
+  }
+
+  /**
+   * Calls {@code undoWrite} and throws if the archive has another cluster. Of two clusters that
+   * write and then call this, at least one sees the other.
+   */
+  private void confirmCluster(long clusterId, Runnable undoWrite) {
+    ArchiveContents contents = readContents();
+    try {
+      contents.requireCluster(clusterId);
+    } catch (BackupException e) {
+      undoWrite.run();
+      throw e;
+    }
   }
 
   /** Throws an error that names the first data file that is missing. */
@@ -94,7 +119,7 @@ public final class Archive {
   }
 
   /** Returns the ids of complete and incomplete backups, oldest first. */
-  public List<String> listBackupIds() {
+  List<String> listBackupIds() {
     // Some S3-compatible stores still list a directory after its last file is deleted.
     return listIds(BACKUPS).stream()
         .filter(id ->
@@ -104,7 +129,7 @@ public final class Archive {
   }
 
   /** Returns null for an incomplete backup, and throws if a complete one has lost its manifest. */
-  public @Nullable BackupManifest findBackup(String id) {
+  @Nullable BackupManifest findBackup(String id) {
     String name = getBackupFile(id, MANIFEST);
     ByteReader content = files.findFile(name);
     if (content == null) {
@@ -117,11 +142,6 @@ public final class Archive {
     return BackupManifest.decode(id, content);
   }
 
-  /** Returns the complete backups, newest first. A manifest is read when it is reached. */
-  public Stream<BackupManifest> streamBackups() {
-    return listBackupIds().reversed().stream().flatMap(id -> Stream.ofNullable(findBackup(id)));
-  }
-
   void deleteBackup(String id) {
     store.writeFile(getBackupFile(id, INCOMPLETE), new byte[0]);
     store.deleteFile(getBackupFile(id, MANIFEST));
@@ -129,8 +149,47 @@ public final class Archive {
     store.deleteFile(getBackupFile(id, INCOMPLETE));
   }
 
-  public String createStreamId() {
-    return createId(STREAMS);
+  /** Starts a stream at {@code cursor}, whose position had the wall time {@code time}. */
+  public StreamHead createStream(long clusterId, StreamCursor cursor, Instant time, long writerId) {
+    StreamHead head =
+        new StreamHead(createId(STREAMS), clusterId, cursor, time, 0, cursor.position(), List.of())
+            .withWriter(writerId);
+    writeHead(head);
+    confirmCluster(clusterId, () -> deleteStream(head.id()));
+    return head;
+  }
+
+  /** Continues a stream as {@code writerId}. Of two writers, the one that falls behind fails. */
+  public StreamHead resumeStream(StreamHead head, long writerId) {
+    StreamHead resumed = head.withWriter(writerId);
+    writeHead(resumed);
+    return resumed;
+  }
+
+  /** Stores the {@code changes} from {@code head} through {@code cursor}. Returns the new head. */
+  public StreamHead appendChanges(
+      StreamHead head, List<ShardChange> changes, StreamCursor cursor, Instant time) {
+    // A head of another writer at the same position can be a delayed request of a stopped one.
+    if (readHead(head.id()).cursor().position() > head.cursor().position()) {
+      throw createTakeoverError();
+    }
+    if (!changes.isEmpty()) {
+      writeSegment(
+          head,
+          new ChangeSegment(
+              head.segmentCount(), head.segmentPosition(), cursor.position(), time, changes));
+    }
+    StreamHead next =
+        new StreamHead(
+            head.id(),
+            head.clusterId(),
+            cursor,
+            time,
+            head.segmentCount() + (changes.isEmpty() ? 0 : 1),
+            changes.isEmpty() ? head.segmentPosition() : cursor.position(),
+            head.writers());
+    writeHead(next);
+    return next;
   }
 
   /** Returns the ids of the streams, oldest first. */
@@ -140,29 +199,49 @@ public final class Archive {
 
   public @Nullable StreamHead findNewestStream() {
     for (String id : listStreamIds().reversed()) {
-      ByteReader content = files.findFile(getStreamFile(id, HEAD));
-      if (content != null) {
-        return StreamHead.decode(id, content);
+      if (store.readFile(getStreamFile(id, HEAD)) != null) {
+        return readHead(id);
       }
     }
     return null;
   }
 
+  /** Returns the head with the highest position that was written. */
   public StreamHead readHead(String streamId) {
-    return StreamHead.decode(streamId, files.readFile(getStreamFile(streamId, HEAD)));
+    String missingName = null;
+    while (true) {
+      List<String> copyNames = listHeadCopies(streamId);
+      StreamHead head = StreamHead.decode(streamId, files.readFile(getStreamFile(streamId, HEAD)));
+      // Release 7db1afcd continues a stream without writing copies.
+      if (copyNames.isEmpty() || copyNames.getLast().compareTo(getHeadCopyName(head)) <= 0) {
+        return head;
+      }
+      String name = getHeadCopyFile(streamId, copyNames.getLast());
+      // The writer deletes a copy once it has written the next one.
+      ByteReader content = name.equals(missingName) ? files.readFile(name) : files.findFile(name);
+      if (content != null) {
+        return StreamHead.decode(streamId, content);
+      }
+      missingName = name;
+    }
   }
 
-  /** Returns the head of the stream that continues {@code backup}, or null if none does. */
-  public @Nullable StreamHead findHead(BackupManifest backup) {
-    return backup.streamId().isEmpty() ? null : readHead(backup.streamId());
-  }
-
-  public void writeHead(StreamHead head) {
+  void writeHead(StreamHead head) {
+    String copyName = getHeadCopyName(head);
+    files.writeFile(getHeadCopyFile(head.id(), copyName), head.encode());
     files.writeFile(getStreamFile(head.id(), HEAD), head.encode());
+    deleteFiles(
+        HEAD_COPIES + "/" + head.id(), name -> isHeadCopy(name) && name.compareTo(copyName) < 0);
+  }
+
+  private List<String> listHeadCopies(String streamId) {
+    return store.listNames(HEAD_COPIES + "/" + streamId).stream()
+        .filter(Archive::isHeadCopy)
+        .toList();
   }
 
   /** Writes the segment that follows {@code head}. */
-  public void writeSegment(StreamHead head, ChangeSegment segment) {
+  void writeSegment(StreamHead head, ChangeSegment segment) {
     files.writeFile(getSegmentFile(head, segment.sequence()), segment.encode());
   }
 
@@ -182,6 +261,32 @@ public final class Archive {
     return segment;
   }
 
+  /** Returns whether the cluster has had a table at some point of {@code range}. */
+  public boolean hasTables(RestorableRange range) {
+    BackupManifest backup = range.backup();
+    StreamHead head = range.head();
+    // The catalog starts the first file.
+    return RestorePrograms.hasTableAllocation(readData(backup, new BackupManifest.DataFile(0, 0)))
+        || (head != null
+            && LongStream.range(backup.firstSequence(), head.segmentCount())
+                .mapToObj(sequence -> readSegment(head, sequence))
+                .flatMap(segment -> segment.changes().stream())
+                .flatMap(change -> change.writes().stream())
+                .anyMatch(write -> RestorePrograms.isTableAllocation(write.key(), write.value())));
+  }
+
+  /** Throws if another {@code backup --follow} has started a stream after {@code streamId}. */
+  public void requireNewestStream(String streamId) {
+    StreamHead newest = findNewestStream();
+    if (newest != null && !newest.id().equals(streamId)) {
+      throw createTakeoverError();
+    }
+  }
+
+  private BackupException createTakeoverError() {
+    return new BackupException("another 'backup --follow' has taken over " + getLocation());
+  }
+
   void deleteSegmentsBelow(String streamId, long sequence) {
     String limit = formatSequence(sequence);
     deleteFiles(
@@ -189,16 +294,8 @@ public final class Archive {
   }
 
   void deleteStream(String streamId) {
+    deleteFiles(HEAD_COPIES + "/" + streamId, _ -> true);
     deleteFiles(STREAMS + "/" + streamId, _ -> true);
-  }
-
-  /** Throws if the archive has a backup or stream of another cluster than {@code clusterId}. */
-  public void requireCluster(long clusterId) {
-    StreamHead head = findNewestStream();
-    if ((head != null && head.clusterId() != clusterId)
-        || streamBackups().limit(1).anyMatch(backup -> backup.clusterId() != clusterId)) {
-      throw new BackupException(getLocation() + " holds backups of another cluster");
-    }
   }
 
   public BackupException createEmptyError() {
@@ -239,6 +336,19 @@ public final class Archive {
 
   private static String getStreamFile(String id, String name) {
     return STREAMS + "/" + id + "/" + name;
+  }
+
+  private static String getHeadCopyFile(String streamId, String name) {
+    return HEAD_COPIES + "/" + streamId + "/" + name;
+  }
+
+  private static String getHeadCopyName(StreamHead head) {
+    return HexFormat.of().toHexDigits(head.cursor().position());
+  }
+
+  /** A directory also lists the temporary file of a write. */
+  private static boolean isHeadCopy(String name) {
+    return name.chars().allMatch(HexFormat::isHexDigit);
   }
 
   private static String getDataName(BackupManifest.DataFile file) {

@@ -62,8 +62,8 @@ record ArchiveFiles(ObjectStore store) {
     return content;
   }
 
-  BackupException createMissingError(String name) {
-    return new BackupException(store.getLocation(name) + " is missing");
+  DamagedFileException createMissingError(String name) {
+    return new DamagedFileException(store.getLocation(name) + " is missing");
   }
 
   @Nullable ByteReader findFile(String name) {
@@ -77,7 +77,7 @@ record ArchiveFiles(ObjectStore store) {
         || header.readInt() != MAGIC
         || !Arrays.equals(
             computeHash(name, file, hashOffset), 0, HASH_BYTES, file, hashOffset, file.length)) {
-      throw new BackupException(
+      throw new DamagedFileException(
           store.getLocation(name) + " is corrupted or truncated: its checksum does not match");
     }
     int version = header.readByte();

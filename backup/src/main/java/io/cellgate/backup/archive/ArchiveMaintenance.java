@@ -7,7 +7,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
@@ -22,11 +21,10 @@ public final class ArchiveMaintenance {
 
   /** Reads every file that a restore can need, and returns one message for each invalid file. */
   public static List<String> findProblems(Archive archive) throws InterruptedException {
-    Set<String> problems = new ConcurrentSkipListSet<>();
-    List<BackupManifest> backups = new ArrayList<>();
-    for (String id : archive.listBackupIds()) {
-      runCheck(() -> Optional.ofNullable(archive.findBackup(id)).ifPresent(backups::add), problems);
-    }
+    ArchiveContents contents = archive.readContents();
+    Set<String> problems = new ConcurrentSkipListSet<>(contents.listProblems());
+    List<BackupManifest> backups =
+        contents.getRanges().stream().map(RestorableRange::backup).toList();
     if (backups.isEmpty() && problems.isEmpty()) {
       throw archive.createEmptyError();
     }
@@ -62,37 +60,39 @@ public final class ArchiveMaintenance {
   public static List<String> pruneBackups(Archive archive, int keptCount, Instant keptTime) {
     // Listed first: a stream that is not the newest now gets no further backup.
     List<String> streamIds = archive.listStreamIds();
-    List<String> backupIds = archive.listBackupIds();
-    List<BackupManifest> kept = new ArrayList<>();
+    ArchiveContents contents = archive.readContents();
+    List<String> problems = contents.listProblems();
+    if (!problems.isEmpty()) {
+      throw new BackupException(
+          "nothing was deleted, because %s. Repair the archive, or delete the directory of each affected backup"
+              .formatted(String.join(", and ", problems)));
+    }
+    List<BackupManifest> kept = selectKeptBackups(contents, keptCount, keptTime);
+    kept.forEach(archive::requireDataFiles);
     List<String> deletedIds = new ArrayList<>();
-    for (String id : backupIds.reversed()) {
-      boolean isNeeded = kept.size() < keptCount || kept.getLast().time().isAfter(keptTime);
-      BackupManifest backup = archive.findBackup(id);
-      if (backup != null && isNeeded) {
-        kept.add(backup);
-      } else if (backup != null
-          || Archive.getCreationTime(id).plus(MIN_ABANDONED_AGE).isBefore(Instant.now())) {
+    List<String> runningIds = new ArrayList<>();
+    for (String id : contents.getBackupIds().reversed()) {
+      RestorableRange range = contents.findRange(id);
+      if (range == null
+          && Archive.getCreationTime(id).plus(MIN_ABANDONED_AGE).isAfter(Instant.now())) {
+        runningIds.add(id);
+      } else if (range == null || !kept.contains(range.backup())) {
         deletedIds.add(id);
       }
     }
-    if (kept.isEmpty()) {
-      throw archive.createEmptyError();
-    }
-    if (!streamIds.isEmpty() && !getFirstSequences(kept).containsKey(streamIds.getLast())) {
-      // The running stream needs a backup, even if newer ones were taken while it was stopped.
-      archive
-          .streamBackups()
-          .filter(backup -> backup.streamId().equals(streamIds.getLast()))
-          .findFirst()
-          .ifPresent(backup -> {
-            kept.add(backup);
-            deletedIds.remove(backup.id());
-          });
-    }
-    kept.forEach(archive::requireDataFiles);
     deletedIds.forEach(archive::deleteBackup);
     Map<String, Long> firstSequences = getFirstSequences(kept);
     for (String streamId : streamIds) {
+      String oldestKeptId =
+          kept.reversed().stream()
+              .filter(backup -> backup.streamId().equals(streamId))
+              .findFirst()
+              .orElse(kept.getFirst())
+              .id();
+      if (runningIds.stream().anyMatch(id -> id.compareTo(oldestKeptId) < 0)) {
+        // That backup needs earlier segments if it completes.
+        continue;
+      }
       Long firstSequence = firstSequences.get(streamId);
       if (firstSequence != null) {
         archive.deleteSegmentsBelow(streamId, firstSequence);
@@ -101,6 +101,36 @@ public final class ArchiveMaintenance {
       }
     }
     return deletedIds;
+  }
+
+  /** Returns at least one backup, newest first. */
+  private static List<BackupManifest> selectKeptBackups(
+      ArchiveContents contents, int keptCount, Instant keptTime) {
+    RestorableRange latest = contents.getLatestRange();
+    // The running stream needs a backup, even if newer ones were taken while it was stopped.
+    RestorableRange newestContinued =
+        contents.getRanges().stream()
+            .filter(range -> range.head() != null)
+            .findFirst()
+            .orElse(latest);
+    List<RestorableRange> kept = new ArrayList<>();
+    for (RestorableRange range : contents.getRanges()) {
+      boolean hasKeptTimes =
+          !range.getEndTime().isBefore(keptTime)
+              && kept.stream()
+                  .noneMatch(newer ->
+                      newer.sharesStream(range)
+                          && newer.head() != null
+                          && !newer.backup().time().isAfter(keptTime));
+      if (kept.size() < keptCount
+          || kept.getLast().backup().time().isAfter(keptTime)
+          || hasKeptTimes
+          || range.equals(latest)
+          || range.equals(newestContinued)) {
+        kept.add(range);
+      }
+    }
+    return kept.stream().map(RestorableRange::backup).toList();
   }
 
   /** Returns, by stream id, the first segment that one of {@code backups} needs. */

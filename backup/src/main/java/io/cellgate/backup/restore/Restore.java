@@ -7,23 +7,21 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.backup.BackupException;
 import io.cellgate.backup.TransferProgress;
 import io.cellgate.backup.archive.Archive;
+import io.cellgate.backup.archive.ArchiveContents;
 import io.cellgate.backup.archive.BackupManifest;
-import io.cellgate.backup.archive.ChangeSegment;
+import io.cellgate.backup.archive.RestorableRange;
 import io.cellgate.backup.archive.StreamHead;
+import io.cellgate.backup.restore.ChangeReader.Progress;
 import io.cellgate.backup.stream.ShardChange;
-import io.cellgate.core.codec.ByteReader;
-import io.cellgate.core.codec.ByteWriter;
-import io.cellgate.core.position.PositionToken;
+import io.cellgate.sql.catalog.RestorePrograms.ShardState;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Restores one point of an archive into an empty cluster. See journal/backup.md. */
@@ -31,60 +29,32 @@ public final class Restore {
   private static final long POLL_INTERVAL_MILLIS = 200;
   private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(10);
 
-  /** The target has the cut {@code position}, and later changes start near {@code sequence}. */
-  private record Progress(long clusterId, String streamId, long sequence, long position) {
-    Progress advanceTo(long nextSequence, long cut) {
-      return new Progress(clusterId, streamId, nextSequence, Math.max(position, cut));
-    }
-
-    String getToken() {
-      return PositionToken.encode(clusterId, position);
-    }
-
-    byte[] encode() {
-      return new ByteWriter()
-          .writeLong(clusterId)
-          .writeString(streamId)
-          .writeLong(sequence)
-          .writeLong(position)
-          .toByteArray();
-    }
-
-    static Progress decode(byte[] value) {
-      ByteReader reader = new ByteReader(value);
-      return new Progress(
-          reader.readLong(), reader.readString(), reader.readLong(), reader.readLong());
-    }
-  }
-
   private final Archive archive;
   private final TargetCluster target;
   private final RestorePoint point;
   private final PrintWriter output;
   private final BackupManifest backup;
   private final RestoreWriter writer;
-  private Progress progress;
-  private @Nullable StreamHead head;
+  private final ChangeReader reader;
   private boolean isVisible;
 
-  public Restore(Archive archive, TargetCluster target, RestorePoint point, PrintWriter output) {
+  /** Starts from the backup {@code backupId}, or from the newest one that covers {@code point}. */
+  public Restore(
+      Archive archive,
+      TargetCluster target,
+      RestorePoint point,
+      @Nullable String backupId,
+      PrintWriter output) {
+    ArchiveContents contents = archive.readContents();
+    RestorableRange range =
+        backupId == null ? point.chooseRange(contents) : point.chooseRange(contents, backupId);
     this.archive = archive;
     this.target = target;
     this.point = point;
     this.output = output;
-    this.backup = point.chooseBackup(archive);
-    // A backup's own cut stays restorable if its stream is damaged.
-    this.head =
-        point.compareWithCut(backup.clusterId(), backup.position(), backup.time()) == 0
-            ? null
-            : archive.findHead(backup);
+    this.backup = range.backup();
+    this.reader = new ChangeReader(archive, range, point);
     this.writer = new RestoreWriter(target, backup.fileCounts().size());
-    this.progress =
-        new Progress(
-            backup.clusterId(),
-            head == null ? backup.id() : head.id(),
-            backup.firstSequence(),
-            backup.position());
   }
 
   /**
@@ -94,17 +64,27 @@ public final class Restore {
   public static void endInterruptedRestore(TargetCluster target, PrintWriter output)
       throws InterruptedException {
     RestoreWriter writer = new RestoreWriter(target, target.getShardCount());
-    byte[] published = writer.beginRestore(/* onlyEnds= */ true);
-    if (published == null) {
+    List<ShardState> states = writer.beginRestore(/* onlyEnds= */ true);
+    boolean isEmpty = states.stream().allMatch(ShardState::isEmpty);
+    if (isEmpty) {
       writer.clearEntries();
     }
     writer.endRestore();
-    output.println(
-        published == null
-            ? "The restore had made nothing visible. The cluster is empty again."
-            : "The restore has ended, at "
-                + Progress.decode(published).getToken()
-                + " of the source cluster.");
+    byte[] published = states.getFirst().progress();
+    if (isEmpty) {
+      output.println("The restore had made nothing visible. The cluster is empty again.");
+    } else if (published != null
+        && states.stream()
+            .allMatch(
+                state -> !state.hasDataLoss() && Arrays.equals(state.progress(), published))) {
+      output.println(
+          "The restore has ended, at "
+              + Progress.decode(published).getToken()
+              + " of the source cluster.");
+    } else {
+      output.println(
+          "The restore has ended. Warning: a forced recovery of this cluster may have discarded restored entries.");
+    }
   }
 
   public void restoreOnce() throws InterruptedException {
@@ -114,7 +94,7 @@ public final class Restore {
 
   /** Also applies new changes, through those that the archive has at {@code stopRequest}. */
   public void restoreUntilStopped(CountDownLatch stopRequest) throws InterruptedException {
-    if (head == null) {
+    if (reader.getHead() == null) {
       throw new BackupException("--follow needs an archive that 'backup --follow' writes");
     }
     restorePoint();
@@ -126,38 +106,49 @@ public final class Restore {
         output.printf(
             Locale.ROOT,
             "Following at %s, %.1f s behind.%n",
-            progress.getToken(),
+            reader.getProgress().getToken(),
             Duration.between(requireNewestStream().time(), Instant.now()).toMillis() / 1e3);
         output.flush();
       }
       isStopping = stopRequest.await(POLL_INTERVAL_MILLIS, MILLISECONDS);
       if (applySegments()) {
-        writer.publishChanges(progress.encode());
+        publishChanges();
       }
     }
     requireNewestStream();
+    requireLatestState();
     finishRestore();
+  }
+
+  /** A full backup can have passed a stream whose process has stopped. */
+  private void requireLatestState() {
+    BackupManifest latest = archive.readContents().getLatestRange().backup();
+    if (!latest.streamId().equals(reader.getProgress().streamId())) {
+      throw new BackupException(
+          "backup %s has a later state than %s, where the stream ends; restore into a new cluster, or keep this state with 'cellgate restore --end'"
+              .formatted(latest.id(), reader.getProgress().getToken()));
+    }
   }
 
   private StreamHead requireNewestStream() {
     StreamHead newest = archive.findNewestStream();
-    if (newest == null || !newest.id().equals(progress.streamId)) {
+    if (newest == null || !newest.id().equals(reader.getProgress().streamId())) {
       throw new BackupException(
           "stream %s has ended at %s, and a later one does not continue it; restore into a new cluster, or keep this state with 'cellgate restore --end'"
-              .formatted(progress.streamId, progress.getToken()));
+              .formatted(reader.getProgress().streamId(), reader.getProgress().getToken()));
     }
-    return requireNonNull(head);
+    return requireNonNull(reader.getHead());
   }
 
   private void restorePoint() throws InterruptedException {
     archive.requireDataFiles(backup);
-    byte[] published = writer.beginRestore(/* onlyEnds= */ false);
+    byte[] published = writer.beginRestore(/* onlyEnds= */ false).getFirst().progress();
     if (published == null) {
       loadInvisibly();
     } else {
       resumeAfter(Progress.decode(published));
     }
-    writer.publishChanges(progress.encode());
+    publishChanges();
     isVisible = true;
   }
 
@@ -174,6 +165,7 @@ public final class Restore {
       transfer.printProgress();
       applySegments();
       writer.flushChanges();
+      writer.stageCatalog();
     } catch (BackupException e) {
       output.println("Emptying the cluster again, because " + e.getMessage() + ".");
       output.flush();
@@ -186,71 +178,48 @@ public final class Restore {
   }
 
   private void resumeAfter(Progress published) throws InterruptedException {
-    if (!published.streamId.equals(progress.streamId) || !(point instanceof RestorePoint.Latest)) {
+    if (!published.streamId().equals(reader.getProgress().streamId())
+        || !(point instanceof RestorePoint.Latest)) {
       throw new BackupException(
           "the cluster is not empty: it has an interrupted restore of %s, which only a restore of that archive's latest state continues, and 'cellgate restore --end' ends"
-              .formatted(published.streamId));
+              .formatted(published.streamId()));
     }
-    progress = published;
+    reader.resumeAt(published);
     isVisible = true;
-    output.println("Resuming the restore at " + progress.getToken() + ".");
+    output.println("Resuming the restore at " + reader.getProgress().getToken() + ".");
     applySegments();
   }
 
   /** Passes the archive's new segments to the writer, and returns whether there were any. */
   private boolean applySegments() throws InterruptedException {
-    if (head == null) {
-      return false;
-    }
-    StreamHead current = archive.readHead(head.id());
-    head = current;
-    boolean hasSegments = progress.position < current.segmentPosition();
-    while (progress.position < current.segmentPosition()) {
-      ChangeSegment segment =
-          archive.readNextSegment(current, progress.sequence, progress.position);
-      long limit = point.computePosition(progress.clusterId, segment.position(), segment.time());
-      applyChanges(segment, limit);
-      progress = progress.advanceTo(segment.sequence() + 1, Math.min(limit, segment.position()));
-      if (limit <= segment.position()) {
-        return true;
-      }
-    }
-    long endPosition = current.cursor().position();
-    progress =
-        progress.advanceTo(
-            progress.sequence,
-            Math.min(
-                endPosition,
-                point.computePosition(progress.clusterId, endPosition, current.time())));
-    return hasSegments;
+    return reader.readSegments(this::applyPosition);
   }
 
-  private void applyChanges(ChangeSegment segment, long limit) throws InterruptedException {
-    Map<Long, List<ShardChange>> changesByPosition =
-        segment.changes().stream()
-            .filter(change -> change.position() > progress.position && change.position() <= limit)
-            .collect(
-                Collectors.groupingBy(
-                    ShardChange::position, LinkedHashMap::new, Collectors.toList()));
-    for (List<ShardChange> changes : changesByPosition.values()) {
-      writer.addPosition(changes);
-      progress = progress.advanceTo(progress.sequence, changes.getFirst().position());
-      if (writer.isBufferFull() && isVisible) {
-        writer.publishChanges(progress.encode());
-      } else if (writer.isBufferFull()) {
-        writer.flushChanges();
-        output.println("Applied the changes until about " + segment.time() + ".");
-        output.flush();
-      }
+  private void applyPosition(List<ShardChange> changes, Instant segmentTime)
+      throws InterruptedException {
+    if (!writer.hasBufferSpace(changes) && isVisible) {
+      publishChanges();
+    } else if (!writer.hasBufferSpace(changes)) {
+      writer.flushChanges();
+      output.println("Applied the changes until about " + segmentTime + ".");
+      output.flush();
     }
+    writer.addPosition(changes);
+  }
+
+  private void publishChanges() throws InterruptedException {
+    writer.publishChanges(reader.getProgress().encode());
   }
 
   private void finishRestore() throws InterruptedException {
     writer.endRestore();
     output.println(
-        "The restore is complete, at " + progress.getToken() + " of the source cluster.");
+        "The restore is complete, at "
+            + reader.getProgress().getToken()
+            + " of the source cluster.");
     output.println("Its token in this cluster is " + target.getToken() + ".");
     if (point instanceof RestorePoint.Latest) {
+      StreamHead head = reader.getHead();
       output.println("It is the state of " + (head == null ? backup.time() : head.time()) + ".");
     }
   }

@@ -1,12 +1,15 @@
 package io.cellgate.backup.restore;
 
 import io.cellgate.backup.BackupException;
-import io.cellgate.backup.archive.Archive;
+import io.cellgate.backup.archive.ArchiveContents;
 import io.cellgate.backup.archive.BackupManifest;
-import io.cellgate.backup.archive.StreamHead;
+import io.cellgate.backup.archive.RestorableRange;
 import io.cellgate.core.position.PositionToken;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The state that a restore is asked for. */
 public sealed interface RestorePoint {
@@ -18,25 +21,52 @@ public sealed interface RestorePoint {
   /** Returns this point's position, given a nearby cut {@code position} and its {@code time}. */
   long computePosition(long clusterId, long position, Instant time);
 
-  /** Returns the newest backup from which this point can be reached. */
-  default BackupManifest chooseBackup(Archive archive) {
-    return archive
-        .streamBackups()
-        .filter(backup -> {
-          int order = compareWithCut(backup.clusterId(), backup.position(), backup.time());
-          StreamHead head = order > 0 ? archive.findHead(backup) : null;
-          return order == 0
-              || (head != null
-                  && compareWithCut(head.clusterId(), head.cursor().position(), head.time()) <= 0);
-        })
-        .findFirst()
-        .orElseThrow(() ->
-            archive.streamBackups().findAny().isEmpty()
-                ? archive.createEmptyError()
-                : new BackupException(
-                    "no backup in "
-                        + archive.getLocation()
-                        + " covers that point; 'cellgate backup list' shows their ranges"));
+  /** Returns the range of the newest backup from which this point can be reached. */
+  default RestorableRange chooseRange(ArchiveContents contents) {
+    return findCoveringRanges(contents).getFirst();
+  }
+
+  /** Returns the range of the backup {@code backupId}, if this point can be reached from it. */
+  default RestorableRange chooseRange(ArchiveContents contents, String backupId) {
+    RestorableRange range = contents.findRange(backupId);
+    if (range == null) {
+      throw new BackupException(
+          "%s has no complete backup '%s' with an intact manifest; 'cellgate backup list' shows the ids"
+              .formatted(contents.getLocation(), backupId));
+    }
+    if (!isCoveredBy(range)) {
+      throw new BackupException(
+          "backup "
+              + backupId
+              + " does not cover that point; 'cellgate backup list' shows its range");
+    }
+    return range;
+  }
+
+  default boolean isCoveredBy(RestorableRange range) {
+    BackupManifest backup = range.backup();
+    int order = compareWithCut(backup.clusterId(), backup.position(), backup.time());
+    return order == 0
+        || (order > 0
+            && compareWithCut(backup.clusterId(), range.getEndPosition(), range.getEndTime()) <= 0);
+  }
+
+  /** Returns at least one range, newest first. */
+  default List<RestorableRange> findCoveringRanges(ArchiveContents contents) {
+    contents.requireOneCluster();
+    List<RestorableRange> ranges = contents.getRanges().stream().filter(this::isCoveredBy).toList();
+    if (ranges.isEmpty()) {
+      String reason =
+          contents.getRanges().isEmpty()
+              ? contents.getLocation() + " holds no complete backup"
+              : "no backup in "
+                  + contents.getLocation()
+                  + " covers that point; 'cellgate backup list' shows their ranges";
+      throw new BackupException(
+          Stream.concat(Stream.of(reason), contents.listProblems().stream())
+              .collect(Collectors.joining("\n")));
+    }
+    return ranges;
   }
 
   /** The end of the archive. */
@@ -52,18 +82,13 @@ public sealed interface RestorePoint {
     }
 
     @Override
-    public BackupManifest chooseBackup(Archive archive) {
-      BackupManifest newest =
-          archive.streamBackups().findFirst().orElseThrow(archive::createEmptyError);
-      StreamHead head = newest.streamId().isEmpty() ? archive.findNewestStream() : null;
-      // A stream that was stopped during the newest backup may have passed it since.
-      return head == null || !head.time().isAfter(newest.time())
-          ? newest
-          : archive
-              .streamBackups()
-              .filter(backup -> backup.streamId().equals(head.id()))
-              .findFirst()
-              .orElse(newest);
+    public boolean isCoveredBy(RestorableRange range) {
+      return true;
+    }
+
+    @Override
+    public RestorableRange chooseRange(ArchiveContents contents) {
+      return contents.getLatestRange();
     }
   }
 
@@ -77,6 +102,47 @@ public sealed interface RestorePoint {
     @Override
     public long computePosition(long clusterId, long position, Instant time) {
       return PositionToken.decode(clusterId, token);
+    }
+
+    /** Throws if the token can be of another history than that of the range. */
+    @Override
+    public RestorableRange chooseRange(ArchiveContents contents) {
+      List<RestorableRange> ranges = findCoveringRanges(contents);
+      RestorableRange newest = ranges.getFirst();
+      long position = PositionToken.decode(newest.backup().clusterId(), token);
+      // Positions are nanoseconds, so a token that 'backup list' or 'backup' printed is unique.
+      List<RestorableRange> exactRanges =
+          ranges.stream()
+              .filter(range ->
+                  range.backup().position() == position || range.getEndPosition() == position)
+              .toList();
+      if (!exactRanges.isEmpty()) {
+        return exactRanges.getFirst();
+      }
+      if (contents.getRanges().stream()
+          .anyMatch(
+              other -> !other.sharesStream(newest) && repeatsPosition(other, newest, position))) {
+        throw new BackupException(
+            "the token can be of several histories, because positions repeat after a restore of the cluster's disks. Choose the backup of its history with --backup; these cover its position: "
+                + ranges.stream()
+                    .map(range ->
+                        "%s (%s through %s)"
+                            .formatted(
+                                range.backup().id(), range.backup().time(), range.getEndTime()))
+                    .collect(Collectors.joining(", ")));
+      }
+      return newest;
+    }
+
+    /** Returns whether {@code other} shows a second history that can have had {@code position}. */
+    private boolean repeatsPosition(RestorableRange other, RestorableRange range, long position) {
+      // The archive does not record at which position the later of two histories began.
+      boolean isLaterHistory =
+          other.backup().time().isAfter(range.getEndTime())
+              && other.backup().position() <= range.getEndPosition();
+      boolean isEarlierHistory =
+          other.getEndTime().isBefore(range.backup().time()) && other.getEndPosition() >= position;
+      return isLaterHistory || isEarlierHistory || isCoveredBy(other);
     }
   }
 

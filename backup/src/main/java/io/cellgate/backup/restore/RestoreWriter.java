@@ -15,17 +15,18 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.catalog.RestorePrograms;
+import io.cellgate.sql.catalog.RestorePrograms.ShardState;
 import io.cellgate.sql.catalog.RestoredCatalog;
 import io.cellgate.sql.schema.EntryPlacement;
 import io.cellgate.storage.Write;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,14 +37,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestoreWriter {
   private static final long MAX_PENDING_BYTES = 16 << 20;
+  private static final int MAX_RANGES_PER_TRANSACTION = 256;
 
   private final TargetCluster target;
   private final int shardCount;
   private final EntryRouter router;
   private final RestoredCatalog catalog;
-
-  /** By target shard, the last write to each key. */
-  private final List<Map<byte[], Write>> pendingWrites = new ArrayList<>();
+  private final PendingWrites pendingWrites;
 
   /** Freed only with a published catalog, as a repeated restore may write to them before that. */
   private final List<KeyRange> discardedRanges = new ArrayList<>();
@@ -57,15 +57,14 @@ final class RestoreWriter {
     this.shardCount = target.getShardCount();
     this.router = new EntryRouter(placement, sourceShardCount, shardCount);
     this.catalog = new RestoredCatalog(sourceShardCount, shardCount, placement);
-    IntStream.range(0, shardCount)
-        .forEach(_ -> pendingWrites.add(new TreeMap<>(KeyRange.KEY_ORDER)));
+    this.pendingWrites = new PendingWrites(target);
   }
 
   /**
-   * Excludes DDL and earlier restores. Returns the progress that one of them published, or null.
-   * With {@code onlyEnds}, there must be an earlier one.
+   * Excludes DDL and earlier restores, and returns the state of each shard. With {@code onlyEnds},
+   * there must be an earlier restore. Otherwise the shards have equal progress.
    */
-  byte @Nullable [] beginRestore(boolean onlyEnds) throws InterruptedException {
+  List<ShardState> beginRestore(boolean onlyEnds) throws InterruptedException {
     // The first request also tells this process the cluster version.
     var _ = target.readCatalog();
     if (!ClusterVersion.PROCESS.isActive(ClusterVersion.NEWEST)) {
@@ -73,21 +72,39 @@ final class RestoreWriter {
           "the cluster may not store the formats of version %d yet; run 'cellgate cluster finalize-upgrade' first"
               .formatted(ClusterVersion.NEWEST));
     }
-    List<Page> pages =
-        target.commitRequests(
-            createRequests(shard -> RestorePrograms.createBeginRequest(shard, step, onlyEnds)));
-    byte[] progress = new ByteReader(pages.getFirst().output()).readNullableBytes();
-    catalog.setTargetCatalog(target.readCatalog(), progress != null);
-    return progress;
+    List<ShardState> states =
+        decodeStates(
+            target.commitIfValid(
+                createRequests(shard -> RestorePrograms.createBeginRequest(shard, step, onlyEnds)),
+                pages -> findBeginError(decodeStates(pages), onlyEnds)));
+    catalog.setTargetCatalog(target.readCatalog(), states.getFirst().progress() != null);
+    return states;
   }
 
-  /** Deletes the table entries that an unpublished restore has written. */
+  private static List<ShardState> decodeStates(List<Page> pages) {
+    return pages.stream().map(page -> ShardState.decode(page.output())).toList();
+  }
+
+  static @Nullable DatabaseException findBeginError(List<ShardState> states, boolean onlyEnds) {
+    if (onlyEnds) {
+      return states.stream().anyMatch(ShardState::hasMarker)
+          ? null
+          : ClusterError.UNSUPPORTED.toException("the cluster has no interrupted restore");
+    }
+    // A shard that was recovered to a state before the restore has no marker to show that.
+    return states.stream()
+            .allMatch(state -> Arrays.equals(state.progress(), states.getFirst().progress()))
+        ? null
+        : RestorePrograms.createDataLossError();
+  }
+
+  /** Deletes the entries that an unpublished restore has written. */
   void clearEntries() throws InterruptedException {
     startStep();
     ParallelTasks.runForShards(
         shardCount,
         shard -> {
-          byte[] startKey = RestoredCatalog.getFirstTableKey();
+          byte[] startKey = RestoredCatalog.getFirstLoadedKey();
           while (startKey.length > 0) {
             startKey =
                 target
@@ -175,6 +192,7 @@ final class RestoreWriter {
     // A unique key can pass to a row on any other shard, so all deletions precede all new values.
     changes.forEach(this::addDeletions);
     changes.forEach(this::addValues);
+    pendingBytes += computeTargetBytes(changes);
   }
 
   private void addCatalogEntries(ShardChange change) {
@@ -204,43 +222,86 @@ final class RestoreWriter {
   }
 
   private void addTableWrite(int sourceShard, Write write) {
-    router.routeWrite(sourceShard, write, shard -> addPendingWrite(shard, write));
+    List<Integer> shards = new ArrayList<>();
+    router.routeWrite(sourceShard, write, shards::add);
+    pendingWrites.addWrite(shards, write);
   }
 
-  private void addPendingWrite(int shard, Write write) {
-    pendingWrites.get(shard).put(write.key(), write);
-    pendingBytes += write.getMemoryBytes();
+  /** Returns whether {@code changes} may share a transaction with the buffered ones. */
+  boolean hasBufferSpace(List<ShardChange> changes) {
+    return pendingBytes == 0 || pendingBytes + computeTargetBytes(changes) <= MAX_PENDING_BYTES;
   }
 
-  boolean isBufferFull() {
-    return pendingBytes >= MAX_PENDING_BYTES;
+  /** Every target shard gets the catalog changes of source shard 0, once a catalog is visible. */
+  private long computeTargetBytes(List<ShardChange> changes) {
+    long byteCount = 0;
+    for (ShardChange change : changes) {
+      int catalogCopyCount = change.shard() == 0 && catalog.isPublished() ? shardCount : 0;
+      for (Write write : change.writes()) {
+        byteCount +=
+            write.getMemoryBytes()
+                * (RestoredCatalog.isCatalogKey(write.key()) ? catalogCopyCount : 1);
+      }
+    }
+    return byteCount;
   }
 
   /** Writes the buffered table entries in single-shard transactions. They must be invisible. */
   void flushChanges() throws InterruptedException {
+    pendingWrites.locateDeletions();
     startStep();
     ParallelTasks.runForShards(
-        shardCount,
-        shard -> {
-          for (List<ShardRequest> batch : takeBatches(shard)) {
-            target.commitRequests(batch);
-          }
-        });
+        shardCount, shard -> commitSeparately(shard, pendingWrites.takeWrites(shard)));
     pendingBytes = 0;
   }
 
-  /** Commits the buffered changes, the catalog and {@code progress} in one transaction. */
+  /** Writes most of the first catalog, which stays invisible until {@link #publishChanges}. */
+  void stageCatalog() throws InterruptedException {
+    List<Write> writes =
+        catalog.takeStagedEntries().entrySet().stream()
+            .map(entry -> new Write(entry.getKey(), entry.getValue()))
+            .toList();
+    startStep();
+    ParallelTasks.runForAll(
+        IntStream.range(0, shardCount).boxed().toList(),
+        Archive.getFileConcurrency(),
+        shard -> commitSeparately(shard, writes));
+  }
+
+  private void commitSeparately(int shard, List<Write> writes) throws InterruptedException {
+    for (List<ShardRequest> batch : createBatches(shard, writes)) {
+      target.commitRequests(batch);
+    }
+  }
+
+  /**
+   * Commits the buffered changes, the catalog and {@code progress} in one transaction. Further ones
+   * follow if many tables or indexes were dropped.
+   */
   void publishChanges(byte[] progress) throws InterruptedException {
+    pendingWrites.locateDeletions();
+    do {
+      List<KeyRange> ranges =
+          discardedRanges.subList(0, Math.min(MAX_RANGES_PER_TRANSACTION, discardedRanges.size()));
+      commitVisibleStep(progress, ranges);
+      ranges.clear();
+    } while (!discardedRanges.isEmpty());
+    pendingBytes = 0;
+  }
+
+  private void commitVisibleStep(byte[] progress, List<KeyRange> ranges)
+      throws InterruptedException {
     step = step.getNext();
     catalog.publishEntries(
-        progress, (shard, key, value) -> addPendingWrite(shard, new Write(key, value)));
+        progress,
+        (shard, key, value) -> pendingWrites.addWrite(List.of(shard), new Write(key, value)));
     List<List<ShardRequest>> rounds = new ArrayList<>();
     rounds.add(
         new ArrayList<>(
-            createRequests(shard ->
-                RestorePrograms.createEndStepRequest(shard, step, discardedRanges, false))));
+            createRequests(
+                shard -> RestorePrograms.createEndStepRequest(shard, step, ranges, false))));
     for (int shard = 0; shard < shardCount; shard++) {
-      List<List<ShardRequest>> batches = takeBatches(shard);
+      List<List<ShardRequest>> batches = createBatches(shard, pendingWrites.takeWrites(shard));
       for (int round = 0; round < batches.size(); round++) {
         if (round == rounds.size()) {
           rounds.add(new ArrayList<>());
@@ -253,13 +314,11 @@ final class RestoreWriter {
     } catch (DatabaseException e) {
       throw e.hasCode(ClusterError.TRANSACTION_TOO_LARGE)
           ? new BackupException(
-              "the catalog, or a transaction of the source, is too large for one transaction of this cluster (%s). Restore into a new cluster, whose nodes need a larger heap if it is the catalog"
+              "a transaction of the source is too large for one transaction of this cluster (%s). Restore into a new cluster"
                   .formatted(e.getMessage()),
               e)
           : e;
     }
-    discardedRanges.clear();
-    pendingBytes = 0;
   }
 
   /** Allows DDL and writes. */
@@ -280,10 +339,10 @@ final class RestoreWriter {
                 List.of(RestorePrograms.createWriteRequest(shard, step, new ByteWriter()))));
   }
 
-  private List<List<ShardRequest>> takeBatches(int shard) {
+  private List<List<ShardRequest>> createBatches(int shard, List<Write> writes) {
     List<List<ShardRequest>> batches = new ArrayList<>();
     WriteRequests requests = new WriteRequests(shard, step);
-    for (Write write : pendingWrites.get(shard).values()) {
+    for (Write write : writes) {
       if (requests.addWrite(write)) {
         batches.add(requests.takeBatch());
       }
@@ -291,7 +350,6 @@ final class RestoreWriter {
     if (!requests.isEmpty()) {
       batches.add(requests.takeBatch());
     }
-    pendingWrites.get(shard).clear();
     return batches;
   }
 

@@ -45,6 +45,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs transactions on a cluster as a router does, but as the operator. Thread-safe; calls block.
@@ -128,6 +130,26 @@ public final class TargetCluster implements AutoCloseable {
   List<Page> commitRequests(List<ShardRequest> requests) throws InterruptedException {
     return runTransaction(
         (transaction, callback) -> transaction.executeAndCommit(requests, callback));
+  }
+
+  /** Like {@link #commitRequests}, but rolls back if {@code findError} returns an error. */
+  List<Page> commitIfValid(
+      List<ShardRequest> requests, Function<List<Page>, @Nullable DatabaseException> findError)
+      throws InterruptedException {
+    return runTransaction((transaction, callback) ->
+        transaction.execute(
+            requests,
+            Callback.of(
+                pages -> {
+                  DatabaseException error = findError.apply(pages);
+                  if (error == null) {
+                    transaction.commit(
+                        Callback.of(_ -> callback.onSuccess(pages), callback::onFailure));
+                  } else {
+                    callback.onFailure(error);
+                  }
+                },
+                callback::onFailure)));
   }
 
   /** Like {@link #commitRequests}, with one round trip for each of {@code batches}. */

@@ -3,6 +3,7 @@ package io.cellgate.backup.store;
 import io.cellgate.backup.BackupException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,14 +35,25 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 final class S3Store implements ObjectStore {
   static final String SCHEME = "s3://";
   private static final int MAX_ATTEMPTS = 8;
+  private static final int MAX_STALLED_UPLOADS = 3;
+
+  /** Above the client's timeout of 30 s for an answer, which covers no blocked write. */
+  private static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(40);
 
   private final S3Client client;
+  private final Duration stallTimeout;
   private final String bucket;
 
   /** Empty, or ends with a slash. */
   private final String prefix;
 
   S3Store(String location, Map<String, String> environment) {
+    this(location, environment, DEFAULT_STALL_TIMEOUT);
+  }
+
+  /** An upload that sends nothing for {@code stallTimeout} is repeated on a new connection. */
+  S3Store(String location, Map<String, String> environment, Duration stallTimeout) {
+    this.stallTimeout = stallTimeout;
     String[] parts =
         (location.substring(SCHEME.length()) + "/").replaceAll("/+", "/").split("/", 2);
     bucket = parts[0];
@@ -99,13 +111,21 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void writeFile(String name, byte[] content) {
+    for (int attempt = 0; attempt < MAX_STALLED_UPLOADS; attempt++) {
+      if (new Upload(content).runUnlessStalled(body -> putObject(name, body), stallTimeout)) {
+        return;
+      }
+    }
+    throw new BackupException(
+        "cannot write %s: the server stopped reading %d uploads for %d s each"
+            .formatted(getLocation(name), MAX_STALLED_UPLOADS, stallTimeout.toSeconds()));
+  }
+
+  private void putObject(String name, RequestBody body) {
     sendRequest(
         "write",
         name,
-        () ->
-            client.putObject(
-                request -> request.bucket(bucket).key(prefix + name),
-                RequestBody.fromBytes(content)));
+        () -> client.putObject(request -> request.bucket(bucket).key(prefix + name), body));
   }
 
   @Override

@@ -74,13 +74,14 @@ public final class ChangeStream {
         cursor.shards().size(),
         shard -> {
           EntryId last = cursor.shards().get(shard).last();
+          HistoryCheck check = new HistoryCheck(shard);
           waitForPage(
               client,
               shard,
               last.index(),
               timeout,
               page -> {
-                LogDecoder.requireSameHistory(shard, last, page);
+                check.requireSameHistory(last, page, client.getPosition());
                 return page.previous() != null;
               });
         });
@@ -115,11 +116,28 @@ public final class ChangeStream {
     } else if (System.nanoTime() - lastProgressNanoTime > timeout.toNanos()) {
       sources.forEach(LogSource::requireUnpurged);
     }
-    position = resolvedPosition;
+    long endedTermPosition = getEndedTermPosition();
+    position =
+        position < endedTermPosition
+            ? Math.min(resolvedPosition, endedTermPosition)
+            : resolvedPosition;
     return decoders.stream()
         .flatMap(decoder -> decoder.takeChanges(position).stream())
         .sorted(ShardChange.COMMIT_ORDER)
         .toList();
+  }
+
+  /**
+   * Returns whether the last batch precedes any restart of the whole cluster since the first
+   * cursor. Such a restart ends every shard's term, so a batch never spans the last entry of those
+   * terms.
+   */
+  public boolean precedesRestart() {
+    return position <= getEndedTermPosition();
+  }
+
+  private long getEndedTermPosition() {
+    return decoders.stream().mapToLong(LogDecoder::getEndedTermPosition).max().orElseThrow();
   }
 
   private void readShard(int shard) throws InterruptedException {
@@ -135,12 +153,17 @@ public final class ChangeStream {
       }
       LogPage page = sources.get(shard).readPage(decoder.getReadIndex());
       if (page != null) {
-        decoder.addPage(page);
+        decoder.addPage(page, client.getPosition());
       }
       if (page == null || page.previous() == null) {
         failureCount++;
       } else if (decoder.getReadIndex() == page.applied().index()) {
-        return;
+        if (decoder.isHistoryConfirmed()) {
+          return;
+        }
+        // Only the primary shows whether this log lags or has forked.
+        sources.get(shard).leaveReplica();
+        failureCount++;
       }
     }
   }
@@ -149,13 +172,16 @@ public final class ChangeStream {
     return new StreamCursor(position, decoders.stream().map(LogDecoder::getCursor).toList());
   }
 
-  /** Asks every replica to keep the log after {@code cursor} for {@code lease}, without waiting. */
-  public void retainLog(long readerId, StreamCursor cursor, Duration lease) {
+  /**
+   * Asks every replica to keep the log after {@code cursor} for {@code lease}, without waiting.
+   * Nodes report the backup's lag only if the cursor's position {@code isRestorable}.
+   */
+  public void retainLog(long readerId, StreamCursor cursor, boolean isRestorable, Duration lease) {
     client.sendToAll(replica ->
         new ReplicaRequest.RetainLog(
             readerId,
             cursor.shards().get(replica.shard()).resumeIndex(),
-            cursor.position(),
+            isRestorable ? cursor.position() : 0,
             lease.toNanos()));
   }
 }

@@ -8,7 +8,6 @@ import io.cellgate.node.state.Command;
 import io.cellgate.node.state.Fragments;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
-import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.TransactionId;
@@ -23,6 +22,7 @@ final class LogDecoder {
   private record Logged(ShardChange change, long resumeIndex) {}
 
   private final int shard;
+  private final HistoryCheck historyCheck;
   private final Fragments fragments = new Fragments();
 
   /** The PREPAREs without a RESOLVE, at their own positions, which ascend. */
@@ -33,6 +33,8 @@ final class LogDecoder {
   private long takenPosition;
   private long closedPosition;
   private EntryId last;
+  private final long startTerm;
+  private long endedTermPosition;
 
   /** {@code commandEndIndex <= readIndex}; they differ inside a fragmented command. */
   private long commandEndIndex;
@@ -41,8 +43,10 @@ final class LogDecoder {
 
   LogDecoder(int shard, StreamCursor cursor) {
     this.shard = shard;
+    historyCheck = new HistoryCheck(shard);
     takenPosition = cursor.position();
     last = cursor.shards().get(shard).last();
+    startTerm = last.term();
     readIndex = cursor.shards().get(shard).resumeIndex();
     commandEndIndex = readIndex;
   }
@@ -55,23 +59,30 @@ final class LogDecoder {
     return committedBytes;
   }
 
-  /** Takes the answer to a request for the entries above {@link #getReadIndex}. */
-  void addPage(LogPage page) {
-    requireSameHistory(shard, last, page);
-    page.entries().forEach(this::addEntry);
-    if (page.previous() != null && readIndex == page.applied().index()) {
-      closedPosition = Math.max(closedPosition, page.closedPosition());
-    }
+  /** Returns the position of the last entry read from the cursor's term if that has ended, or 0. */
+  long getEndedTermPosition() {
+    return endedTermPosition;
   }
 
-  /** Throws if {@code page} shows that its replica's history does not continue {@code last}. */
-  static void requireSameHistory(int shard, EntryId last, LogPage page) {
-    EntryId previous = page.previous();
-    EntryId applied = page.applied();
-    if ((previous != null && previous.index() == last.index() && !previous.equals(last))
-        || (applied.index() < last.index() && applied.position() >= last.position())
-        || RecoveryEpoch.fromTerm(applied.term()) > RecoveryEpoch.fromTerm(last.term())) {
-      throw StreamLostException.createForkError(shard, last.index());
+  /** Returns whether the log was read through the last entry that the stream has seen. */
+  boolean isHistoryConfirmed() {
+    return readIndex >= last.index();
+  }
+
+  /**
+   * Takes the answer to a request for the entries above {@link #getReadIndex}. {@code
+   * clockPosition} is at or above the clock of its replica.
+   */
+  void addPage(LogPage page, long clockPosition) {
+    historyCheck.requireSameHistory(last, page, clockPosition);
+    for (LogEntry entry : page.entries()) {
+      addEntry(entry);
+      if (entry.term() <= startTerm && page.applied().term() > startTerm) {
+        endedTermPosition = entry.position();
+      }
+    }
+    if (page.previous() != null && readIndex == page.applied().index()) {
+      closedPosition = Math.max(closedPosition, page.closedPosition());
     }
   }
 
@@ -139,8 +150,7 @@ final class LogDecoder {
 
   /** Returns the highest position through which every change of the shard is known. */
   long getResolvedPosition() {
-    if (readIndex < last.index()) {
-      // The history is not confirmed yet.
+    if (!isHistoryConfirmed()) {
       return takenPosition;
     }
     return Math.max(

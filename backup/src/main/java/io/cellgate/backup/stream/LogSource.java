@@ -33,6 +33,7 @@ final class LogSource {
   /** Counts down, as the replicas that are least likely to be the primary come last. */
   private int replicaIndex;
 
+  private int lastReplicaIndex;
   private int failureCount;
 
   LogSource(NodeClient client, int shard) {
@@ -50,6 +51,7 @@ final class LogSource {
   @Nullable LogPage readPage(long afterIndex) throws InterruptedException {
     List<ReplicaSpec> replicas = client.getTopology().getReplicas(shard);
     ReplicaSpec replica = replicas.get(Math.floorMod(replicaIndex, replicas.size()));
+    lastReplicaIndex = replicaIndex;
     long timeoutMillis =
         Math.min(MAX_TIMEOUT_MILLIS, MIN_TIMEOUT_MILLIS * (1 + failureCount / replicas.size()));
     LogPage page = requestPage(replica, afterIndex, timeoutMillis);
@@ -75,6 +77,11 @@ final class LogSource {
       }
     }
     return page;
+  }
+
+  /** Asks the next replica from now on, unless {@link #readPage} has just moved on to it. */
+  void leaveReplica() {
+    replicaIndex = lastReplicaIndex - 1;
   }
 
   /** Throws if a replica has purged the entries that no other has served. */

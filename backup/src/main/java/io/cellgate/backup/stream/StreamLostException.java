@@ -2,12 +2,28 @@ package io.cellgate.backup.stream;
 
 import io.cellgate.backup.BackupException;
 
-/** A cursor cannot be continued: the cluster's history has forked, or its log was purged. */
+/**
+ * A cursor cannot be continued: the cluster's history has forked, its log was purged, or a restore
+ * is loading it.
+ */
 public final class StreamLostException extends BackupException {
   private static final long serialVersionUID = 1L;
 
   StreamLostException(String message) {
     super(message);
+  }
+
+  /** The loaded entries precede their catalog, so no restore could place them. */
+  public static StreamLostException createLoadError() {
+    return new StreamLostException(
+        "'cellgate restore' is loading the cluster, which can be backed up once its tables are visible");
+  }
+
+  /** The topology file is a cluster's only identity, so its id does not show this. */
+  public static StreamLostException createEmptyClusterError(String location) {
+    return new StreamLostException(
+        "the cluster has never had a table, unlike the one in %s, so it was created again; restore into it, or back it up to a new archive"
+            .formatted(location));
   }
 
   static StreamLostException createForkError(int shard, long index) {

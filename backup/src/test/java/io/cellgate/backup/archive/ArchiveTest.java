@@ -104,15 +104,64 @@ class ArchiveTest {
     assertThatThrownBy(() -> archive.readSegment(head, 0)).hasMessageContaining("is missing");
   }
 
+  @Test
+  void latestStateIsInAnEndedStreamWhileTheNewestHasNoBackup() {
+    StreamHead head = createHead();
+    String continued = createBackup(head.id(), 0);
+    createBackup("", 0);
+    archive.appendChanges(
+        head, List.of(), new StreamCursor(9, List.of()), Instant.ofEpochSecond(9));
+    createHead();
+
+    assertThat(archive.readContents().getLatestRange().backup().id()).isEqualTo(continued);
+    assertThat(ArchiveMaintenance.pruneBackups(archive, 1, Instant.MAX)).isEmpty();
+  }
+
+  @Test
+  void secondClusterWithdrawsABackupOrStreamThatOverlappedTheFirst() {
+    String overlapping = archive.startBackup();
+    String first = createBackup("", 0);
+    archive.writeData(overlapping, new BackupManifest.DataFile(0, 0), new ByteWriter());
+    BackupManifest manifest =
+        new BackupManifest(overlapping, 2, 0, Instant.EPOCH, List.of(1), 0, 0, "", 0);
+
+    assertThatThrownBy(() -> archive.completeBackup(manifest))
+        .hasMessageContaining("another cluster");
+    assertThatThrownBy(
+            () -> archive.createStream(2, new StreamCursor(0, List.of()), Instant.EPOCH, 1))
+        .hasMessageContaining("another cluster");
+    assertThat(archive.listBackupIds()).containsExactly(first);
+    assertThat(archive.findNewestStream()).isNull();
+  }
+
+  @Test
+  void archiveWithTwoClustersIsReportedAndNotPruned() throws Exception {
+    createBackup("", 0);
+    String id = archive.startBackup();
+    new ArchiveFiles(store)
+        .writeFile(
+            "backups/" + id + "/manifest",
+            new BackupManifest(id, 2, 0, Instant.EPOCH, List.of(), 0, 0, "", 0).encode());
+
+    assertThat(ArchiveMaintenance.findProblems(archive))
+        .singleElement()
+        .asString()
+        .contains("several clusters");
+    assertThatThrownBy(() -> ArchiveMaintenance.pruneBackups(archive, 1, Instant.MAX))
+        .hasMessageContaining("several clusters");
+    assertThat(archive.listBackupIds()).hasSize(2);
+  }
+
+  @Test
+  void headOfAWriterWithoutCopiesOverridesAnOlderCopy() {
+    StreamHead head = appendSegment(createHead(), 100);
+    new ArchiveFiles(store).writeFile("streams/" + head.id() + "/head", head.encode());
+
+    assertThat(archive.readHead(head.id())).isEqualTo(head);
+  }
+
   private StreamHead createHead() {
-    return new StreamHead(
-        archive.createStreamId(),
-        1,
-        new StreamCursor(0, List.of()),
-        Instant.EPOCH,
-        0,
-        0,
-        List.of());
+    return archive.createStream(1, new StreamCursor(0, List.of()), Instant.EPOCH, 1);
   }
 
   private StreamHead appendSegment(StreamHead head, long position) {

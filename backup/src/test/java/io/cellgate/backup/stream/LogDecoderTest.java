@@ -13,12 +13,14 @@ import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogDecoderTest {
   private static final Command.WriteSet WRITES =
       new Command.WriteSet(List.of(new Write(new byte[] {1}, new byte[40])), List.of());
 
   private final List<LogEntry> log = new ArrayList<>();
+  private long term = 1;
   private final LogDecoder decoder =
       new LogDecoder(0, new StreamCursor(0, List.of(new StreamCursor.Shard(0, EntryId.NONE))));
 
@@ -52,6 +54,52 @@ class LogDecoderTest {
     assertThatThrownBy(() -> readLog(resumeAt(150))).isInstanceOf(StreamLostException.class);
   }
 
+  @Test
+  void detectsAPrimaryThatClosesPositionsWithoutItsLastEntry() {
+    appendCommit(100);
+    EntryId image = getId(log.size());
+    appendCommit(900);
+    readLog(decoder).takeChanges(900);
+    LogDecoder resumed = resumeAt(900);
+
+    // A lagging follower, and then a primary that may have been deposed.
+    resumed.addPage(createShortPage(false, image, 200), 210);
+    resumed.addPage(createShortPage(false, image, 300), 310);
+    resumed.addPage(createShortPage(true, image, 400), 410);
+    resumed.addPage(createShortPage(true, image, 410), 500);
+    assertThatThrownBy(() -> resumed.addPage(createShortPage(true, image, 590), 600))
+        .isInstanceOf(StreamLostException.class);
+  }
+
+  @Test
+  void findsTheLastEntryBeforeARestart() {
+    assertThat(readThroughRestart(/* electionCount= */ 0).getEndedTermPosition())
+        .isBetween(200L, 299L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K13: no entry tells an election from a restart of the whole cluster",
+      withExceptions = AssertionError.class)
+  void findsTheLastEntryBeforeARestartThatFollowsAnElection() {
+    assertThat(readThroughRestart(/* electionCount= */ 1).getEndedTermPosition())
+        .isBetween(200L, 299L);
+  }
+
+  private LogDecoder readThroughRestart(int electionCount) {
+    appendCommit(100);
+    readLog(decoder).takeChanges(150);
+    term += electionCount;
+    appendCommit(200);
+    term++;
+    appendCommit(300);
+    return readLog(resumeAt(150));
+  }
+
+  private static LogPage createShortPage(boolean isPrimary, EntryId applied, long closedPosition) {
+    return new LogPage(isPrimary, applied, closedPosition, 0, 0, null, List.of());
+  }
+
   private LogDecoder resumeAt(long position) {
     return new LogDecoder(0, new StreamCursor(position, List.of(decoder.getCursor())));
   }
@@ -64,7 +112,7 @@ class LogDecoderTest {
   private void appendCommand(long firstPosition, Command command) {
     long position = firstPosition;
     for (byte[] payload : Fragments.split(command, 32)) {
-      log.add(LogEntry.createNext(getId(log.size()), "primary", 1, position++, payload));
+      log.add(LogEntry.createNext(getId(log.size()), "primary", term, position++, payload));
     }
   }
 
@@ -77,7 +125,8 @@ class LogDecoderTest {
     EntryId last = getId(log.size());
     reader.addPage(
         new LogPage(
-            false, last, last.position() + 50, 0, 0, getId(index), log.subList(index, log.size())));
+            false, last, last.position() + 50, 0, 0, getId(index), log.subList(index, log.size())),
+        last.position() + 50);
     return reader;
   }
 }

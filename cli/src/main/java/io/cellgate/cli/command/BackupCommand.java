@@ -1,12 +1,12 @@
 package io.cellgate.cli.command;
 
-import io.cellgate.backup.BackupException;
 import io.cellgate.backup.ContinuousBackup;
 import io.cellgate.backup.FullBackup;
 import io.cellgate.backup.archive.Archive;
+import io.cellgate.backup.archive.ArchiveContents;
 import io.cellgate.backup.archive.ArchiveMaintenance;
 import io.cellgate.backup.archive.BackupManifest;
-import io.cellgate.backup.archive.StreamHead;
+import io.cellgate.backup.archive.RestorableRange;
 import io.cellgate.cli.ClusterLocator;
 import io.cellgate.cli.export.ClusterExports;
 import io.cellgate.core.position.PositionToken;
@@ -126,45 +126,34 @@ final class BackupCommand implements Runnable {
   }
 
   private void printBackups(Archive archive) {
-    List<String> ids = archive.listBackupIds();
-    if (ids.isEmpty()) {
+    ArchiveContents contents = archive.readContents();
+    if (contents.getBackupIds().isEmpty()) {
       throw archive.createEmptyError();
     }
     TextTable table = new TextTable("BACKUP", "SHARDS", "BYTES", "FROM", "THROUGH", "LAST TOKEN");
-    for (String id : ids) {
-      addBackupRow(table, archive, id);
+    for (String id : contents.getBackupIds()) {
+      addBackupRow(table, contents, id);
     }
     table.print(getOutput());
     getOutput().flush();
   }
 
   /** A damaged manifest or head hides no other backup. {@code verify} names the file. */
-  private static void addBackupRow(TextTable table, Archive archive, String id) {
-    BackupManifest backup;
-    try {
-      backup = archive.findBackup(id);
-    } catch (BackupException _) {
-      table.addRow(id, "-", "-", "damaged", "-", "-");
+  private static void addBackupRow(TextTable table, ArchiveContents contents, String id) {
+    RestorableRange range = contents.findRange(id);
+    if (range == null) {
+      table.addRow(
+          id, "-", "-", contents.hasDamagedManifest(id) ? "damaged" : "incomplete", "-", "-");
       return;
     }
-    if (backup == null) {
-      table.addRow(id, "-", "-", "incomplete", "-", "-");
-      return;
-    }
-    StreamHead head;
-    try {
-      head = archive.findHead(backup);
-    } catch (BackupException _) {
-      head = null;
-    }
+    BackupManifest backup = range.backup();
     table.addRow(
         id,
         backup.fileCounts().size(),
         backup.fileBytes(),
         backup.time(),
-        head == null ? backup.time() : head.time(),
-        PositionToken.encode(
-            backup.clusterId(), head == null ? backup.position() : head.cursor().position()));
+        range.getEndTime(),
+        PositionToken.encode(backup.clusterId(), range.getEndPosition()));
   }
 
   private PrintWriter getOutput() {

@@ -40,6 +40,13 @@ final class RestoreCommand extends ClusterSubcommand {
   private @Nullable String time;
 
   @Option(
+      names = "--backup",
+      paramLabel = "ID",
+      description =
+          "Start from this backup of 'backup list', if a newer one is damaged or of another history.")
+  private @Nullable String backupId;
+
+  @Option(
       names = "--follow",
       description = "Keep applying the archive until SIGTERM. Resumes when it is run again.")
   private boolean follow;
@@ -62,6 +69,9 @@ final class RestoreCommand extends ClusterSubcommand {
     if (end == (location != null)) {
       throw new CommandException("give either --input ARCHIVE or --end");
     }
+    if (end && backupId != null) {
+      throw new CommandException("--end reads no archive, so it takes no --backup");
+    }
     if (location == null) {
       try (TargetCluster target = new TargetCluster(config, timeout)) {
         ArchiveInput.reportFailures(() -> Restore.endInterruptedRestore(target, output));
@@ -72,7 +82,7 @@ final class RestoreCommand extends ClusterSubcommand {
         location,
         archive -> {
           try (TargetCluster target = new TargetCluster(config, timeout)) {
-            Restore restore = new Restore(archive, target, point, output);
+            Restore restore = new Restore(archive, target, point, backupId, output);
             if (follow) {
               StopSignal.runUntilSignal(output, restore::restoreUntilStopped);
             } else {

@@ -187,7 +187,7 @@ class DisasterRecoveryIT {
     }
   }
 
-  private static String readNodeMetrics(TestCluster cluster) throws IOException {
+  static String readNodeMetrics(TestCluster cluster) throws IOException {
     int port = cluster.getConfig().getProcess("node-a-0").httpPort();
     try (InputStream page =
         URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {

@@ -8,6 +8,7 @@ import io.cellgate.cli.harness.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** A {@code cellgate} command that runs beside the test. */
@@ -24,8 +25,11 @@ final class RunningCommand implements AutoCloseable {
 
   RunningCommand(Path logDirectory, String... arguments) throws IOException {
     logFile = Files.createTempFile(logDirectory, arguments[0], ".log");
+    List<String> command = CommandResult.createCommand(arguments);
+    // Under nohup, the command would inherit an ignored SIGHUP.
+    command.addAll(0, List.of("env", "--default-signal=HUP"));
     process =
-        new ProcessBuilder(CommandResult.createCommand(arguments))
+        new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile())
             .start();
@@ -44,6 +48,13 @@ final class RunningCommand implements AutoCloseable {
   /** Sends SIGTERM, and waits for the exit. */
   CommandResult terminateProcess() throws IOException, InterruptedException {
     process.destroy();
+    return waitForExit();
+  }
+
+  /** Sends SIGHUP, as a closed terminal does, and waits for the exit. */
+  CommandResult sendHangup() throws IOException, InterruptedException {
+    CommandResult.run(new ProcessBuilder("bash", "-c", "kill -HUP " + process.pid()))
+        .requireSuccess();
     return waitForExit();
   }
 

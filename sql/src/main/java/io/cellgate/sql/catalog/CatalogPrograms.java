@@ -32,6 +32,7 @@ public final class CatalogPrograms {
     RESTORE_ENTRIES(RestorePrograms::writeEntries),
     END_RESTORE_STEP(RestorePrograms::endStep),
     REQUIRE_NO_DATA_LOSS(CatalogRepair::requireNoDataLoss),
+    FIND_ENTRIES(RestorePrograms::findEntries),
     REPEAT_LOST_COPY(LostCopy::copyPage);
 
     @SuppressWarnings("ImmutableEnumChecker") // A ShardProgram is immutable by contract.

@@ -183,6 +183,7 @@ public final class CatalogReader {
         continuation == null
             ? CatalogKeys.OBJECT_RANGE
             : new KeyRange(continuation, CatalogKeys.OBJECT_RANGE.end());
+    boolean hidesStagedKeys = RestorePrograms.isLoading(view);
     try (Cursor cursor = view.scan(range, false)) {
       cursor.stopAtTombstones();
       for (int keyCount = 0; cursor.advance(); keyCount++) {
@@ -191,6 +192,8 @@ public final class CatalogReader {
         }
         if (cursor.isTombstone()) {
           keyCount += Cursor.TOMBSTONE_COST - 1;
+        } else if (hidesStagedKeys && RestoredCatalog.isStagedKey(cursor.getKey())) {
+          keyCount += cursor.getValue().length / Cursor.VALUE_BYTES_PER_COST;
         } else {
           output.writeBytes(cursor.getKey()).writeBytes(cursor.getValue());
         }

@@ -13,6 +13,8 @@ import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.SqlError;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,25 @@ public final class RestorePrograms {
     }
   }
 
+  /**
+   * A shard before a restore began. The shards' states differ only after a forced recovery.
+   *
+   * @param hasDataLoss whether it has had a forced recovery since it got its marker
+   * @param isEmpty whether it has no visible table or account
+   * @param progress what an earlier restore has published
+   */
+  public record ShardState(
+      boolean hasMarker, boolean hasDataLoss, boolean isEmpty, byte @Nullable [] progress) {
+    public static ShardState decode(byte[] output) {
+      ByteReader reader = new ByteReader(output);
+      return new ShardState(
+          reader.readBoolean(),
+          reader.readBoolean(),
+          reader.readBoolean(),
+          reader.readNullableBytes());
+    }
+  }
+
   /** {@code recoveryEpoch} is that of the shard when the restore began. */
   private record Marker(Step step, long recoveryEpoch) {
     static @Nullable Marker decode(byte @Nullable [] value) {
@@ -65,8 +86,7 @@ public final class RestorePrograms {
 
     void requireNoDataLoss(ShardView view) {
       if (recoveryEpoch != view.getRecoveryEpoch()) {
-        throw ClusterError.INTERRUPTED.toException(
-            "a forced recovery of this cluster may have discarded restored entries; restore into a new cluster");
+        throw createDataLossError();
       }
     }
   }
@@ -95,9 +115,59 @@ public final class RestorePrograms {
     return CatalogKeys.decodeNumber(reader.readNullableBytes());
   }
 
+  /** Returns a request whose output {@link #hasTableAllocation} takes. */
+  public static ShardRequest createNextTableIdRequest(int shard) {
+    return createScanRequest(shard, KeyRange.ofKey(getNextTableIdKey()));
+  }
+
+  /** Returns whether one of the encoded {@code entries} is an {@link #isTableAllocation}. */
+  public static boolean hasTableAllocation(ByteReader entries) {
+    while (entries.getRemaining() > 0) {
+      if (isTableAllocation(entries.readBytes(), entries.readNullableBytes())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the entry shows that its cluster has had a table. */
+  public static boolean isTableAllocation(byte[] key, byte @Nullable [] value) {
+    return Arrays.equals(key, getNextTableIdKey()) && CatalogKeys.decodeNumber(value) > 1;
+  }
+
+  private static byte[] getNextTableIdKey() {
+    return CatalogKeys.startObjectKey(CatalogKeys.NEXT_TABLE_ID).toByteArray();
+  }
+
+  /** Returns a request whose output {@link #decodeIsLoading} takes. */
+  public static ShardRequest createMarkerRequest(int shard) {
+    return createScanRequest(
+        shard,
+        new KeyRange(CatalogKeys.RESTORE_KEY, KeyRange.ofKey(RestoredCatalog.PROGRESS_KEY).end()));
+  }
+
+  /** Returns the result of {@link #isLoading}. */
+  public static boolean decodeIsLoading(byte[] output) {
+    List<byte[]> keys = new ArrayList<>();
+    ByteReader reader = new ByteReader(output);
+    while (reader.getRemaining() > 0) {
+      keys.add(reader.readBytes());
+      reader.readNullableBytes();
+    }
+    return isLoadingStep(keys);
+  }
+
   /**
-   * Returns a request that sets the marker. It fails unless the shard has an interrupted restore,
-   * or never had a table. With {@code onlyEnds}, it fails unless the shard has such a restore.
+   * Returns whether a transaction that stores values in exactly {@code keys} on a shard starts a
+   * step that writes invisible entries. Every other step also stores the generation or progress.
+   */
+  public static boolean isLoadingStep(List<byte[]> keys) {
+    return keys.size() == 1 && Arrays.equals(keys.getFirst(), CatalogKeys.RESTORE_KEY);
+  }
+
+  /**
+   * Returns a request that sets the marker, and outputs a {@link ShardState}. Without {@code
+   * onlyEnds}, it fails unless the shard has an interrupted restore, or never had a table.
    */
   public static ShardRequest createBeginRequest(int shard, Step step, boolean onlyEnds) {
     return CatalogPrograms.Kind.BEGIN_RESTORE.createRequest(
@@ -105,7 +175,7 @@ public final class RestorePrograms {
   }
 
   /**
-   * Returns a request that deletes some table entries from {@code startKey} on. Its output is the
+   * Returns a request that deletes some loaded entries from {@code startKey} on. Its output is the
    * next start key, or empty after the last entry.
    */
   public static ShardRequest createClearRequest(int shard, Step step, byte[] startKey) {
@@ -119,6 +189,27 @@ public final class RestorePrograms {
         step.startArguments().writeRaw(entries.getBuffer(), 0, entries.getSize()).toByteArray());
   }
 
+  /** Returns a request whose output {@link #decodeKeys} turns into the {@code keys} that exist. */
+  public static ShardRequest createFindRequest(int shard, List<byte[]> keys) {
+    return CatalogPrograms.Kind.FIND_ENTRIES.createRequest(
+        shard, encodeKeys(new ByteWriter(), keys).toByteArray());
+  }
+
+  public static List<byte[]> decodeKeys(byte[] output) {
+    return new ByteReader(output).readList(ByteReader::readBytes);
+  }
+
+  private static ByteWriter encodeKeys(ByteWriter writer, List<byte[]> keys) {
+    return writer.writeList(keys, (key, element) -> element.writeBytes(key));
+  }
+
+  static byte @Nullable [] findEntries(
+      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
+    encodeKeys(
+        output, decodeKeys(arguments).stream().filter(key -> view.get(key) != null).toList());
+    return null;
+  }
+
   /** Returns a request that frees {@code ranges}, and removes the marker if {@code isLast}. */
   public static ShardRequest createEndStepRequest(
       int shard, Step step, List<KeyRange> ranges, boolean isLast) {
@@ -130,9 +221,20 @@ public final class RestorePrograms {
             .toByteArray());
   }
 
+  public static DatabaseException createDataLossError() {
+    return ClusterError.INTERRUPTED.toException(
+        "a forced recovery of this cluster may have discarded restored entries; restore into a new cluster");
+  }
+
   static DatabaseException createReadOnlyError() {
     return SqlError.READ_ONLY_SERVER.toException(
         "The cluster is read-only until 'cellgate restore' has ended; if that was killed, run it again, or run 'cellgate restore --end'");
+  }
+
+  /** Returns whether a restore has begun on the shard, and has made nothing visible yet. */
+  static boolean isLoading(ShardView view) {
+    return view.get(CatalogKeys.RESTORE_KEY) != null
+        && view.get(RestoredCatalog.PROGRESS_KEY) == null;
   }
 
   static ShardProgram refuseDuringRestore(ShardProgram program) {
@@ -159,7 +261,6 @@ public final class RestorePrograms {
     return null;
   }
 
-  /** Outputs the nullable value of {@link RestoredCatalog#PROGRESS_KEY}. */
   static byte @Nullable [] beginRestore(
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     // DDL takes this lock too. The write moves a waiting DDL's snapshot above the marker.
@@ -167,23 +268,27 @@ public final class RestorePrograms {
     view.put(
         CatalogKeys.GENERATION_KEY, CatalogKeys.encodeNumber(CatalogKeys.decodeNumber(generation)));
     byte[] progress = view.getForUpdate(RestoredCatalog.PROGRESS_KEY);
-    byte[] nextTableId =
-        view.get(CatalogKeys.startObjectKey(CatalogKeys.NEXT_TABLE_ID).toByteArray());
+    byte[] nextTableId = view.get(getNextTableIdKey());
     ByteReader reader = new ByteReader(arguments);
     Step step = Step.readFrom(reader);
     Marker marker = Marker.decode(view.getForUpdate(CatalogKeys.RESTORE_KEY));
-    if (reader.readBoolean()) {
-      if (marker == null) {
-        throw ClusterError.UNSUPPORTED.toException("the cluster has no interrupted restore");
-      }
-    } else if (progress != null) {
+    boolean onlyEnds = reader.readBoolean();
+    boolean isEmpty =
+        progress == null
+            && CatalogKeys.decodeNumber(nextTableId) <= 1
+            && (marker != null || !hasAccounts(view));
+    if (!onlyEnds && progress != null) {
       requireNonNull(marker).requireNoDataLoss(view);
-    } else if (CatalogKeys.decodeNumber(nextTableId) > 1 || hasAccounts(view)) {
+    } else if (!onlyEnds && !isEmpty) {
       throw ClusterError.UNSUPPORTED.toException(
           "the cluster is not empty: a restore needs one that has no accounts and has never had a table");
     }
     Marker.storeStep(view, step);
-    output.writeNullableBytes(progress);
+    output
+        .writeBoolean(marker != null)
+        .writeBoolean(marker != null && marker.recoveryEpoch != view.getRecoveryEpoch())
+        .writeBoolean(isEmpty)
+        .writeNullableBytes(progress);
     return null;
   }
 
@@ -205,7 +310,9 @@ public final class RestorePrograms {
           output.writeRaw(cursor.getKey());
           break;
         }
-        if (!cursor.isTombstone()) {
+        if (!cursor.isTombstone()
+            && (!RestoredCatalog.isCatalogKey(cursor.getKey())
+                || RestoredCatalog.isStagedKey(cursor.getKey()))) {
           view.delete(cursor.getKey());
         }
       }

@@ -41,6 +41,7 @@ public final class RestoredCatalog {
   private final List<byte[]> replacedKeys = new ArrayList<>();
 
   private long targetGeneration;
+  private boolean isPublished;
 
   /** {@code placement} receives every version of every table. */
   public RestoredCatalog(int sourceShardCount, int targetShardCount, EntryPlacement placement) {
@@ -52,6 +53,7 @@ public final class RestoredCatalog {
   /** Starts from {@code target}, which is an earlier catalog of the source if {@code isResumed}. */
   public void setTargetCatalog(Catalog target, boolean isResumed) {
     targetGeneration = target.getGeneration();
+    isPublished = isResumed;
     if (isResumed) {
       CatalogObjects objects = target.copyObjects();
       objects.tables.values().forEach(this::addTable);
@@ -65,9 +67,44 @@ public final class RestoredCatalog {
     return key[0] == 0x00;
   }
 
-  /** Returns the lowest key for which {@link #isCatalogKey} is false. */
-  public static byte[] getFirstTableKey() {
-    return new byte[] {0x01};
+  /** Returns a key at or below every key that a restore writes before its first publication. */
+  public static byte[] getFirstLoadedKey() {
+    return CatalogKeys.OBJECT_RANGE.start();
+  }
+
+  /**
+   * Returns whether {@code key} describes a table, view or account. An empty cluster has none, and
+   * {@link CatalogReader} hides them until the first publication, so they can precede it.
+   */
+  static boolean isStagedKey(byte[] key) {
+    return isCatalogKey(key)
+        && (isKeyOf(key, CatalogKeys::getVersionKey)
+            || IntStream.of(
+                    CatalogKeys.TABLE,
+                    CatalogKeys.VIEW,
+                    CatalogKeys.STATISTICS,
+                    CatalogKeys.ACCOUNT)
+                .anyMatch(objectType -> isObjectKey(key, objectType)));
+  }
+
+  /** Returns whether the target has a catalog of the source already. */
+  public boolean isPublished() {
+    return isPublished;
+  }
+
+  /**
+   * Removes and returns the entries that every shard must store before the first {@link
+   * #publishEntries}. On many shards, they are too large for one transaction.
+   */
+  public NavigableMap<byte[], byte[]> takeStagedEntries() {
+    NavigableMap<byte[], byte[]> staged = new TreeMap<>(KeyRange.KEY_ORDER);
+    unpublished.forEach((key, value) -> {
+      if (!isPublished && value != null && isStagedKey(key)) {
+        staged.put(key, value);
+      }
+    });
+    staged.keySet().forEach(unpublished::remove);
+    return staged;
   }
 
   static boolean isCounterResetKey(byte[] key) {
@@ -84,7 +121,7 @@ public final class RestoredCatalog {
     }
     if (isCounterKey(key)) {
       if (sourceShard == IdCounter.getShard(readTableId(key), sourceShardCount)) {
-        unpublished.put(key, value);
+        addUnpublished(key, value);
       }
     } else if (!isReplicatedKey(key)) {
       throw ClusterError.INTERNAL.toException("unknown catalog key");
@@ -92,6 +129,15 @@ public final class RestoredCatalog {
       if (value != null && CatalogKeys.OBJECT_RANGE.contains(key)) {
         addObject(key, value);
       }
+      addUnpublished(key, value);
+    }
+  }
+
+  private void addUnpublished(byte[] key, byte @Nullable [] value) {
+    if (value == null && !isPublished) {
+      // The target lacks the key, unless it is one of replacedKeys.
+      unpublished.remove(key);
+    } else {
       unpublished.put(key, value);
     }
   }
@@ -130,6 +176,7 @@ public final class RestoredCatalog {
       }
     });
     unpublished.clear();
+    isPublished = true;
   }
 
   private static boolean isReplicatedKey(byte[] key) {

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.sql.program.ProgramDecoder;
+import io.cellgate.sql.schema.EntryPlacement;
 import io.cellgate.sql.testing.MemoryCluster;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,6 +61,44 @@ class RestoreProgramsTest {
     assertThat(readRepairedEpoch()).isZero();
     commitRequest(CatalogPrograms.Kind.ACKNOWLEDGE_DATA_LOSS.createRequest(0, new byte[0]));
     assertThat(readRepairedEpoch()).isEqualTo(1);
+  }
+
+  @Test
+  void firstCatalogHasNoTraceOfTablesThatWereDropped() {
+    RestoredCatalog catalog = new RestoredCatalog(1, 1, new EntryPlacement());
+    for (long tableId = 1; tableId < 100; tableId++) {
+      for (byte[] key :
+          List.of(CatalogKeys.getVersionKey(tableId), CatalogKeys.getCounterKey(tableId))) {
+        catalog.addEntry(0, key, CatalogKeys.encodeNumber(1));
+        catalog.addEntry(0, key, null);
+      }
+    }
+    List<byte[]> keys = new ArrayList<>(catalog.takeStagedEntries().keySet());
+    catalog.publishEntries(new byte[1], (_, key, _) -> keys.add(key));
+
+    assertThat(keys).containsExactly(RestoredCatalog.PROGRESS_KEY);
+  }
+
+  @Test
+  void stagedObjectsAreHiddenAndClearedUntilProgressIsPublished() {
+    cluster.replaceEntries(0, new TreeMap<>(KeyRange.KEY_ORDER));
+    commitRequest(RestorePrograms.createBeginRequest(0, STEP, /* onlyEnds= */ false));
+    byte[] accountKey = CatalogKeys.getAccountKey("ann");
+    ByteWriter entries = new ByteWriter();
+    entries.writeBytes(CatalogKeys.GENERATION_KEY).writeNullableBytes(CatalogKeys.encodeNumber(5));
+    entries.writeBytes(accountKey).writeNullableBytes(new byte[1]);
+    commitRequest(RestorePrograms.createWriteRequest(0, STEP, entries));
+    ShardRequest read =
+        CatalogPrograms.Kind.READ.createRequest(
+            0,
+            new ByteWriter().writeBoolean(false).writeVarLong(0).writeVarInt(1000).toByteArray());
+    assertThat(commitRequest(read)).containsExactly(5);
+
+    commitRequest(RestorePrograms.createBeginRequest(0, RESUMED_STEP, /* onlyEnds= */ false));
+    commitRequest(
+        RestorePrograms.createClearRequest(0, RESUMED_STEP, RestoredCatalog.getFirstLoadedKey()));
+    assertThat(List.copyOf(cluster.getEntries(0).keySet()))
+        .containsExactly(CatalogKeys.GENERATION_KEY, CatalogKeys.RESTORE_KEY);
   }
 
   private long readRepairedEpoch() {
