@@ -9,3 +9,5 @@ Found by a model tester of the fix of [F93](F93-restore-repeats-generated-ids.md
 **Cause.** A primary cannot tell a restart from a restore, so it refuses the range until the router has read the counter.
 
 **Not attempted.** A router could read its counters when any node restarts, which only shortens the exposure. Undoing F93 would bring back duplicate ids, which is worse than a refusal.
+
+Refusing only on a primary that started unverified was rejected by reading. After a restore and a second, verified restart, an idle router's old range would be accepted. That needs the position of the last unverified start on disk.

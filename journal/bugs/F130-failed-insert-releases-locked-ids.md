@@ -1,6 +1,6 @@
 # F130: A failed INSERT releases ids that it still locks
 
-Verdict: fixed. Test: `IdCounterTest.failedInsertDoesNotReleaseLockedIds`, `IdCounterTest.lockedIdOfSkippedRowIsNotGenerated`, `IdCounterTest.lockedIdOfFailedUpsertIsNotGenerated`, `IdCounterTest.repeatedInsertGeneratesLowerIdsWithoutReleasingLockedIds`
+Verdict: partly fixed. Test: `IdCounterTest.lockedIdOfFailedUpdateIsNotGenerated`, `IdCounterTest.failedInsertDoesNotReleaseLockedIds`, `IdCounterTest.lockedIdOfSkippedRowIsNotGenerated`, `IdCounterTest.lockedIdOfFailedUpsertIsNotGenerated`, `IdCounterTest.repeatedInsertGeneratesLowerIdsWithoutReleasingLockedIds`
 
 Found by a model tester of the core, on 9fd846e0. After an `INSERT` failed or skipped a duplicate in an open transaction, other inserts with generated ids waited for that transaction, or got 1205.
 It showed in 6 of 6 runs, and in 0 of 6 on MySQL.
@@ -14,9 +14,12 @@ first row skipped, the second would take 11 and the third would be ignored. Auto
 
 With seven such statements on real processes, another connection's insert got 1205 after six before the fix, and after none with it. MySQL 8.4 gave it after none at `READ COMMITTED`, and after all at `REPEATABLE READ`.
 
-**Not changed.** By reading, an update that assigns a new id and then fails on another unique key also keeps the lock of that id, without a claim.
+**Updates.** An update that assigns a new id and then fails keeps that id's lock too. From cluster version 8 a shard reports it, negated, and the router claims it in an open transaction.
 
-**Cost.** In a transaction, the explicit id of a row that is not inserted moves later generated ids past it, and can need the round trips of a claim, as if it had been inserted. An id at the end of the column's range thus exhausts it.
+**Open.** An unstored id in the last ninth of the range, above the counter, is not claimed, since that could exhaust the column ([F151](F151-failed-insert-exhausts-its-routers-ids.md)).
+If the counter reaches it while the transaction is open, that insert waits. Test: `IdCounterTest.lockedIdNearColumnMaximumIsNotGenerated`
+
+**Cost.** In a transaction, the explicit id of a row that is not inserted moves later generated ids past it, and can need the round trips of a claim, as if it had been inserted.
 A shard reports an ignored row with the existing row's id instead of the proposed one, in the same format.
 
 [M401](M401-upsert-with-explicit-and-generated-ids.md) has since replaced `restartBelowSkippedIds` with `correctIds`, which releases no id.

@@ -8,17 +8,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.workload.ScriptedSql;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which rows a statement leaves locked. */
 final class LockScopeScenarioTest extends Scenario {
   private static final String ID_LIST =
       IntStream.rangeClosed(1, 20).mapToObj(Integer::toString).collect(Collectors.joining(", "));
+
+  private static final int JOB_COUNT = 8;
 
   private ScriptedSql holder;
   private ScriptedSql other;
@@ -68,6 +72,113 @@ final class LockScopeScenarioTest extends Scenario {
       // InnoDB's child locks only the entry of a secondary index.
       assertResult(level, "UPDATE orders SET state = 1 WHERE id = 1", byCode, OK);
     }
+  }
+
+  @Test
+  void limitThroughAGlobalIndexKeepsOnlyItsRows() throws InterruptedException {
+    createJobs();
+
+    for (IsolationLevel level : List.of(READ_COMMITTED, REPEATABLE_READ)) {
+      assertLockedJobs(
+          level, "SELECT id FROM jobs WHERE queue = 1 ORDER BY id LIMIT 2 FOR UPDATE", 1, 2);
+      assertLockedJobs(
+          level,
+          "SELECT id FROM jobs WHERE queue = 1 ORDER BY id DESC LIMIT 1 FOR UPDATE",
+          JOB_COUNT);
+    }
+  }
+
+  @Test
+  void filterThroughAGlobalIndexKeepsOnlyItsRows() throws InterruptedException {
+    createJobs();
+
+    assertLockedJobs(
+        READ_COMMITTED, "SELECT id FROM jobs WHERE queue = 1 AND tag IN (2, 5) FOR UPDATE", 2, 5);
+    assertLockedJobs(READ_COMMITTED, "SELECT id FROM jobs WHERE code = 2 AND tag = 3 FOR UPDATE");
+    assertLockedJobs(READ_COMMITTED, "UPDATE jobs SET tag = 0 WHERE queue = 1 AND tag = 3", 3);
+    assertLockedJobs(READ_COMMITTED, "DELETE FROM jobs WHERE queue = 1 AND tag = 3", 3);
+  }
+
+  @Test
+  void limitOfAJoinKeepsOnlyItsOuterRows() throws InterruptedException {
+    createJobs();
+    runDdl("CREATE TABLE details (id INT PRIMARY KEY)");
+    commit("INSERT INTO details VALUES (1), (2), (3), (4), (5), (6), (7), (8)");
+
+    assertLockedJobs(
+        READ_COMMITTED,
+        "SELECT j.id FROM jobs j LEFT JOIN details d ON d.id = j.id ORDER BY j.id LIMIT 2 FOR UPDATE SKIP LOCKED",
+        1,
+        2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R89: a sorted row does not tell its entry",
+      withExceptions = AssertionError.class)
+  void sortThroughAGlobalIndexKeepsOnlyMatchingRows() throws InterruptedException {
+    createJobs();
+
+    assertLockedJobs(
+        READ_COMMITTED,
+        "SELECT id FROM jobs WHERE queue = 1 AND tag < 3 ORDER BY tag FOR UPDATE",
+        1,
+        2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W6: a join keeps the inner rows of its surplus locked",
+      withExceptions = AssertionError.class)
+  void limitOfAJoinKeepsOnlyItsInnerRows() throws InterruptedException {
+    createJobs();
+    runDdl("CREATE TABLE details (id INT PRIMARY KEY)");
+    commit("INSERT INTO details VALUES (1), (2), (3), (4), (5), (6), (7), (8)");
+
+    assertLockedJobs(
+        READ_COMMITTED,
+        "SELECT j.id FROM details d LEFT JOIN jobs j ON d.id = j.id ORDER BY d.id LIMIT 2 FOR UPDATE",
+        1,
+        2);
+  }
+
+  @Test
+  void updateWaitsOnlyForRowsThatMatch() {
+    createJobs();
+    String holderSql = "UPDATE jobs SET tag = 0 WHERE id = 1";
+
+    assertResult(READ_COMMITTED, holderSql, "UPDATE jobs SET code = 100 WHERE tag = 5", OK);
+    assertResult(READ_COMMITTED, holderSql, "UPDATE jobs SET tag = 100 WHERE tag = 5 LIMIT 1", OK);
+    assertBlocks(READ_COMMITTED, holderSql, "UPDATE jobs SET code = 100 WHERE tag = 1");
+  }
+
+  private void createJobs() {
+    runDdl(
+        "CREATE TABLE jobs (id INT PRIMARY KEY, queue INT, code INT UNIQUE, tag INT, KEY (queue) GLOBAL)");
+    commit(
+        IntStream.rangeClosed(1, JOB_COUNT)
+            .mapToObj(id -> "(%d, 1, %d, %d)".formatted(id, id, id))
+            .collect(Collectors.joining(", ", "INSERT INTO jobs VALUES ", "")));
+  }
+
+  /** Deleting a job needs the locks of its row and of all its entries. */
+  private void assertLockedJobs(IsolationLevel level, String sql, Integer... expectedIds)
+      throws InterruptedException {
+    holder.beginTransaction(level);
+    assertThat(holder.runInSteps(scheduler, sql, _ -> {})).isEqualTo(OK);
+    // This ends the previous statement.
+    assertThat(holder.runStatement("SELECT id FROM jobs WHERE id = 0")).isEqualTo(OK);
+    List<Integer> lockedIds = new ArrayList<>();
+    for (int id = 1; id <= JOB_COUNT; id++) {
+      other.beginTransaction(READ_COMMITTED);
+      if (!other.runStatement("DELETE FROM jobs WHERE id = " + id).equals(OK)) {
+        lockedIds.add(id);
+      }
+      other.closeTransaction();
+    }
+    holder.closeTransaction();
+    runForMillis(500);
+    assertThat(lockedIds).as("locked after %s at %s", sql, level).containsExactly(expectedIds);
   }
 
   private void assertBlocks(IsolationLevel level, String holderSql, String otherSql) {

@@ -6,6 +6,7 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.TableDefinition;
+import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.SqlType;
 import java.util.List;
 
@@ -37,6 +38,18 @@ public final class StatementIds {
             + table.name()
             + "' are exhausted"
             + (type.equals(SqlType.UNSIGNED_BIGINT) ? "; generated values end at 2^63 - 1" : ""));
+  }
+
+  /**
+   * Returns whether {@code id} is in the last ninth of the column's range. Skipping past such a
+   * value that no row has could exhaust the column, which is worse than a wait for its lock.
+   */
+  public static boolean isNearColumnMaximum(TableDefinition table, long id) {
+    long margin = id / 8;
+    return id > 0
+        && (id > Long.MAX_VALUE - margin
+            || !Numbers.isInRange(
+                table.getColumnType(table.findAutoIncrementColumn()), id + margin));
   }
 
   /** Returns the error with which a shard refuses the generated value {@code id}. */

@@ -27,6 +27,11 @@ public interface Execution {
               : new KeyListExecution(read, complete, sink, callback);
       case Operation.Query query -> new QueryExecution(query, complete, sink, callback);
       case Operation.Insert insert -> new InsertExecution(insert, complete, callback);
+      case Operation.Modify modify
+          when modify.byKeys() != null
+              && !context.commit()
+              && context.environment().isReadCommitted() ->
+          new ModifyByKeysExecution(modify.byKeys(), complete, callback);
       case Operation.Modify modify -> new ModifyExecution(modify, complete, callback);
       case Operation.ModifyByKeys modify -> new ModifyByKeysExecution(modify, complete, callback);
       case Operation.ModifyInRouter modify ->

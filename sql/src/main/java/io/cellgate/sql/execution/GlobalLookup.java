@@ -23,7 +23,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +38,8 @@ final class GlobalLookup {
   private final int shardCount;
   private final List<KeySpan> spans = new ArrayList<>();
   private final List<ShardRequest> requests = new ArrayList<>();
+  private long entryCount;
+  private boolean isIncomplete;
 
   private GlobalLookup(
       Route route, GlobalRoute lookup, List<@Nullable Object[]> parameterSets, int shardCount) {
@@ -57,20 +59,25 @@ final class GlobalLookup {
     }
   }
 
-  /** Calls {@code onSpans} at once, or as the result of an operation that it starts. */
+  /**
+   * Calls {@code onSpans} at once, or as the result of an operation that it starts. Its locks are
+   * null without a lookup.
+   */
   static void findSpans(
       Route route,
       @Nullable Object[] parameters,
       StepwiseExecution execution,
-      Consumer<NavigableMap<Integer, List<KeySpan>>> onSpans) {
+      BiConsumer<NavigableMap<Integer, List<KeySpan>>, @Nullable LookupLocks> onSpans) {
     int shardCount = execution.context.getShardCount();
     GlobalLookup lookup =
         create(route, Collections.<@Nullable Object[]>singletonList(parameters), shardCount);
     if (lookup == null) {
-      onSpans.accept(route.computeSpans(parameters, shardCount));
+      onSpans.accept(route.computeSpans(parameters, shardCount), null);
     } else {
       execution.sendBatch(
-          lookup.requests, false, pages -> onSpans.accept(lookup.assignSpans(pages)));
+          lookup.requests,
+          false,
+          pages -> onSpans.accept(lookup.assignSpans(pages), lookup.listLocks()));
     }
   }
 
@@ -141,12 +148,31 @@ final class GlobalLookup {
     return spansByShard;
   }
 
+  private LookupLocks listLocks() {
+    IndexDefinition index = route.path().index();
+    List<LookupLocks.ShardRange> ranges = new ArrayList<>(spans.size());
+    for (int spanIndex = 0; spanIndex < spans.size(); spanIndex++) {
+      KeySpan span = spans.get(spanIndex);
+      byte[] start = GlobalEntry.convertKey(route.table(), index, span.start());
+      ranges.add(
+          new LookupLocks.ShardRange(
+              requests.get(spanIndex).shard(),
+              span.end() == null
+                  ? KeyRange.ofKey(start)
+                  : new KeyRange(start, GlobalEntry.convertKey(route.table(), index, span.end()))));
+    }
+    return new LookupLocks(route, ranges, isIncomplete ? Long.MAX_VALUE : entryCount);
+  }
+
   private BitSet readRowShards(Page page) {
     BitSet shards = new BitSet();
     if (page.continuation() != null) {
+      isIncomplete = true;
       shards.set(0, shardCount);
     }
-    for (ByteReader reader = new ByteReader(page.output()); reader.getRemaining() > 0; ) {
+    for (ByteReader reader = new ByteReader(page.output());
+        reader.getRemaining() > 0;
+        entryCount++) {
       shards.set(
           ShardHash.getShard(GlobalLookupProgram.readLocation(reader).shardHash(), shardCount));
     }

@@ -76,7 +76,6 @@ final class InsertExecution extends WriteExecution {
       }
       rowCount = insert.hasQuery() ? sourceRows.size() : insert.rows().size();
       inserted = InsertedRows.evaluate(insert, context, sourceRows, memory);
-      evaluationWarnings = program.canSkipRows() ? new Warnings().copyFrom(warnings) : null;
       if (table.findAutoIncrementColumn() >= 0) {
         ids =
             new InsertIds(
@@ -91,7 +90,8 @@ final class InsertExecution extends WriteExecution {
     if (ids != null && !ids.assignIds(this)) {
       return false;
     }
-    if (ids != null && program.canSkipRows()) {
+    if (ids != null && ids.canRepeat()) {
+      evaluationWarnings = new Warnings().copyFrom(warnings);
       savepoint = context.getTransaction().createSavepoint();
     }
     int shardCount = addRequests(inserted);
@@ -115,6 +115,16 @@ final class InsertExecution extends WriteExecution {
       discardRequests(shard);
     }
     return ids == null ? result.unclaimedIds() : ids.findIdsToClaim(result);
+  }
+
+  @Override
+  boolean readsRowsAfterSource() {
+    return true;
+  }
+
+  @Override
+  List<Long> selectIdsToClaim(List<Long> writtenIds) {
+    return ids == null ? writtenIds : ids.selectIdsToClaim(writtenIds, outcome);
   }
 
   @Override
@@ -205,7 +215,10 @@ final class InsertExecution extends WriteExecution {
     @Nullable Object[] parameters = encoded.selectParameters(context.parameters());
     int maxRowCount = getRowsPerPage(encoded, table);
     int maxByteCount = getPageLimits(encoded).byteCount();
-    boolean reportsFailure = rowCount > 1 || (ids != null && ids.locksUnclaimedId(0));
+    boolean reportsFailure =
+        rowCount > 1
+            || (ids != null
+                && (ids.locksUnclaimedId(0) || (program.assignsId() && !context.commit())));
     long checkPosition =
         ids == null ? IdCounter.NO_RANGE_USED : getStatementIds().getCheckPosition();
     for (List<InsertProgram.NewRow> page :

@@ -15,8 +15,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +48,15 @@ final class InsertIds {
   /** By row index. */
   private final BitSet generatedRows = new BitSet();
 
+  /**
+   * The rows whose explicit value is near the column's maximum, and is claimed only if it is
+   * stored. Until then it moves no generated value.
+   */
+  private final BitSet deferredRows = new BitSet();
+
+  /** Whether there were {@link #deferredRows}, so that the generated values can be too low. */
+  private boolean hasDeferredClaims;
+
   /** Values that a row of this statement can store before another row generates them. */
   private final Set<Long> sharedIds = new HashSet<>();
 
@@ -64,11 +71,6 @@ final class InsertIds {
 
   private long intervalEnd;
   private int repetitionCount;
-
-  /**
-   * The highest value that an earlier run has locked, except for those near the column's maximum.
-   */
-  private long highestLockedId;
 
   /** The last outcome, if its updates have assigned values beyond the allocated ones. */
   private @Nullable InsertOutcome outcomeAwaitingIds;
@@ -100,7 +102,9 @@ final class InsertIds {
     if (outcomeAwaitingIds != null
         && correctIds(outcomeAwaitingIds)
         && outcomeAwaitingIds != null) {
-      takeInterval(execution, generatedRows.nextSetBit(0));
+      if (claimExplicitIds(execution)) {
+        takeInterval(execution, generatedRows.nextSetBit(0));
+      }
       return false;
     }
     for (; rowIndex < rows.size(); rowIndex++) {
@@ -116,11 +120,17 @@ final class InsertIds {
         setGeneratedId(rowIndex, ++previousId);
       } else if (getExplicitId(rowIndex) > 0) {
         long explicitId = getExplicitId(rowIndex);
-        unclaimedIds.add(explicitId);
         if (program.canSkipRows()) {
           sharedIds.add(explicitId);
         }
-        previousId = Math.max(previousId, explicitId);
+        if (explicitId > intervalEnd
+            && StatementIds.isNearColumnMaximum(table, explicitId)
+            && !ids.tryClaim(List.of(explicitId))) {
+          deferredRows.set(rowIndex);
+          hasDeferredClaims = true;
+        } else {
+          useExplicitId(rowIndex);
+        }
       }
     }
     // An upsert usually names existing rows, whose values need no claim. The shards tell.
@@ -131,6 +141,20 @@ final class InsertIds {
       return true;
     }
     return claimExplicitIds(execution);
+  }
+
+  /** Returns whether {@link #correctIds} can make the statement run again. */
+  boolean canRepeat() {
+    return (program.canSkipRows() || hasDeferredClaims) && !generatedRows.isEmpty();
+  }
+
+  /** Returns the {@code writtenIds} that MySQL would have reached, which stops at a failure. */
+  List<Long> selectIdsToClaim(List<Long> writtenIds, InsertOutcome outcome) {
+    Set<Long> unreachedIds = new HashSet<>();
+    deferredRows.stream()
+        .filter(index -> outcome.getFailure() != null && index >= outcome.getLastReachedIndex())
+        .forEach(index -> unreachedIds.add(getExplicitId(index)));
+    return writtenIds.stream().filter(id -> !unreachedIds.contains(id)).toList();
   }
 
   InsertProgram.IdInterval getInterval(int index) {
@@ -147,6 +171,9 @@ final class InsertIds {
       return changesIds || sharedIds.contains(getId(index))
           ? IdSource.GENERATED_AND_SHARED
           : precedesGeneratedIds ? IdSource.GENERATED_BEFORE_OTHERS : IdSource.GENERATED;
+    }
+    if (deferredRows.get(index)) {
+      return IdSource.UNCLAIMED;
     }
     if (precedesGeneratedIds) {
       return IdSource.CLAIMED_BEFORE_GENERATED;
@@ -175,7 +202,7 @@ final class InsertIds {
   boolean locksUnclaimedId(int index) {
     return keepsLocks
         && getSource(index) == IdSource.UNCLAIMED
-        && !isNearColumnMaximum(getExplicitId(index));
+        && !StatementIds.isNearColumnMaximum(table, getExplicitId(index));
   }
 
   /**
@@ -183,13 +210,22 @@ final class InsertIds {
    * statement must run again with them, from {@link #assignIds} on.
    */
   boolean correctIds(InsertOutcome outcome) {
-    if (!program.canSkipRows() || generatedRows.isEmpty()) {
+    if (!canRepeat()) {
       return false;
     }
     requireOwnDuplicates(outcome);
+    for (int index : deferredRows.stream().toArray()) {
+      if (outcome.isInserted(index) || outcome.getAssignedId(index) == getExplicitId(index)) {
+        deferredRows.clear(index);
+        unclaimedIds.add(getExplicitId(index));
+      }
+    }
     SequentialIds.Assignment assignment =
         sequentialIds.computeAssignment(
-            generatedRows, this::getSaturatedId, outcome, program.assignsId());
+            generatedRows,
+            index -> deferredRows.get(index) ? 0 : getSaturatedId(index),
+            outcome,
+            program.assignsId());
     outcomeAwaitingIds = assignment == null ? outcome : null;
     if (assignment != null && !applyAssignment(assignment, outcome)) {
       return false;
@@ -206,31 +242,27 @@ final class InsertIds {
    * precede the commit.
    */
   boolean needsVerification() {
-    return repetitionCount > 0 && dependsOnIds();
+    return (repetitionCount > 0 && dependsOnIds()) || (hasDeferredClaims && canRepeat());
   }
 
   /**
    * Gives back what MySQL would not have used: the values of rows that it would not have reached or
-   * inserted. Of values that stay locked, it gives back only those near the column's maximum.
+   * inserted. It gives back none that stay locked.
    */
   void releaseUnusedIds(InsertOutcome outcome) {
-    if (keepsLocks && streamTakenIds().noneMatch(this::isNearColumnMaximum)) {
+    if (keepsLocks) {
       return;
     }
     Map.Entry<Integer, InsertProgram.IdInterval> interval =
         intervals.floorEntry(outcome.getLastReachedIndex());
     long highestUsed = 0;
-    if (interval != null && !(keepsLocks && repetitionCount > 0)) {
+    if (interval != null) {
       int lastIndex = generatedRows.previousSetBit(outcome.getLastReachedIndex());
       highestUsed =
           sequentialIds.findReservedInterval(interval.getValue(), getId(lastIndex)).last();
     }
     for (int index = 0; index < rows.size(); index++) {
       highestUsed = Math.max(highestUsed, outcome.isInserted(index) ? getSaturatedId(index) : 0);
-    }
-    if (keepsLocks) {
-      recordLockedIds();
-      highestUsed = Math.max(highestUsed, highestLockedId);
     }
     ids.release(Math.max(highestUsed, outcome.getHighestUpdatedId()));
   }
@@ -272,7 +304,6 @@ final class InsertIds {
 
   /** Returns whether a changed value affects the result. */
   private boolean applyAssignment(SequentialIds.Assignment assignment, InsertOutcome outcome) {
-    recordLockedIds();
     boolean dependsOnIds = dependsOnIds();
     boolean isAffected = false;
     long lastId = 0;
@@ -303,8 +334,10 @@ final class InsertIds {
     return generatedRows.cardinality() < rows.size() || program.dependsOnProposedId();
   }
 
-  private void recordLockedIds() {
-    highestLockedId = streamTakenIds().filter(id -> !isNearColumnMaximum(id)).reduce(0, Math::max);
+  private void useExplicitId(int index) {
+    deferredRows.clear(index);
+    unclaimedIds.add(getExplicitId(index));
+    previousId = Math.max(previousId, getExplicitId(index));
   }
 
   private void setGeneratedId(int index, long id) {
@@ -312,24 +345,6 @@ final class InsertIds {
       throw StatementIds.createExhaustedError(table);
     }
     rows.get(index)[column] = id;
-  }
-
-  /** Returns the values of all rows, and the highest ones that the statement took before. */
-  private LongStream streamTakenIds() {
-    return LongStream.concat(
-        IntStream.range(0, rows.size()).mapToLong(this::getSaturatedId),
-        LongStream.of(intervalEnd, highestLockedId));
-  }
-
-  /**
-   * Returns whether {@code id} is in the last ninth of the column's range. Skipping past such a
-   * locked value could exhaust the column, which is worse than a wait for its lock.
-   */
-  private boolean isNearColumnMaximum(long id) {
-    long margin = id / 8;
-    return id > 0
-        && (id > Long.MAX_VALUE - margin
-            || !Numbers.isInRange(table.getColumnType(column), id + margin));
   }
 
   private long getExplicitId(int index) {
@@ -356,15 +371,19 @@ final class InsertIds {
     ids.allocate(
         count,
         execution.awaitIds(firstId -> {
-          if (!isNearColumnMaximum(intervalEnd)) {
-            highestLockedId = Math.max(highestLockedId, intervalEnd);
-          }
           previousId = firstId - 1;
           intervalEnd = previousId + Math.min(count, Long.MAX_VALUE - previousId);
           intervals.put(index, new InsertProgram.IdInterval(firstId, intervalEnd));
-          if (program.canSkipRows()) {
-            sequentialIds.addAllocatedRange(
-                Math.min(previousId, ids.getHighestUsedByOthers()) + 1, intervalEnd);
+          long lastUnusableId =
+              program.canSkipRows()
+                  ? Math.min(previousId, ids.getHighestUsedByOthers())
+                  : previousId;
+          sequentialIds.addAllocatedRange(lastUnusableId + 1, intervalEnd);
+          // The counter has passed these values anyway, and no later row may generate one of them.
+          for (int deferredIndex : deferredRows.stream().toArray()) {
+            if (repetitionCount == 0 && getExplicitId(deferredIndex) <= intervalEnd) {
+              useExplicitId(deferredIndex);
+            }
           }
         }));
   }

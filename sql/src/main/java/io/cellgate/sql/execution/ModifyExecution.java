@@ -22,7 +22,7 @@ final class ModifyExecution extends WriteExecution {
           modify.route(),
           context.parameters(),
           this,
-          spansByShard -> {
+          (spansByShard, _) -> {
             long firstRowNumber = spansByShard.size() == 1 ? 1 : Warnings.UNKNOWN_ROW_NUMBER;
             spansByShard.forEach((shard, spans) ->
                 addScanRequest(shard, modify.encodedProgram(), spans, rowLimit, firstRowNumber));

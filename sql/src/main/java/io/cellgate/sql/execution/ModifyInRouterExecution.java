@@ -3,6 +3,7 @@ package io.cellgate.sql.execution;
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.sql.Warnings;
+import io.cellgate.sql.plan.Footprints;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.program.RowChange;
@@ -39,6 +40,11 @@ final class ModifyInRouterExecution extends WriteExecution {
       modify.tables().forEach(target -> addPages(target, selectRows(target, sourceRows)));
     }
     return sourceRows != null;
+  }
+
+  @Override
+  boolean readsRowsAfterSource() {
+    return modify.tables().stream().anyMatch(Footprints::readsChildren);
   }
 
   /** A join can give a row several times, which changes it once, or give none, as NULLs. */

@@ -11,7 +11,9 @@ import io.cellgate.sql.program.Aggregation;
 import io.cellgate.sql.program.EncodedRow;
 import io.cellgate.sql.program.KeySpan;
 import io.cellgate.sql.program.ProgramDecoder;
+import io.cellgate.sql.program.Projection;
 import io.cellgate.sql.spill.QueryMemory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.Consumer;
@@ -40,6 +42,9 @@ final class QueryCursor {
   /** Null until the shards are known. */
   private @Nullable QueryStages stages;
 
+  /** Null unless a lookup has locked entries, and each row tells its entry. */
+  private @Nullable LookupLocks lookupLocks;
+
   private long rowIndex;
   private boolean finished;
   private @Nullable QueryWorker worker;
@@ -59,13 +64,18 @@ final class QueryCursor {
     }
     memory = execution.createCursorMemory();
     if (query.inlineRows() != null || endIndex == 0) {
-      openStages(query.route().computeSpans(context.parameters(), 1));
+      openStages(query.route().computeSpans(context.parameters(), 1), null);
     } else {
       GlobalLookup.findSpans(query.route(), context.parameters(), execution, this::openStages);
     }
   }
 
-  private void openStages(NavigableMap<Integer, List<KeySpan>> spansByShard) {
+  private void openStages(
+      NavigableMap<Integer, List<KeySpan>> spansByShard, @Nullable LookupLocks locks) {
+    lookupLocks =
+        query.program().mergesByKey() && query.program().rowOutput() instanceof Projection
+            ? locks
+            : null;
     ExecutionContext context = execution.context;
     ShardSession session = context.session();
     if (query.inlineRows() == null && session != null) {
@@ -107,6 +117,9 @@ final class QueryCursor {
         yieldLoop(stages::resume);
         return true;
       }
+      if (lookupLocks != null) {
+        lookupLocks.addUsedRow(row.sortKey());
+      }
       stepBytes += ROW_OVERHEAD_BYTES + row.length();
       if (rowIndex++ >= offset) {
         sink.writeRow(row.buffer(), row.offset(), row.length());
@@ -114,13 +127,26 @@ final class QueryCursor {
     }
     // An autocommit statement is about to release all its locks.
     List<ShardRequest> unlockRequests =
-        execution.context.commit() ? List.of() : stages.createUnlockRequests(rowIndex == endIndex);
+        execution.context.commit() ? List.of() : createUnlockRequests(stages);
     if (unlockRequests.isEmpty()) {
       finished = true;
     } else {
       execution.sendBatch(unlockRequests, false, _ -> finished = true);
     }
     return true;
+  }
+
+  private List<ShardRequest> createUnlockRequests(QueryStages source) {
+    boolean hasStoppedEarly = rowIndex == endIndex;
+    List<ShardRequest> requests = new ArrayList<>(source.createUnlockRequests(hasStoppedEarly));
+    if (lookupLocks != null
+        && execution.context.environment().isReadCommitted()
+        && !execution.readsRowsAfterSource()) {
+      requests.addAll(lookupLocks.createUnusedRequests());
+    } else if (lookupLocks != null && hasStoppedEarly) {
+      requests.addAll(lookupLocks.createSurplusRequests());
+    }
+    return requests;
   }
 
   /** Runs {@code nextStep} after the loop's I/O and timers, such as a KILL or a timeout. */

@@ -120,11 +120,8 @@ public final class QueryStages implements RowSource {
    */
   List<ShardRequest> createUnlockRequests(boolean hasStoppedEarly) {
     byte[] key = lastLockedKey;
-    // The range would include the entries of a global index, whose locks keep rows off other
-    // shards.
     if (key == null
         || streams.size() == 1
-        || query.route().lookup() != null
         || !(hasStoppedEarly || query.program().rowOutput() instanceof Aggregation)) {
       return List.of();
     }

@@ -65,6 +65,7 @@ public final class QueryWorker {
   private Runnable resetValueBudget = () -> {};
   private long stepsSinceYield;
   private long lockingReadCount;
+  private boolean defersGuards;
 
   // The event loop's state.
   private final Deque<PendingBatch> batches = new ArrayDeque<>();
@@ -193,10 +194,20 @@ public final class QueryWorker {
   }
 
   /** Has a shard check the versions of the tables and views, unless a batch has done so. */
-  void checkGuards() {
-    if (uncheckedGuards != null) {
+  private void checkGuards() {
+    if (uncheckedGuards != null && !defersGuards) {
       awaitPages(submitBatch(List.of()));
     }
+  }
+
+  /** Sends no batch for the guards alone, since the rows go to a write that has batches itself. */
+  void deferGuards() {
+    defersGuards = true;
+  }
+
+  /** The event loop may call this once the worker {@link #isFinished}. */
+  byte @Nullable [] findUncheckedGuards() {
+    return uncheckedGuards;
   }
 
   /** Takes a row from the worker, and blocks it while the client is behind. */

@@ -42,7 +42,11 @@ final class SourceRows implements RowSink {
       if (!treeCursor.isFinished()) {
         treeCursor.transferValues(this::addRow);
       }
-      return treeCursor.isFinished() ? rows : null;
+      if (!treeCursor.isFinished()) {
+        return null;
+      }
+      execution.setUncheckedGuards(treeCursor.findUncheckedGuards());
+      return rows;
     }
     queryCursor =
         queryCursor == null

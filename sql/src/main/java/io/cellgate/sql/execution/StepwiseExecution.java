@@ -34,6 +34,7 @@ abstract class StepwiseExecution implements Execution {
   private @Nullable DatabaseException cancellation;
   private @Nullable QueryWorker worker;
   private @Nullable QueryMemory cursorMemory;
+  private byte @Nullable [] uncheckedGuards;
   private long pendingPageBytes;
   private boolean hasSentRequests;
   private boolean committed;
@@ -55,6 +56,13 @@ abstract class StepwiseExecution implements Execution {
 
   /** Starts an operation with {@link #awaitResult}, completes, or returns false to pause. */
   abstract boolean runStep();
+
+  /**
+   * Returns whether rows that are read after the source's decide the result, at the source's cut.
+   */
+  boolean readsRowsAfterSource() {
+    return false;
+  }
 
   /** Called once before the statement fails with {@code error}. */
   void handleFailure(DatabaseException error) {}
@@ -93,6 +101,9 @@ abstract class StepwiseExecution implements Execution {
 
   /** {@code isLast} is whether only continuations of {@code requests} can follow them. */
   final void sendBatch(List<ShardRequest> requests, boolean isLast, Consumer<List<Page>> onPages) {
+    if (checkGuardsFirst(requests, () -> sendBatch(requests, isLast, onPages))) {
+      return;
+    }
     hasSentRequests = true;
     Consumer<List<Page>> handler = requests.size() > 1 ? meterPages(onPages) : onPages;
     if (!isLast || !context.commit()) {
@@ -107,6 +118,31 @@ abstract class StepwiseExecution implements Execution {
               committed = pages.stream().allMatch(page -> page.continuation() == null);
               handler.accept(pages);
             }));
+  }
+
+  /**
+   * Runs {@code guardProgram}, unless it is null, before the next batch. After a statement without
+   * any, the router checks its catalog itself.
+   */
+  final void setUncheckedGuards(byte @Nullable [] guardProgram) {
+    uncheckedGuards = guardProgram;
+  }
+
+  /**
+   * Returns whether it has sent unchecked guards to a shard of {@code requests}, which the
+   * statement needs anyway. {@code sendRequests} then runs after their reply.
+   */
+  private boolean checkGuardsFirst(List<ShardRequest> requests, Runnable sendRequests) {
+    byte[] guardProgram = uncheckedGuards;
+    if (guardProgram == null) {
+      return false;
+    }
+    uncheckedGuards = null;
+    sendBatch(
+        List.of(new ShardRequest(requests.getFirst().shard(), guardProgram, new byte[0], null)),
+        false,
+        _ -> sendRequests.run());
+    return true;
   }
 
   /** Charges the pages of the next batch from their arrival until {@code handler} takes them. */
@@ -163,6 +199,9 @@ abstract class StepwiseExecution implements Execution {
 
   /** Completes with {@code statementResult} if the commit succeeds, and otherwise goes on. */
   final void tryCommitDirectly(List<ShardRequest> requests, StatementResult statementResult) {
+    if (checkGuardsFirst(requests, () -> tryCommitDirectly(requests, statementResult))) {
+      return;
+    }
     hasSentRequests = true;
     context
         .getTransaction()

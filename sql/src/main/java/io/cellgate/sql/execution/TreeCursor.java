@@ -84,12 +84,20 @@ final class TreeCursor {
     return worker.isFinished();
   }
 
+  /** Returns, once a cursor of values has finished, the guard program if no batch has run it. */
+  byte @Nullable [] findUncheckedGuards() {
+    return worker.findUncheckedGuards();
+  }
+
   /** Returns FOUND_ROWS(), once the cursor has finished. */
   long getRowCount() {
     return rowCount;
   }
 
   private void produceRows(Operation.Tree tree, QueryWorker thread, long limit, boolean isText) {
+    if (!isText) {
+      thread.deferGuards();
+    }
     TreeRun run = new TreeRun(tree, thread, null);
     ByteWriter row = new ByteWriter();
     RowConsumer writeRow =
@@ -116,11 +124,6 @@ final class TreeCursor {
       PlanNode top =
           tree.root() instanceof SubqueryPrefetch prefetch ? prefetch.input() : tree.root();
       rowCount += top instanceof Limit last ? run.getSkippedRowCount(last) : 0;
-    }
-    if (!isText) {
-      // The router checks its catalog only after a statement without requests, and a write has
-      // some.
-      thread.checkGuards();
     }
   }
 

@@ -53,7 +53,10 @@ abstract class WriteExecution extends StepwiseExecution {
   /** Returns true once it has added all requests. Any call may start an operation. */
   abstract boolean prepareRequests();
 
-  /** Takes one page's output, and returns the AUTO_INCREMENT values to claim before the commit. */
+  /**
+   * Takes one page's output, and returns the AUTO_INCREMENT values to claim before the commit. A
+   * negated one is only locked.
+   */
   List<Long> addOutput(int shard, ByteReader output) {
     WriteResult result = WriteResult.readFrom(output);
     changedRows += result.changedRows();
@@ -62,6 +65,11 @@ abstract class WriteExecution extends StepwiseExecution {
       rowError = result.failure();
     }
     return result.unclaimedIds();
+  }
+
+  /** Called after all requests have returned, with the values from {@link #addOutput}. */
+  List<Long> selectIdsToClaim(List<Long> writtenIds) {
+    return writtenIds;
   }
 
   /** Called before a deferred commit. Returns true if {@link #prepareRequests} must run again. */
@@ -164,8 +172,7 @@ abstract class WriteExecution extends StepwiseExecution {
           .getFirst()
           .sendNextBatch(routerWrites.size() == 1 && !isCommitDeferred, this::finishRouterWrite);
     } else if (!unclaimedIds.isEmpty()) {
-      getStatementIds()
-          .claimWrittenIds(List.copyOf(unclaimedIds), awaitIds(_ -> unclaimedIds.clear()));
+      claimWrittenIds();
     } else if (rowError != null) {
       throw rowError;
     } else if (rollBackForRepetition()) {
@@ -175,6 +182,14 @@ abstract class WriteExecution extends StepwiseExecution {
       complete(finishStatement());
     }
     return true;
+  }
+
+  private void claimWrittenIds() {
+    List<Long> ids = selectIdsToClaim(List.copyOf(unclaimedIds));
+    unclaimedIds.clear();
+    if (!ids.isEmpty()) {
+      getStatementIds().claimWrittenIds(ids, awaitIds(_ -> {}));
+    }
   }
 
   private void sendNextRequests() {
@@ -207,12 +222,23 @@ abstract class WriteExecution extends StepwiseExecution {
   /** Returns the continuation of a request that has more rows to write, or null. */
   private byte @Nullable [] addPage(int shard, Page page) {
     warnings.addFromPage(page.output());
-    List<Long> ids = addOutput(shard, new ByteReader(page.output()));
+    List<Long> ids =
+        addOutput(shard, new ByteReader(page.output())).stream()
+            .filter(id -> id > 0 || keepsLockedId(-id))
+            .map(Math::abs)
+            .toList();
     memory.addBytes((long) ids.size() * Long.BYTES);
     unclaimedIds.addAll(ids);
     boolean isDeferred = Arrays.equals(page.continuation(), WriteResult.COMMIT_DEFERRED);
     isCommitDeferred |= isDeferred || !ids.isEmpty();
     return isDeferred ? null : page.continuation();
+  }
+
+  /**
+   * Returns whether {@code id}, which an update has locked and not stored, must not be generated.
+   */
+  private boolean keepsLockedId(long id) {
+    return !context.commit() && !StatementIds.isNearColumnMaximum(table, id);
   }
 
   /** Completes in this step, so that a cancellation cannot hide the commit. */

@@ -51,7 +51,7 @@ public final class Footprints {
     return route.lookup() != null && !route.path().selectsAtMostOneRow();
   }
 
-  private static boolean readsChildren(Operation.ModifiedTable modified) {
+  public static boolean readsChildren(Operation.ModifiedTable modified) {
     ForeignKeyGraph foreignKeys = modified.routerTarget().foreignKeys();
     TableDefinition table = modified.change().table();
     RowUpdate update = modified.change().update();

@@ -123,6 +123,12 @@ final class ModifyPlanner {
       throw SqlError.UNSAFE_UPDATE.toException(
           "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column.");
     }
+    // InnoDB waits for every row that it must sort.
+    Select.Lock lock =
+        join.sorted()
+            ? new Select.Lock(
+                List.of(new Select.LockClause(ModifyProgram.getLocking(update), List.of())))
+            : Select.Lock.FOR_UPDATE;
     if (involvesOtherShards(update)) {
       if (update == null && !scan.path().selectsAtMostOneRow()) {
         DeleteActions actions = new DeleteActions(table.getDefinition(), binder.getForeignKeys());
@@ -130,7 +136,8 @@ final class ModifyPlanner {
         from.getFilters()
             .forEach(filter -> from.getColumnSlots(filter).forEach(actions::checkColumn));
       }
-      return binder.createPlan(List.of(), Plan.Access.WRITE, createModifyInRouter(update, scan));
+      return binder.createPlan(
+          List.of(), Plan.Access.WRITE, createModifyInRouter(update, scan, lock));
     }
     Route route =
         ShardRouting.createRoute(from, scan).withLookup(scan.withLocking(Locking.EXCLUSIVE));
@@ -141,8 +148,16 @@ final class ModifyPlanner {
     Operation operation =
         modifiesWhileScanning
             ? new Operation.Modify(
-                route, scan, encodeProgram(scan, update), binder.bindRowCount(keySelect.limit()))
-            : createModifyByKeys(update);
+                route,
+                scan,
+                encodeProgram(scan, update),
+                binder.bindRowCount(keySelect.limit()),
+                route.lookup() == null
+                        || scan.filters().isEmpty()
+                        || scan.path().selectsAtMostOneRow()
+                    ? null
+                    : createModifyByKeys(update, lock))
+            : createModifyByKeys(update, lock);
     return binder.createPlan(List.of(), Plan.Access.WRITE, operation);
   }
 
@@ -171,7 +186,8 @@ final class ModifyPlanner {
    * Whether an update meets a duplicate, or a deletion a child, depends on the order of its rows,
    * by default that of {@code scan}.
    */
-  private Operation createModifyInRouter(@Nullable RowUpdate update, TableScan scan) {
+  private Operation createModifyInRouter(
+      @Nullable RowUpdate update, TableScan scan, Select.Lock lock) {
     TableDefinition definition = table.getDefinition();
     List<Select.OrderItem> orderBy =
         (update == null && binder.getForeignKeys().getEdgesToChildren(definition).isEmpty())
@@ -184,24 +200,32 @@ final class ModifyPlanner {
                 .map(column -> new Select.OrderItem(nameColumn(column), false))
                 .toList();
     Select rowSelect =
-        new Select(
-            false,
+        createSelect(
             selectColumns(IntStream.range(0, definition.columns().size()).boxed().toList()),
-            keySelect.from(),
-            keySelect.where(),
-            List.of(),
-            null,
             orderBy,
-            keySelect.limit(),
-            null,
-            Select.Lock.FOR_UPDATE,
-            0);
+            lock);
     return new Operation.ModifyInRouter(
         WriteSource.of(new SelectPlanner(rowSelect, binder).createQuery()),
         List.of(
             Operation.ModifiedTable.of(
                 table.table(), update, 0, List.of(table), binder.getForeignKeys())),
         !keySelect.orderBy().isEmpty() || scan.filters().isEmpty());
+  }
+
+  private Select createSelect(
+      List<Select.Item> items, List<Select.OrderItem> orderBy, Select.Lock lock) {
+    return new Select(
+        false,
+        items,
+        keySelect.from(),
+        keySelect.where(),
+        List.of(),
+        null,
+        orderBy,
+        keySelect.limit(),
+        null,
+        lock,
+        0);
   }
 
   private List<Select.Item> selectColumns(List<Integer> columns) {
@@ -224,13 +248,15 @@ final class ModifyPlanner {
     return !path.selectsAtMostOneRow() && update.assignsAny(orderingColumns);
   }
 
-  private Operation createModifyByKeys(@Nullable RowUpdate update) {
+  private Operation.ModifyByKeys createModifyByKeys(@Nullable RowUpdate update, Select.Lock lock) {
 
     AccessPath byPrimaryKey = AccessPath.ofFullScan(table.getDefinition());
     TableScan scan =
         new TableScan(table.table(), 0, byPrimaryKey, false, false, List.of(), List.of());
     return new Operation.ModifyByKeys(
-        new SelectPlanner(keySelect, binder).createQuery(), encodeProgram(scan, update));
+        new SelectPlanner(createSelect(keySelect.items(), keySelect.orderBy(), lock), binder)
+            .createQuery(),
+        encodeProgram(scan, update));
   }
 
   /** Refuses what has a meaning only in the ORDER BY of a SELECT: positions and aggregates. */

@@ -96,9 +96,18 @@ public sealed interface Operation {
     }
   }
 
-  /** An UPDATE or DELETE that changes rows as it finds them. With a limit, it has one shard. */
+  /**
+   * An UPDATE or DELETE that changes rows as it finds them. With a limit, it has one shard.
+   *
+   * @param byKeys if not null, replaces this in a transaction of READ COMMITTED, where the router
+   *     must learn which entries of a global lookup to unlock
+   */
   record Modify(
-      Route route, TableScan scan, EncodedProgram encodedProgram, @Nullable BoundExpression limit)
+      Route route,
+      TableScan scan,
+      EncodedProgram encodedProgram,
+      @Nullable BoundExpression limit,
+      @Nullable ModifyByKeys byKeys)
       implements Operation {}
 
   /**

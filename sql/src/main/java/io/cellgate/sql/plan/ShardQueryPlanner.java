@@ -1,5 +1,6 @@
 package io.cellgate.sql.plan;
 
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.expression.Aggregate;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
@@ -103,6 +104,13 @@ final class ShardQueryPlanner {
     return createQuery(route, join, aggregation, nodeOutputs, having, projection);
   }
 
+  /** A node of version 7 takes sort keys from inner tables, and a self-join shares its locks. */
+  private static boolean canUnlockOuterRows(List<TableScan> scans) {
+    long outerTableId = scans.getFirst().getDefinition().id();
+    return ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)
+        && scans.stream().skip(1).noneMatch(scan -> scan.getDefinition().id() == outerTableId);
+  }
+
   private Operation.Query createQuery(
       Route route,
       JoinPlanner.Join join,
@@ -118,7 +126,7 @@ final class ShardQueryPlanner {
             .toList();
     // Without LIMIT, sql_select_limit or a later operator can end the query early.
     boolean mergesByKey =
-        scans.size() == 1
+        (scans.size() == 1 || (rowOutput instanceof Projection && canUnlockOuterRows(scans)))
             && scans.getFirst().locking() != null
             && (rowOutput instanceof Aggregation aggregation
                 ? aggregation.firstRowOnly()

@@ -36,6 +36,7 @@ public record GlobalLookupProgram(TableGuard guard, boolean isSingleKey, @Nullab
       ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
     guard.require(view);
     if (isSingleKey) {
+      startEntry(view, arguments);
       byte[] value =
           locking == null ? view.get(arguments) : view.getLockingReader().get(arguments, locking);
       if (value != null) {
@@ -56,11 +57,19 @@ public record GlobalLookupProgram(TableGuard guard, boolean isSingleKey, @Nullab
           return NO_BYTES;
         }
         if (!cursor.isTombstone()) {
+          startEntry(view, cursor.getKey());
           writeEntry(view, cursor.getKey(), cursor.getValue(), output);
         }
       }
     }
     return null;
+  }
+
+  /** Lets {@link UnlockProgram} release the entry if the statement does not use its row. */
+  private void startEntry(ShardView view, byte[] key) {
+    if (locking != null) {
+      view.getLockingReader().setScanKey(key);
+    }
   }
 
   private void writeEntry(ShardView view, byte[] key, byte[] value, ByteWriter output) {

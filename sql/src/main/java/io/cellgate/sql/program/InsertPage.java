@@ -159,18 +159,17 @@ final class InsertPage {
     }
     IndexDefinition violated =
         program.isStrict() ? null : writer.findViolatedIndex(oldValues, newValues);
-    if (violated != null) {
-      Warnings.raiseWarning(writer.createDuplicateError(violated, updatedRow));
+    if (!program.isStrict()
+        && ignoreViolation(
+            violated != null
+                ? writer.createDuplicateError(violated, updatedRow)
+                : writer.findMissingParent(existingRow, updatedRow))) {
+      RowUpdate.addLockedId(table, oldValues, newValues, unclaimedIds);
       addSkippedRow(newRow, Action.UPDATE_IGNORED, updatedRow, hasEqualIds);
       return;
     }
-    if (!program.isStrict() && ignoreViolation(writer.findMissingParent(existingRow, updatedRow))) {
-      addSkippedRow(newRow, Action.UPDATE_IGNORED, updatedRow, hasEqualIds);
-      return;
-    }
-    writer.updateRow(oldValues, newValues);
+    writer.updateRow(oldValues, newValues, unclaimedIds);
     addSkippedRow(newRow, Action.UPDATED, updatedRow, hasEqualIds);
-    RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
   }
 
   private void addSkippedRow(NewRow newRow, Action action, Row finalRow, boolean hasEqualIds) {

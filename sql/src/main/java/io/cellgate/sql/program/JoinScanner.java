@@ -138,7 +138,7 @@ final class JoinScanner {
     }
     TableScan scan = scans.get(level);
     if (span.end() == null) {
-      startEntry(span.start());
+      startEntry(level, span.start());
       byte[] value = readSingleKey(level, span.start());
       boolean proceeds = value == null || visitEntry(level, span.start(), value);
       resumePositions.clear();
@@ -170,7 +170,7 @@ final class JoinScanner {
           continue;
         }
         byte[] key = needsKeys ? cursor.getKey() : EncodedRow.NO_KEY;
-        startEntry(key);
+        startEntry(level, key);
         boolean proceeds =
             (mayHaveOrphans && OrphanedEntries.isOrphaned(table, scan.path().index(), key))
                 || visitEntry(level, key, cursor.getValue());
@@ -200,8 +200,11 @@ final class JoinScanner {
         : locking.toGapLocking();
   }
 
-  private void startEntry(byte[] key) {
-    if (mergesByKey) {
+  private void startEntry(int level, byte[] key) {
+    if (mergesByKey && level > 0) {
+      // A surplus row can share an inner row with a used one, so no unlocked range has this key.
+      view.getLockingReader().setScanKey(EncodedRow.NO_KEY);
+    } else if (mergesByKey) {
       view.getLockingReader().setScanKey(key);
       page.setSortKey(UnlockProgram.orientKey(key, scans.getFirst().path().descending()));
     }

@@ -33,7 +33,12 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implemen
     try {
       byte[] next =
           new JoinScanner(
-                  List.of(scan.withLocking(getLocking())), false, view, scanArguments, budget, page)
+                  List.of(scan.withLocking(getLocking(update))),
+                  false,
+                  view,
+                  scanArguments,
+                  budget,
+                  page)
               .scanPage(continuation);
       return next == null && page.defersCommit() ? WriteResult.COMMIT_DEFERRED : next;
     } catch (DatabaseException e) {
@@ -45,9 +50,9 @@ public record ModifyProgram(TableScan scan, @Nullable RowUpdate update) implemen
     }
   }
 
-  /** As in InnoDB, only an UPDATE that scans the table has semi-consistent reads. */
-  private Locking getLocking() {
-    return update != null && scan.path().index().isPrimary()
+  /** As in InnoDB, only an UPDATE has semi-consistent reads. {@code update} is null for DELETE. */
+  public static Locking getLocking(@Nullable RowUpdate update) {
+    return update != null
         ? new Locking(LockMode.EXCLUSIVE, Locking.WaitPolicy.WAIT_IF_MATCHING)
         : Locking.EXCLUSIVE;
   }

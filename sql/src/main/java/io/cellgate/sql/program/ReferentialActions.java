@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -106,7 +107,7 @@ final class ReferentialActions {
       // The action on an earlier child can have deleted this one, or changed its reference.
       StoredRow childRow = rowBytes == null ? null : new StoredRow(child).reset(rowBytes);
       if (childRow != null && hasReference(edge, childRow, values)) {
-        changeChild(edge, action, childRow, newRow);
+        changeChild(edge, action, childRow, values, newRow);
       }
       hasMissingRow |= childRow == null;
     }
@@ -129,6 +130,7 @@ final class ReferentialActions {
       ForeignKeyGraph.Edge edge,
       ForeignKey.Action action,
       StoredRow childRow,
+      Object[] oldKeyValues,
       @Nullable Row newParentRow) {
     TableDefinition child = edge.child().definition();
     List<Cause> path = new ArrayList<>(causes);
@@ -154,7 +156,10 @@ final class ReferentialActions {
     @Nullable Object[] oldValues = childRow.getValues();
     @Nullable Object[] newValues =
         computeChildValues(
-            edge, oldValues, action == ForeignKey.Action.CASCADE ? newParentRow : null);
+            edge,
+            oldValues,
+            oldKeyValues,
+            action == ForeignKey.Action.CASCADE ? newParentRow : null);
     IndexDefinition violated = writer.findViolatedIndex(oldValues, newValues);
     if (violated != null) {
       throw SqlError.CASCADE_CAUSES_DUPLICATE.toException(
@@ -167,15 +172,24 @@ final class ReferentialActions {
     writer.updateRow(oldValues, newValues);
   }
 
-  /** {@code parentRow} is null for SET NULL. */
+  /**
+   * {@code parentRow} is null for SET NULL. As in InnoDB, the child keeps its own spelling in each
+   * column where the parent still has its value from {@code oldKeyValues}.
+   */
   private static @Nullable Object[] computeChildValues(
-      ForeignKeyGraph.Edge edge, @Nullable Object[] oldValues, @Nullable Row parentRow) {
+      ForeignKeyGraph.Edge edge,
+      @Nullable Object[] oldValues,
+      Object[] oldKeyValues,
+      @Nullable Row parentRow) {
     TableDefinition child = edge.child().definition();
     @Nullable Object[] values = oldValues.clone();
     List<Integer> parentColumns = edge.getParentIndex().columns();
     for (int part = 0; part < parentColumns.size(); part++) {
       int column = edge.getChildIndex().columns().get(part);
       Object value = parentRow == null ? null : parentRow.getValue(parentColumns.get(part));
+      if (Objects.deepEquals(value, oldKeyValues[part])) {
+        continue;
+      }
       try {
         values[column] = child.columns().get(column).convertValue(value);
       } catch (DatabaseException error) {

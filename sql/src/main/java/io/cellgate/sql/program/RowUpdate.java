@@ -2,6 +2,7 @@ package io.cellgate.sql.program;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.schema.ColumnDefinition;
@@ -9,6 +10,7 @@ import io.cellgate.sql.schema.GeneratedColumns;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -95,6 +97,22 @@ public record RowUpdate(
         && Numbers.toSaturatedLong(id) > 0
         && !id.equals(oldValues[column])) {
       ids.add(Numbers.toSaturatedLong(id));
+    }
+  }
+
+  /**
+   * Like {@link #addAssignedId}, for an update that has locked the new value and not stored it. It
+   * adds the negated value, which a router of version 7 does not know.
+   */
+  static void addLockedId(
+      TableDefinition table,
+      @Nullable Object[] oldValues,
+      @Nullable Object[] newValues,
+      List<Long> ids) {
+    if (ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+      List<Long> assignedIds = new ArrayList<>(1);
+      addAssignedId(table, oldValues, newValues, assignedIds);
+      assignedIds.forEach(id -> ids.add(-id));
     }
   }
 

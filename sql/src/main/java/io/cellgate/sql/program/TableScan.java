@@ -53,6 +53,11 @@ public record TableScan(
   /** A locking scan reads the rows themselves, since they have the locks. */
   public TableScan withLocking(@Nullable Locking newLocking) {
     boolean readsOnlyIndex = indexOnly && newLocking == null;
+    // As in InnoDB, only a scan of the table itself is semi-consistent.
+    boolean mustWait =
+        newLocking != null
+            && newLocking.waitPolicy() == Locking.WaitPolicy.WAIT_IF_MATCHING
+            && !path.index().isPrimary();
     return new TableScan(
         table,
         firstSlot,
@@ -61,7 +66,7 @@ public record TableScan(
         outer,
         joinConditions,
         filters,
-        newLocking,
+        mustWait ? Locking.EXCLUSIVE : newLocking,
         locksEntries);
   }
 

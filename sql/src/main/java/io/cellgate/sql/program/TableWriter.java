@@ -151,10 +151,21 @@ final class TableWriter {
     @Nullable Object[] newValues = update.computeValues(table, oldValues, otherValues, parameters);
     if (newValues != null) {
       TableConstraints.requireChecks(table, Row.of(newValues));
-      updateRow(oldValues, newValues);
-      RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
+      updateRow(oldValues, newValues, unclaimedIds);
     }
     return newValues != null;
+  }
+
+  /** Like the next method, and adds an assigned AUTO_INCREMENT value to {@code unclaimedIds}. */
+  void updateRow(
+      @Nullable Object[] oldValues, @Nullable Object[] newValues, List<Long> unclaimedIds) {
+    try {
+      updateRow(oldValues, newValues);
+    } catch (DatabaseException e) {
+      RowUpdate.addLockedId(table, oldValues, newValues, unclaimedIds);
+      throw e;
+    }
+    RowUpdate.addAssignedId(table, oldValues, newValues, unclaimedIds);
   }
 
   /** Changes an existing row, or throws the error of a unique key or a foreign key. */

@@ -22,17 +22,24 @@ public record UnlockProgram() implements ShardProgram {
    */
   public static ShardRequest createRequest(int shard, TableScan scan, byte[] lastSortKey) {
     boolean descending = scan.path().descending();
+
+    return createRequest(
+        shard,
+        KeyRange.ofPrefix(Keys.getIndexPrefix(scan.getDefinition().id(), scan.path().index().id()))
+            .getPartAfter(orientKey(lastSortKey, descending), descending));
+  }
+
+  /** {@code range} is part of one index, which the statement has scanned once. */
+  public static ShardRequest createRequest(int shard, KeyRange range) {
     ByteWriter arguments = new ByteWriter();
-    KeyRange.ofPrefix(Keys.getIndexPrefix(scan.getDefinition().id(), scan.path().index().id()))
-        .getPartAfter(orientKey(lastSortKey, descending), descending)
-        .writeTo(arguments);
+    range.writeTo(arguments);
     return new ShardRequest(shard, ENCODED, arguments.toByteArray(), null);
   }
 
   /**
    * Converts between index keys and sort keys. Keys are prefix-free, so NOT reverses their order.
    */
-  static byte[] orientKey(byte[] key, boolean descending) {
+  public static byte[] orientKey(byte[] key, boolean descending) {
     byte[] oriented = key.clone();
     for (int index = 0; descending && index < key.length; index++) {
       oriented[index] = (byte) ~key[index];

@@ -224,6 +224,39 @@ class IdCounterTest {
     assertThat(allocateNextId()).isEqualTo(201);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE u SET id = 50, buyer = 1 WHERE buyer = 2",
+        "UPDATE u SET id = 50, code = 1 WHERE buyer = 2",
+        "INSERT INTO u VALUES (2, 2, 2) ON DUPLICATE KEY UPDATE id = 50, code = 1"
+      })
+  void lockedIdOfFailedUpdateIsNotGenerated(String update) {
+    createTableWithUniqueBuyer();
+    database.run("ALTER TABLE u ADD code INT DEFAULT 1");
+    database.run("INSERT INTO u VALUES (2, 2, 2)");
+    database.run("CREATE UNIQUE INDEX by_code ON u (code)");
+    database.assertFails(update, 1062);
+    assertThat(allocateNextId()).as("after autocommit").isEqualTo(3);
+
+    assertThatThrownBy(() -> database.run(update, database.beginTransaction()))
+        .hasMessageContaining("Duplicate entry");
+
+    assertThat(allocateNextId()).isEqualTo(51);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F130: a locked id near the column's maximum is not claimed",
+      withExceptions = AssertionError.class)
+  void lockedIdNearColumnMaximumIsNotGenerated() {
+    createTableWithUniqueBuyer();
+    database.run("INSERT IGNORE INTO u VALUES (2147483001, 1)", database.beginTransaction());
+    database.run("INSERT INTO u VALUES (2147483000, 2)");
+
+    assertThat(allocateNextId()).isNotEqualTo(2147483001);
+  }
+
   @Test
   void autocommitInsertReleasesTheIdOfASkippedRow() {
     createTableWithUniqueBuyer();

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the explicit ids of rows that are not inserted affect generated ids. */
 class InsertIdsTest {
@@ -77,7 +76,7 @@ class InsertIdsTest {
         "(2147483647, 1); 4",
         "(1, 1), (2147483647, 8); 4",
         "(9, 1), (2147483647, 8); 10",
-        "(1, 1), (2147483600, 8), (NULL, 9); 4"
+        "(1, 1), (2147483600, 8), (NULL, 9); 7"
       })
   void failedInsertReleasesIdsNearColumnMaximum(String rows, long expectedId) {
     Transaction transaction = database.beginTransaction();
@@ -93,8 +92,8 @@ class InsertIdsTest {
       value = {
         "INSERT INTO t VALUES (2147483000, 8); 2147483001",
         "INSERT INTO t VALUES (2147483000, 1) ON DUPLICATE KEY UPDATE id = VALUES(id); 2147483001",
-        "INSERT IGNORE INTO t VALUES (2147483000, 1), (NULL, 8); 5",
-        "INSERT IGNORE INTO t VALUES (2147483000, 8), (2147483100, 1), (NULL, 9); 2147483002"
+        "INSERT IGNORE INTO t VALUES (2147483000, 1), (NULL, 8); 6",
+        "INSERT IGNORE INTO t VALUES (2147483000, 8), (2147483100, 1), (NULL, 9); 2147483004"
       })
   void storedIdsAreNotReleased(String insert, long expectedId) {
     database.run(insert, database.beginTransaction());
@@ -187,9 +186,6 @@ class InsertIdsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F151: a plain INSERT raises the shared counter before it runs",
-      withExceptions = AssertionError.class)
   void failedInsertDoesNotRaiseIdsOfOtherRouters() {
     assertThatThrownBy(() -> database.run("INSERT INTO t VALUES (2147483000, 1)"))
         .hasMessageContaining("Duplicate entry");
@@ -207,23 +203,45 @@ class InsertIdsTest {
         "INSERT IGNORE INTO t (id, buyer) VALUES (2000000000, 1), (NULL, 2), (NULL, 10), (NULL, 11)",
         database.beginTransaction());
 
-    // The first run locks only ids near the maximum, and the second stores 4 and 5.
+    // The first run locks 4 to 6 of the reserved 4 to 7, and the second stores 4 and 5.
     assertThat(database.cluster.getBatches())
         .filteredOn(batch -> batch.getFirst().program()[0] != 0)
         .as("batches without a catalog program")
         .hasSize(2);
-    assertThat(allocateId(database.getAllocator())).isEqualTo(6);
+    assertThat(allocateId(database.getAllocator())).isEqualTo(8);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F151: the column's maximum is claimed before its row is known to be skipped",
-      withExceptions = AssertionError.class)
   void ignoredMaximumIdBeforeGeneratedIdDoesNotExhaustIds() {
     assertThatCode(() -> database.run("INSERT IGNORE INTO t VALUES (2147483647, 1), (NULL, 10)"))
         .doesNotThrowAnyException();
 
     assertThat(allocateId(database.getAllocator())).isLessThan(Integer.MAX_VALUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(1, 1), (2147483000, 8), (2147483001, 9), (2147483002, 10)",
+        "(2147483647, 1), (NULL, 10)"
+      })
+  void unreachedIdNearColumnMaximumRaisesNoRouter(String rows) {
+    database.assertFails("INSERT INTO t VALUES " + rows, 1062);
+
+    assertThat(allocateId(database.getAllocator())).isLessThan(1000);
+    assertThat(allocateId(new AutoIncrementAllocator(database.catalogCache))).isLessThan(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT", "INSERT IGNORE", "REPLACE"})
+  void storedIdNearColumnMaximumMovesLaterGeneratedIds(String verb) {
+    database.run(verb + " INTO t VALUES (NULL, 4), (2147400000, 5), (NULL, 6)");
+    database.run(verb + " INTO t VALUES (2147450000, 7), (NULL, 8)");
+
+    assertThat(database.run("SELECT id FROM t WHERE buyer > 3 ORDER BY buyer"))
+        .containsExactly("4", "2147400000", "2147400001", "2147450000", "2147450001");
+    assertThat(allocateId(new AutoIncrementAllocator(database.catalogCache)))
+        .isGreaterThan(2147450001);
   }
 
   /** All rows share a shard key, so equal ids conflict. */

@@ -87,12 +87,10 @@ class QueryFootprintTest {
     assertThat(runLockingQuery(query, expectedId)).containsExactlyElementsOf(expectedRanges);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"state = 0", "id >= (SELECT COUNT(*) FROM result FOR UPDATE)"})
-  void keepsLocksThatGlobalLookupOrOtherScanNeeds(String condition) {
-    database.run("CREATE INDEX i ON job (state) GLOBAL");
+  @Test
+  void keepsLocksThatAnotherScanNeeds() {
     database.run(
-        "SELECT id FROM job WHERE " + condition + " ORDER BY id LIMIT 1 FOR UPDATE",
+        "SELECT id FROM job WHERE id >= (SELECT COUNT(*) FROM result FOR UPDATE) ORDER BY id LIMIT 1 FOR UPDATE",
         database.beginTransaction());
 
     assertThat(cluster.getOperations()).doesNotContain("unlockSurplus");
@@ -152,5 +150,22 @@ class QueryFootprintTest {
     transaction.close();
     assertThat(cluster.getOperations().getLast()).isEqualTo("unlockSurplus");
     return cluster.getBatches().getLast().stream().map(request -> request.arguments()).toList();
+  }
+
+  @Test
+  void insertFromAQueryWithoutTablesUsesOnlyTheShardOfItsRow() {
+    database.run("CREATE TABLE copy (id INT PRIMARY KEY)");
+
+    for (int id = 0; id < 8; id++) {
+      cluster.startRecording();
+      database.run("INSERT INTO copy SELECT %d UNION SELECT %d".formatted(id, id));
+
+      assertThat(
+              cluster.getBatches().stream()
+                  .flatMap(List::stream)
+                  .map(request -> request.shard())
+                  .distinct())
+          .hasSize(1);
+    }
   }
 }

@@ -83,6 +83,22 @@ class RouterWriteTest {
     assertThat(database.run("SELECT id FROM children WHERE id > 0")).hasSize(acceptedCount);
   }
 
+  @Test
+  void cascadeCopiesOnlyTheChangedKeyColumns() {
+    database.run(
+        "CREATE TABLE documents (name VARCHAR(20), revision INT, PRIMARY KEY (name, revision))");
+    database.run(
+        "CREATE TABLE notes (id INT PRIMARY KEY, name VARCHAR(20), revision INT, FOREIGN KEY (name, revision) REFERENCES documents (name, revision) ON UPDATE CASCADE)");
+    database.run("INSERT INTO documents VALUES ('resume', 1)");
+    database.run("INSERT INTO notes VALUES (1, 'Résumé', 1)");
+
+    database.run("UPDATE documents SET revision = 2");
+    assertThat(database.run("SELECT name, revision FROM notes")).containsExactly("Résumé | 2");
+
+    database.run("UPDATE documents SET name = 'RESUME'");
+    assertThat(database.run("SELECT name, revision FROM notes")).containsExactly("RESUME | 2");
+  }
+
   private void createUsers() {
     database.run(
         "CREATE TABLE users (id INT PRIMARY KEY, token VARCHAR(40) UNIQUE, email VARCHAR(40) UNIQUE)");
