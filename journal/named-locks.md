@@ -22,10 +22,10 @@ The router's check cannot stop a write that is delayed after it, as by a pause. 
 |---|---|
 | Each writing transaction locks the lock's key | A renewal changes that key every 3 s, so `REPEATABLE READ` transactions would get 1213, and would block renewals |
 | A highest commit position in each commit request | Free at run time, but it changes three commit paths and their messages |
-| **A fence key for each acquisition** | Chosen. Only a connection that takes over an expired lock writes it. Before its first write, a holder's transaction locks that key and requires it to be absent |
+| **A fence key for each acquisition** | Chosen. Only a connection that takes over an expired lock writes it, and a release locks it. Before its first write, or its commit if the lock came later, a holder's transaction locks that key and requires it to be absent |
 
 So a takeover waits for the old holder's transaction, or that transaction finds the fence and its connection closes. It costs a holder one round trip for each writing transaction,
-and adds the lock's shard to the commit. Each takeover leaves one small key for good. DDL is not fenced, and neither are writes on the holder's other connections.
+and adds the lock's shard to the commit. Each takeover leaves one small key for good. DDL is fenced too, unless another router resumes its job. Writes on the holder's other connections are not.
 
 ## Deadlocks
 

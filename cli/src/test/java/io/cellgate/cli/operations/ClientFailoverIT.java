@@ -1,5 +1,8 @@
 package io.cellgate.cli.operations;
 
+import com.zaxxer.hikari.HikariDataSource;
+import com.zaxxer.hikari.HikariConfig;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -107,6 +110,23 @@ class ClientFailoverIT {
   void applicationsLeaveASiteThatIsUnresponsive() {
     cluster.pause(cluster.getConfig().getProcessIds("a").toArray(String[]::new));
     waitUntilServedBy("the pause", OTHER_ROUTERS);
+  }
+
+  /** A pool opens one connection at a time, and each waits for the paused router. */
+  @Test
+  @ExpectedToFail(value = "R80: each new connection waits 5 s for the handshake of a hung router", withExceptions = AssertionError.class)
+  void poolFillsBesideAnUnresponsiveRouter() throws Exception {
+    Properties settings = createCredentials();
+    settings.load(new StringReader(readDocumentedBlock("properties")));
+    settings.put("maximumPoolSize", "10");
+    settings.put("initializationFailTimeout", "-1");
+    cluster.pause("router-a-0");
+
+    try (HikariDataSource pool = new HikariDataSource(new HikariConfig(settings))) {
+      Thread.sleep(Duration.ofSeconds(12));
+
+      assertThat(pool.getHikariPoolMXBean().getTotalConnections()).isEqualTo(10);
+    }
   }
 
   /** The timeout is below {@code maxLifetime}, which would move the connections by itself. */

@@ -1,5 +1,9 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.catalog.DdlResult;
+import io.cellgate.sql.catalog.DdlChecks;
+import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
@@ -42,6 +46,7 @@ final class NamedLocks {
   private final Map<String, HeldLock> locks = new HashMap<>(0);
   private Cancellable renewalTimer = Cancellable.NONE;
   private @Nullable LockAcquisition runningAcquisition;
+private boolean isDdlRunning;
 
   private static final class HeldLock {
     private final Owner owner;
@@ -126,6 +131,37 @@ final class NamedLocks {
           };
       releaseLock(name, held, Callback.of(_ -> onEnd.run(), _ -> onEnd.run()));
     });
+  }
+
+  /** DDL outlasts its connection, so the locks do too, until it has ended. */
+  void releaseAfterClose() {
+    if (!isDdlRunning) {
+      releaseAll(_ -> {});
+    }
+  }
+
+  /** Runs DDL that commits before any other connection takes one of the locks, or never. */
+  Cancellable executeDdl(DdlStatement statement, @Nullable String database, DdlChecks checks, Callback<DdlResult> callback) {
+    isDdlRunning = true;
+    Runnable finish =
+        () -> {
+          isDdlRunning = false;
+          if (state.connection.isClosed()) {
+            releaseAfterClose();
+          }
+        };
+    return new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
+        .execute(statement, database, state.getUser(), checks,
+            locks.isEmpty() ? DdlExecutor.Fence.NONE : this::fenceTransaction,
+            Callback.of(
+                result -> {
+                  finish.run();
+                  callback.onSuccess(result);
+                },
+                error -> {
+                  finish.run();
+                  callback.onFailure(error);
+                }));
   }
 
   /** Waits for a commit that is in flight or has an unknown outcome, but not for itself. */

@@ -218,7 +218,7 @@ final class Session implements CommandHandler {
     transaction.reset();
     state.tableLocks.releaseInBackground();
     state.temporaryTables.releaseAllTables();
-    state.namedLocks.releaseAll(_ -> {});
+    state.namedLocks.releaseAfterClose();
     state.userVariables.clear();
     parseMemory.releaseAll();
     Runnable listener = closeListener;

@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.catalog.DdlChecks;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.ClusterError;
@@ -152,11 +153,7 @@ final class StagedTableCreation {
 
   private void executeDdl(DdlStatement statement, TableName storedName, Runnable next) {
     runningDdl =
-        new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
-            .execute(
-                statement,
-                template.getDatabase(),
-                state.getUser(),
+        state.namedLocks.executeDdl(statement, template.getDatabase(), DdlChecks.ALL,
                 continueOrDrop(
                     storedName,
                     result -> {

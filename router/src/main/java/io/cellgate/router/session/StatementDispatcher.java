@@ -472,8 +472,7 @@ final class StatementDispatcher {
         new DdlChecks(
             !state.getSettings().hasKeyChecksOff(), state.getSettings().checksForeignKeys);
     runningDdl =
-        new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
-            .execute(resolved, database, state.getUser(), checks, responder.continueWith(respond));
+        state.namedLocks.executeDdl(resolved, database, checks, responder.continueWith(respond));
   }
 
   private void acknowledgeDdl(DdlStatement statement, DdlResult result) {

@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.cellgate.router.session.Sql.assertFails;
 import static io.cellgate.router.session.Sql.assertRolledBack;
 import static io.cellgate.router.session.Sql.execute;
@@ -355,8 +356,19 @@ class AccountFreshnessTest extends SessionFixture {
     assertThat(cluster.longSnapshotCount).hasValue(0);
   }
 
+  /** The cached accounts can expire by chance in one round, but not in each. */
   @Test
-  void revocationOutwaitsTheBoundsOfARouterThatDoesNotConfirm() throws SQLException {
+  @ExpectedToFail(value = "K16: REVOKE does not wait for a router that the topology file does not list", withExceptions = AssertionError.class)
+  void revocationAppliesOnAnUnlistedRouter() throws SQLException {
+    for (int round = 0; round < 20; round++) {
+      execute(connection, "GRANT ALL ON *.* TO ann");
+      execute(client, TOTAL);
+      execute(otherRouter, "REVOKE ALL ON *.* FROM ann");
+      assertFails(client, TOTAL, 1142);
+    }
+  }
+
+  @Test void revocationOutwaitsTheBoundsOfARouterThatDoesNotConfirm() throws SQLException {
     server.peers = (_, _) -> false;
     long startNanoTime = System.nanoTime();
     execute(otherRouter, "REVOKE ALL ON *.* FROM ann");

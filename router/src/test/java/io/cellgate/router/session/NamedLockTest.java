@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -209,7 +210,50 @@ class NamedLockTest extends SessionFixture {
   }
 
   @Test
-  void releaseDoesNotWaitForOwnTransaction() throws SQLException {
+  void ddlOfPreviousHolderDoesNotCommit() throws SQLException {
+    Connection holder = server.connect();
+    Sql.execute(holder, "DO GET_LOCK('job', 0)", "CREATE TABLE applied (id INT PRIMARY KEY)");
+    cluster.advancePosition(NamedLockStore.LEASE.toNanos() + 1);
+    assertThat(Sql.queryRow(connection, "SELECT GET_LOCK('job', 0)")).isEqualTo("1");
+
+    assertThatThrownBy(() -> Sql.execute(holder, "DROP TABLE stock")).isInstanceOf(SQLException.class);
+
+    assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo("60");
+  }
+
+  @Test
+  void killedHolderKeepsLockUntilItsSchemaJobEnds() throws SQLException {
+    Connection holder = server.connect();
+    String kill = "KILL " + Sql.queryRow(holder, "SELECT CONNECTION_ID()");
+    Sql.execute(holder, "DO GET_LOCK('job', 0)");
+    CompletableFuture<Runnable> continuation = new CompletableFuture<>();
+    cluster.onCatalogChange = continuation::complete;
+    CompletableFuture<Integer> ddl = startStatement(holder, "CREATE INDEX by_quantity ON stock (quantity)");
+    Runnable continueJob = continuation.join();
+
+    Sql.execute(connection, kill);
+    String acquired = Sql.queryRow(connection, "SELECT GET_LOCK('job', 1)");
+    continueJob.run();
+
+    assertThat(acquired).isEqualTo("0");
+    assertThat(Sql.queryRow(connection, "SELECT GET_LOCK('job', 20)")).isEqualTo("1");
+    Sql.assertFails(connection, "CREATE INDEX by_quantity ON stock (quantity)", 1061);
+    ddl.join();
+  }
+
+  @Test
+  @ExpectedToFail(value = "K12: each takeover leaves its fence key for good", withExceptions = AssertionError.class)
+  void takeoverLeavesNoKey() throws SQLException {
+    Sql.execute(server.connect(), "DO GET_LOCK('job', 0)");
+    int keyCount = cluster.countKeys();
+    cluster.advancePosition(NamedLockStore.LEASE.toNanos() + 1);
+
+    Sql.execute(connection, "DO GET_LOCK('job', 0)");
+
+    assertThat(cluster.countKeys()).isEqualTo(keyCount);
+  }
+
+  @Test void releaseDoesNotWaitForOwnTransaction() throws SQLException {
     Sql.execute(connection, "DO GET_LOCK('job', 0)", "BEGIN", INCREMENT, "DO GET_LOCK('other', 0)");
 
     assertThat(Sql.queryRow(connection, "SELECT RELEASE_LOCK('job')")).isEqualTo("1");

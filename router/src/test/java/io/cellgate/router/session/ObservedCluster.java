@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import java.util.stream.IntStream;
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
@@ -60,8 +61,8 @@ final class ObservedCluster implements Cluster {
 
   volatile ClusterError longSnapshotFailure;
 
-  /** If not null, it gets the action that answers the next successful commit by a batch. */
-  volatile Consumer<Runnable> onCommittedBatch;
+  /** If not null, it gets the action that answers the next commit of DDL. */
+  volatile Consumer<Runnable> onCatalogChange;
 
   /** While not null, it fails each batch of a client's session, which stays open. */
   volatile ClusterError declaredStatementFailure;
@@ -217,6 +218,10 @@ final class ObservedCluster implements Cluster {
         new Opening(Kind.TRANSACTION, options.minPosition(), options.lockWaitTimeoutNanos()));
   }
 
+  int countKeys() {
+    return CompletableFuture.supplyAsync(() -> IntStream.range(0, getShardCount()).map(shard -> cluster.getEntries(shard).size()).sum(), loop::execute).join();
+  }
+
   void advancePosition(long distance) {
     cluster.advancePosition(distance);
   }
@@ -335,12 +340,15 @@ final class ObservedCluster implements Cluster {
       runBatch(
           requests,
           callback,
-          () -> getTransaction().executeAndCommit(requests, interceptCommit(callback)));
+          () -> getTransaction().executeAndCommit(requests, interceptCommit(requests, callback)));
     }
 
-    private Callback<List<Page>> interceptCommit(Callback<List<Page>> callback) {
-      Consumer<Runnable> hook = onCommittedBatch;
-      onCommittedBatch = null;
+    private Callback<List<Page>> interceptCommit(List<ShardRequest> requests, Callback<List<Page>> callback) {
+if (!isCatalogProgram(requests) || requests.size() < getShardCount()) {
+return callback;
+}
+      Consumer<Runnable> hook = onCatalogChange;
+      onCatalogChange = null;
       return hook == null
           ? callback
           : Callback.of(

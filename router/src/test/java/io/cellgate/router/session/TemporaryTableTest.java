@@ -135,7 +135,7 @@ class TemporaryTableTest extends SessionFixture {
   void copyFailsIfItsSourceChangesAfterTheColumnsWereChosen() throws SQLException {
     Connection other = server.connect();
     CompletableFuture<Runnable> continuation = new CompletableFuture<>();
-    cluster.onCommittedBatch = continuation::complete;
+    cluster.onCatalogChange = continuation::complete;
     CompletableFuture<Integer> copy =
         startStatement(connection, "CREATE TABLE copied SELECT * FROM stock");
     Runnable continueCopy = continuation.join();

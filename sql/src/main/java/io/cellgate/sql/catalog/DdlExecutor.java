@@ -56,6 +56,14 @@ public final class DdlExecutor {
   private final EventLoop loop;
   private final CatalogCache cache;
 
+  /** Runs first in each transaction in which a statement changes the catalog, and can fail it. */
+  @FunctionalInterface
+  public interface Fence {
+    Fence NONE = (_, callback) -> callback.onSuccess(true);
+
+    void fenceTransaction(Transaction transaction, Callback<Boolean> callback);
+  }
+
   /** What an edit returned, and the position of a cut that includes the edit. */
   private record Commit<T>(T result, long position) {}
 
@@ -81,9 +89,12 @@ public final class DdlExecutor {
       DdlStatement statement,
       @Nullable String currentDatabase,
       String currentUser,
-      DdlChecks checks,
-      Callback<DdlResult> callback) {
-    DdlOperation operation = new DdlOperation(cluster, loop);
+      DdlChecks checks, Callback<DdlResult> callback) {
+    return execute(statement, currentDatabase, currentUser, checks, Fence.NONE, callback);
+  }
+
+  public Cancellable execute(DdlStatement statement, @Nullable String currentDatabase, String currentUser, DdlChecks checks, Fence fence, Callback<DdlResult> callback) {
+    DdlOperation operation = new DdlOperation(cluster, loop, fence);
     LocalDateTime statementTime = LocalDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MICROS);
     Function<CatalogEditor, StatementEditor> createEditor =
         editor -> new StatementEditor(editor, currentDatabase, currentUser, statementTime, checks);
@@ -353,15 +364,11 @@ public final class DdlExecutor {
         minPosition,
         Sessions.LOCK_WAIT_TIMEOUT_NANOS,
         retryableErrors,
-        (transaction, attempt) ->
-            CatalogReader.readStoredCatalog(
-                transaction,
-                LOCK_SHARD,
-                true,
-                cache.getCatalog(),
-                Callback.of(
-                    stored -> commitEdit(transaction, stored, edit, attempt), attempt::onFailure)),
-        callback);
+        (transaction, attempt) -> {
+          Callback<CatalogReader.Result> commit = Callback.of(stored -> commitEdit(transaction, stored, edit, attempt), attempt::onFailure);
+          Consumer<Boolean> readCatalog = _ -> CatalogReader.readStoredCatalog(transaction, LOCK_SHARD, true, cache.getCatalog(), commit);
+          operation.getFence().fenceTransaction(transaction, Callback.of(readCatalog, attempt::onFailure));
+        }, callback);
   }
 
   private <T> void commitEdit(

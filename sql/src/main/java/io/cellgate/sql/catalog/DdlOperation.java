@@ -27,11 +27,21 @@ final class DdlOperation {
   private final EventLoop loop;
   private final Set<Transaction> openTransactions = new LinkedHashSet<>();
   private final Set<Runnable> permitWaiters = new LinkedHashSet<>();
+  private final DdlExecutor.Fence fence;
   private boolean cancelled;
 
   DdlOperation(Cluster cluster, EventLoop loop) {
+    this(cluster, loop, DdlExecutor.Fence.NONE);
+  }
+
+  DdlOperation(Cluster cluster, EventLoop loop, DdlExecutor.Fence fence) {
+    this.fence = fence;
     this.cluster = cluster;
     this.loop = loop;
+  }
+
+  DdlExecutor.Fence getFence() {
+    return fence;
   }
 
   int getShardCount() {
