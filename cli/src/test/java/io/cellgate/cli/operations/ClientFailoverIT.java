@@ -1,12 +1,11 @@
 package io.cellgate.cli.operations;
 
-import com.zaxxer.hikari.HikariDataSource;
-import com.zaxxer.hikari.HikariConfig;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.HikariDataSource;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.local.PortAllocator;
 import io.cellgate.server.config.ProcessConfig;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two applications in site a, with the settings that docs/clients.md gives for each. */
 class ClientFailoverIT {
@@ -114,7 +114,9 @@ class ClientFailoverIT {
 
   /** A pool opens one connection at a time, and each waits for the paused router. */
   @Test
-  @ExpectedToFail(value = "R80: each new connection waits 5 s for the handshake of a hung router", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "R80: each new connection waits 5 s for the handshake of a hung router",
+      withExceptions = AssertionError.class)
   void poolFillsBesideAnUnresponsiveRouter() throws Exception {
     Properties settings = createCredentials();
     settings.load(new StringReader(readDocumentedBlock("properties")));

@@ -124,7 +124,7 @@ public final class AccessControl {
     String reason =
         state.hasAccess(AccessLevel.NONE)
             ? "it needs " + required.name().toLowerCase(Locale.ROOT).replace('_', '-') + " rights"
-            : "the account of this connection was dropped";
+            : "the account of this connection was dropped, or has a new password";
     return code.toException("Command denied to user '" + state.getUser() + "': " + reason);
   }
 

@@ -81,10 +81,7 @@ final class AccountChecks {
    * pool would keep a connection whose statements only fail.
    */
   boolean checkPassword() {
-    Account account = isExempt() ? null : state.getCatalog().findAccount(state.getUser());
-    if (account == null
-        || account.id() != state.getPrincipal().accountId()
-        || isLoginValid(account)) {
+    if (!hasPasswordChanged()) {
       return true;
     }
     state.connection.closeWithError(
@@ -92,6 +89,13 @@ final class AccountChecks {
             "The connection is closed, because the password of '%s' has changed; connect again"
                 .formatted(state.getUser())));
     return false;
+  }
+
+  boolean hasPasswordChanged() {
+    Account account = isExempt() ? null : state.getCatalog().findAccount(state.getUser());
+    return account != null
+        && account.id() == state.getPrincipal().accountId()
+        && !isLoginValid(account);
   }
 
   /** Returns false if the password of {@code account} is no longer that of the login. */

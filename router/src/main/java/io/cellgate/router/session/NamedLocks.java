@@ -1,9 +1,5 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.catalog.DdlExecutor;
-import io.cellgate.sql.catalog.DdlResult;
-import io.cellgate.sql.catalog.DdlChecks;
-import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
@@ -13,7 +9,11 @@ import io.cellgate.core.shard.Transaction;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
+import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.catalog.ClusterTime;
+import io.cellgate.sql.catalog.DdlChecks;
+import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.catalog.DdlResult;
 import io.cellgate.sql.catalog.NamedLockStore;
 import io.cellgate.sql.catalog.NamedLockStore.Change;
 import io.cellgate.sql.catalog.NamedLockStore.Holder;
@@ -46,7 +46,7 @@ final class NamedLocks {
   private final Map<String, HeldLock> locks = new HashMap<>(0);
   private Cancellable renewalTimer = Cancellable.NONE;
   private @Nullable LockAcquisition runningAcquisition;
-private boolean isDdlRunning;
+  private boolean isDdlRunning;
 
   private static final class HeldLock {
     private final Owner owner;
@@ -141,7 +141,11 @@ private boolean isDdlRunning;
   }
 
   /** Runs DDL that commits before any other connection takes one of the locks, or never. */
-  Cancellable executeDdl(DdlStatement statement, @Nullable String database, DdlChecks checks, Callback<DdlResult> callback) {
+  Cancellable executeDdl(
+      DdlStatement statement,
+      @Nullable String database,
+      DdlChecks checks,
+      Callback<DdlResult> callback) {
     isDdlRunning = true;
     Runnable finish =
         () -> {
@@ -151,7 +155,11 @@ private boolean isDdlRunning;
           }
         };
     return new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
-        .execute(statement, database, state.getUser(), checks,
+        .execute(
+            statement,
+            database,
+            state.getUser(),
+            checks,
             locks.isEmpty() ? DdlExecutor.Fence.NONE : this::fenceTransaction,
             Callback.of(
                 result -> {

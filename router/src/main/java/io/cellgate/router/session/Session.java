@@ -105,7 +105,7 @@ final class Session implements CommandHandler {
 
   @Override
   public boolean refusesPing() {
-    return server.gate.refusesPing(state);
+    return state.accountChecks.hasPasswordChanged() || server.gate.refusesPing(state);
   }
 
   @Override
@@ -403,6 +403,9 @@ final class Session implements CommandHandler {
 
   private void authorizeAndDescribe(
       StatementTemplate template, Consumer<StatementDescription> respond) {
+    if (!state.accountChecks.checkPassword()) {
+      return;
+    }
     Statement statement = template.getStatement();
     if (AccessControl.needsAccountsAtToken(template, state)) {
       transaction.catalogChecks.readAccountsAtToken(

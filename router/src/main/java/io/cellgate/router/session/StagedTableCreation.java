@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.catalog.DdlChecks;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.ClusterError;
@@ -13,7 +12,7 @@ import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.catalog.Catalog;
-import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.catalog.DdlChecks;
 import io.cellgate.sql.metadata.SelectedColumns;
 import io.cellgate.sql.parser.ParsedStatement;
 import io.cellgate.sql.plan.Plan;
@@ -153,13 +152,16 @@ final class StagedTableCreation {
 
   private void executeDdl(DdlStatement statement, TableName storedName, Runnable next) {
     runningDdl =
-        state.namedLocks.executeDdl(statement, template.getDatabase(), DdlChecks.ALL,
-                continueOrDrop(
-                    storedName,
-                    result -> {
-                      state.transaction.coverPosition(result.position());
-                      next.run();
-                    }));
+        state.namedLocks.executeDdl(
+            statement,
+            template.getDatabase(),
+            DdlChecks.ALL,
+            continueOrDrop(
+                storedName,
+                result -> {
+                  state.transaction.coverPosition(result.position());
+                  next.run();
+                }));
   }
 
   private <T> Callback<T> continueOrDrop(TableName storedName, Consumer<T> next) {

@@ -21,7 +21,6 @@ import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.sql.catalog.DdlChecks;
-import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.catalog.DdlResult;
 import io.cellgate.sql.catalog.Names;
 import io.cellgate.sql.expression.MalformedText;
@@ -137,7 +136,9 @@ final class StatementDispatcher {
   }
 
   private void executeAtToken(StatementTemplate template, @Nullable Object[] parameters) {
-    if (state.tableLocks.isRenewalDue() && !(template.getStatement() instanceof SessionStatement)) {
+    if (state.tableLocks.isRenewalDue()
+        && !(template.getStatement() instanceof SessionStatement)
+        && state.hasAccess(AccessLevel.READ_WRITE)) {
       state.tableLocks.renew(responder.continueWith(_ -> execute(template, parameters, null)));
     } else if (AccessControl.needsAccountsAtToken(template, state)) {
       transaction.catalogChecks.readAccountsAtToken(

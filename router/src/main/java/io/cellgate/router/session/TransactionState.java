@@ -462,7 +462,9 @@ public final class TransactionState {
     Transaction releasing = closedTransaction == null ? transaction : closedTransaction;
     closedTransaction = null;
     Runnable next =
-        skippedShardsPosition == 0 || isOpen() ? response : () -> recordSkippedShards(response);
+        skippedShardsPosition == 0 || transaction != null
+            ? response
+            : () -> recordSkippedShards(response);
     if (releasing == null) {
       next.run();
     } else {

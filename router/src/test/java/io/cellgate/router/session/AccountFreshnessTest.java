@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.cellgate.router.session.Sql.assertFails;
 import static io.cellgate.router.session.Sql.assertRolledBack;
 import static io.cellgate.router.session.Sql.execute;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The first router's periodic catalog refresh is stuck, and another router changes the accounts.
@@ -358,7 +358,9 @@ class AccountFreshnessTest extends SessionFixture {
 
   /** The cached accounts can expire by chance in one round, but not in each. */
   @Test
-  @ExpectedToFail(value = "K16: REVOKE does not wait for a router that the topology file does not list", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "K16: REVOKE does not wait for a router that the topology file does not list",
+      withExceptions = AssertionError.class)
   void revocationAppliesOnAnUnlistedRouter() throws SQLException {
     for (int round = 0; round < 20; round++) {
       execute(connection, "GRANT ALL ON *.* TO ann");
@@ -368,7 +370,8 @@ class AccountFreshnessTest extends SessionFixture {
     }
   }
 
-  @Test void revocationOutwaitsTheBoundsOfARouterThatDoesNotConfirm() throws SQLException {
+  @Test
+  void revocationOutwaitsTheBoundsOfARouterThatDoesNotConfirm() throws SQLException {
     server.peers = (_, _) -> false;
     long startNanoTime = System.nanoTime();
     execute(otherRouter, "REVOKE ALL ON *.* FROM ann");

@@ -84,8 +84,11 @@ class AccountRulesTest extends SessionFixture {
   void newPasswordClosesOtherConnections() throws SQLException {
     Connection changing = connectAnn("app");
     Connection other = connectAnn("app");
+    Connection pooled = connectAnn("app");
 
     execute(changing, "SET PASSWORD = 'second'");
+
+    assertThat(pooled.isValid(0)).isFalse();
 
     assertThat(queryRow(changing, TOTAL)).isEqualTo("60");
     assertThatExceptionOfType(SQLException.class)

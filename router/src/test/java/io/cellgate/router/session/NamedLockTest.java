@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** GET_LOCK between connections. */
 class NamedLockTest extends SessionFixture {
@@ -216,7 +216,8 @@ class NamedLockTest extends SessionFixture {
     cluster.advancePosition(NamedLockStore.LEASE.toNanos() + 1);
     assertThat(Sql.queryRow(connection, "SELECT GET_LOCK('job', 0)")).isEqualTo("1");
 
-    assertThatThrownBy(() -> Sql.execute(holder, "DROP TABLE stock")).isInstanceOf(SQLException.class);
+    assertThatThrownBy(() -> Sql.execute(holder, "DROP TABLE stock"))
+        .isInstanceOf(SQLException.class);
 
     assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo("60");
   }
@@ -228,7 +229,8 @@ class NamedLockTest extends SessionFixture {
     Sql.execute(holder, "DO GET_LOCK('job', 0)");
     CompletableFuture<Runnable> continuation = new CompletableFuture<>();
     cluster.onCatalogChange = continuation::complete;
-    CompletableFuture<Integer> ddl = startStatement(holder, "CREATE INDEX by_quantity ON stock (quantity)");
+    CompletableFuture<Integer> ddl =
+        startStatement(holder, "CREATE INDEX by_quantity ON stock (quantity)");
     Runnable continueJob = continuation.join();
 
     Sql.execute(connection, kill);
@@ -242,7 +244,9 @@ class NamedLockTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "K12: each takeover leaves its fence key for good", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "K12: each takeover leaves its fence key for good",
+      withExceptions = AssertionError.class)
   void takeoverLeavesNoKey() throws SQLException {
     Sql.execute(server.connect(), "DO GET_LOCK('job', 0)");
     int keyCount = cluster.countKeys();
@@ -253,7 +257,8 @@ class NamedLockTest extends SessionFixture {
     assertThat(cluster.countKeys()).isEqualTo(keyCount);
   }
 
-  @Test void releaseDoesNotWaitForOwnTransaction() throws SQLException {
+  @Test
+  void releaseDoesNotWaitForOwnTransaction() throws SQLException {
     Sql.execute(connection, "DO GET_LOCK('job', 0)", "BEGIN", INCREMENT, "DO GET_LOCK('other', 0)");
 
     assertThat(Sql.queryRow(connection, "SELECT RELEASE_LOCK('job')")).isEqualTo("1");

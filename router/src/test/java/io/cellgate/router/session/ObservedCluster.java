@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import java.util.stream.IntStream;
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
@@ -32,6 +31,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** A {@link MemoryCluster} that records the sessions of client statements and injects failures. */
 final class ObservedCluster implements Cluster {
@@ -219,7 +219,13 @@ final class ObservedCluster implements Cluster {
   }
 
   int countKeys() {
-    return CompletableFuture.supplyAsync(() -> IntStream.range(0, getShardCount()).map(shard -> cluster.getEntries(shard).size()).sum(), loop::execute).join();
+    return CompletableFuture.supplyAsync(
+            () ->
+                IntStream.range(0, getShardCount())
+                    .map(shard -> cluster.getEntries(shard).size())
+                    .sum(),
+            loop::execute)
+        .join();
   }
 
   void advancePosition(long distance) {
@@ -343,10 +349,11 @@ final class ObservedCluster implements Cluster {
           () -> getTransaction().executeAndCommit(requests, interceptCommit(requests, callback)));
     }
 
-    private Callback<List<Page>> interceptCommit(List<ShardRequest> requests, Callback<List<Page>> callback) {
-if (!isCatalogProgram(requests) || requests.size() < getShardCount()) {
-return callback;
-}
+    private Callback<List<Page>> interceptCommit(
+        List<ShardRequest> requests, Callback<List<Page>> callback) {
+      if (!isCatalogProgram(requests) || requests.size() < getShardCount()) {
+        return callback;
+      }
       Consumer<Runnable> hook = onCatalogChange;
       onCatalogChange = null;
       return hook == null

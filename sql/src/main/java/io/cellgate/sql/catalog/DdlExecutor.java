@@ -89,11 +89,18 @@ public final class DdlExecutor {
       DdlStatement statement,
       @Nullable String currentDatabase,
       String currentUser,
-      DdlChecks checks, Callback<DdlResult> callback) {
+      DdlChecks checks,
+      Callback<DdlResult> callback) {
     return execute(statement, currentDatabase, currentUser, checks, Fence.NONE, callback);
   }
 
-  public Cancellable execute(DdlStatement statement, @Nullable String currentDatabase, String currentUser, DdlChecks checks, Fence fence, Callback<DdlResult> callback) {
+  public Cancellable execute(
+      DdlStatement statement,
+      @Nullable String currentDatabase,
+      String currentUser,
+      DdlChecks checks,
+      Fence fence,
+      Callback<DdlResult> callback) {
     DdlOperation operation = new DdlOperation(cluster, loop, fence);
     LocalDateTime statementTime = LocalDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MICROS);
     Function<CatalogEditor, StatementEditor> createEditor =
@@ -365,10 +372,18 @@ public final class DdlExecutor {
         Sessions.LOCK_WAIT_TIMEOUT_NANOS,
         retryableErrors,
         (transaction, attempt) -> {
-          Callback<CatalogReader.Result> commit = Callback.of(stored -> commitEdit(transaction, stored, edit, attempt), attempt::onFailure);
-          Consumer<Boolean> readCatalog = _ -> CatalogReader.readStoredCatalog(transaction, LOCK_SHARD, true, cache.getCatalog(), commit);
-          operation.getFence().fenceTransaction(transaction, Callback.of(readCatalog, attempt::onFailure));
-        }, callback);
+          Callback<CatalogReader.Result> commit =
+              Callback.of(
+                  stored -> commitEdit(transaction, stored, edit, attempt), attempt::onFailure);
+          Consumer<Boolean> readCatalog =
+              _ ->
+                  CatalogReader.readStoredCatalog(
+                      transaction, LOCK_SHARD, true, cache.getCatalog(), commit);
+          operation
+              .getFence()
+              .fenceTransaction(transaction, Callback.of(readCatalog, attempt::onFailure));
+        },
+        callback);
   }
 
   private <T> void commitEdit(
