@@ -8,6 +8,6 @@ Found by model testers of drivers, promises and constraints. `KILL` during a slo
 
 **Fix.** A release locks the fence key without writing it, so it waits for a commit that is in flight or in doubt. It skips that while the holder's open transaction has the key, since it would wait for itself. A commit with writes locks the fence of each lock that followed its last write. The three scripts showed no late commit in 112 handovers.
 
-**Failed attempt.** The first unit test relied on the in-memory cluster, which has no lock waits. The test cluster's delayed commit now keeps its locks.
+**Failed attempt.** The first unit test relied on the in-memory cluster, which has no lock waits. The test cluster's delayed commit now keeps its locks. `NamedLockIT` injects no delay, and passed once without the fix; the unit tests fail without it.
 
 **Cost.** A release waits for the outcome of its connection's last commit. A transaction that takes a lock after its last write pays one more round trip.
