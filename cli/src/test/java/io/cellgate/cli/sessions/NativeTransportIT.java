@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-/** Without epoll a router cannot detect a dead client, and its temporary directory can be noexec. */
+/**
+ * Without epoll a router cannot detect a dead client, and its temporary directory can be noexec.
+ */
 @EnabledOnOs(OS.LINUX)
 class NativeTransportIT {
   @Test
