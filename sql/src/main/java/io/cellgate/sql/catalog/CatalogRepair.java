@@ -16,10 +16,10 @@ import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -186,6 +186,7 @@ final class CatalogRepair {
       TableBuilder builder = new TableBuilder(table);
       // A running job would not notice that its work on a shard was lost.
       table.getRunningJobs().forEach(job -> builder.endJob(job, createDataLossError()));
+      listOlderVersions(table).forEach(builder::admitRowsOf);
       boolean hasLostCopy =
           lostCopies.stream().anyMatch(copy -> copy.target().id() == table.definition().id());
       builder.resetIndexes(index ->
@@ -241,11 +242,15 @@ final class CatalogRepair {
     return copies;
   }
 
+  /** Returns the definitions that the shards have of {@code table}. */
+  private Stream<TableDefinition> listOlderVersions(CatalogTable table) {
+    return catalogsByGeneration.values().stream()
+        .flatMap(catalog -> Stream.ofNullable(findTableOrCopy(catalog, table.definition().id())));
+  }
+
   /** A shard that lacks the table has none of its rows, and so needs no entries. */
   private boolean lacksEntries(CatalogTable table, IndexDefinition index) {
-    return catalogsByGeneration.values().stream()
-        .map(catalog -> findTableOrCopy(catalog, table.definition().id()))
-        .filter(Objects::nonNull)
+    return listOlderVersions(table)
         .anyMatch(older ->
             older.indexes().stream().noneMatch(kept -> kept.id() == index.id() && kept.readable()));
   }

@@ -254,6 +254,27 @@ final class ColumnBuilder {
     return this;
   }
 
+  /**
+   * Undoes the restrictions that {@code older} lacks and that only a schema job checks. If neither
+   * type holds all values of the other, reads check each value instead.
+   */
+  ColumnBuilder admitValuesOf(ColumnDefinition older, IntSupplier allocateStorageIndex) {
+    nullable |= older.nullable();
+    if (storageIndex != older.storageIndex()
+        || ColumnConversion.acceptsAllValues(older.type(), type)) {
+      return this;
+    }
+    if (ColumnConversion.acceptsAllValues(type, older.type())
+        && type.collation() == older.type().collation()) {
+      type = older.type();
+    } else {
+      // Only a DECIMAL can be parsed from both signed and unsigned integers.
+      appendConversion(
+          isInteger(type) ? SqlType.ofDecimal(0) : older.type(), type, allocateStorageIndex);
+    }
+    return this;
+  }
+
   private void appendConversion(SqlType source, SqlType target, IntSupplier allocateStorageIndex) {
     ColumnConversion conversion = new ColumnConversion(storageIndex, source, target);
     storageIndex = allocateStorageIndex.getAsInt();

@@ -159,6 +159,20 @@ public final class KeyPartColumns {
                 : allocateStorageIndex.getAsInt()));
   }
 
+  /** Makes each prefix of {@code table} nullable if its source has become so. */
+  void followNullability(TableDefinition table) {
+    for (int index = 0; index < columns.size(); index++) {
+      ColumnDefinition column = columns.get(index);
+      boolean isNullable = columns.get(getDeclaredColumn(table, index)).nullable();
+      if (isNullable != column.nullable()) {
+        columns.set(
+            index,
+            new Value(column.getGeneration(), column.type(), isNullable)
+                .createColumn(column.name(), column.storageIndex()));
+      }
+    }
+  }
+
   private record Value(RowExpression expression, SqlType type, boolean nullable) {
     ColumnDefinition createColumn(String name, int storageIndex) {
       return new ColumnDefinition(

@@ -399,6 +399,25 @@ final class TableBuilder {
     }
   }
 
+  /**
+   * Makes the columns fit the rows of a shard on which the table still had the definition {@code
+   * older}.
+   */
+  void admitRowsOf(TableDefinition older) {
+    for (int index = 0; index < columns.size(); index++) {
+      int source = older.findColumnById(columns.get(index).getId());
+      if (source >= 0 && !columns.get(index).isGenerated() && !columns.get(index).isRowId()) {
+        columns.set(
+            index,
+            new ColumnBuilder(columns.get(index))
+                .admitValuesOf(older.columns().get(source), this::allocateStorageIndex)
+                .build());
+      }
+    }
+    keyParts.followNullability(createDefinition());
+    checksSizes = false;
+  }
+
   /** Gives the selected indexes new ids, and so no entries, and marks them as damaged. */
   void resetIndexes(Predicate<IndexDefinition> selector) {
     indexes.replaceAll(

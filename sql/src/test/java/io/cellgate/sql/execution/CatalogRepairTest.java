@@ -59,6 +59,32 @@ class CatalogRepairTest {
   }
 
   @Test
+  void undoesRestrictionsThatRecoveredRowsCanViolate() {
+    database.run("CREATE TABLE u (id INT PRIMARY KEY, note VARCHAR(9), big BIGINT, delta BIGINT)");
+    database.run("INSERT INTO u SELECT id, NULL, 5000000000, -1 FROM t");
+    savedEntries = IntStream.range(0, SHARD_COUNT).mapToObj(database.cluster::getEntries).toList();
+    database.run("UPDATE u SET note = '', big = 1, delta = 1");
+    database.run(
+        "ALTER TABLE u MODIFY note VARCHAR(9) NOT NULL, MODIFY big INT, MODIFY delta BIGINT UNSIGNED, ADD KEY (note(3))");
+    revertShard(1);
+
+    repairCatalog();
+    database.loop.runUntil(() ->
+        database.catalogCache.getCatalog().findTable("app", "u").indexes().getLast().readable());
+
+    assertThat(database.run("SELECT id FROM u WHERE note IS NULL"))
+        .isNotEmpty()
+        .hasSameElementsAs(database.run("SELECT id FROM u WHERE big = 5000000000"));
+    assertThat(database.run("SHOW CREATE TABLE u").getFirst()).contains("`big` bigint");
+    assertThat(
+            database.run(
+                "SELECT DISTINCT delta FROM u WHERE id IN (%s)"
+                    .formatted(String.join(",", database.run("SELECT id FROM u WHERE big = 1")))))
+        .containsExactly("1");
+    database.assertFails("SELECT delta FROM u", 1264);
+  }
+
+  @Test
   void repeatsLostTruncate() {
     database.run("TRUNCATE t");
     revertShard(1);
