@@ -64,6 +64,7 @@ class StandbyIT {
           try (Connection reader = target.connect("a")) {
             assertThat(Queries.executeForCode(reader, "DELETE FROM orders"))
                 .isEqualTo(READ_ONLY_SERVER);
+            assertReadersKeepNoLocks(reader);
           }
           restore.terminateProcess().requireSuccess();
         }
@@ -85,6 +86,17 @@ class StandbyIT {
         assertThat(Queries.queryRows(reader, "SELECT LAST_INSERT_ID() > 100")).containsExactly("1");
       }
     }
+  }
+
+  private static void assertReadersKeepNoLocks(Connection reader) throws SQLException {
+    Queries.execute(reader, "BEGIN", "SELECT * FROM orders");
+    assertThat(Queries.executeForCode(reader, "SELECT * FROM orders FOR SHARE"))
+        .isEqualTo(READ_ONLY_SERVER);
+    Queries.execute(
+        reader, "ROLLBACK", "SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE", "BEGIN");
+    assertThat(Queries.executeForCode(reader, "SELECT * FROM orders")).isEqualTo(READ_ONLY_SERVER);
+    Queries.execute(
+        reader, "ROLLBACK", "START TRANSACTION READ ONLY", "SELECT * FROM orders", "COMMIT");
   }
 
   private static void createTables(Connection writer) throws SQLException {

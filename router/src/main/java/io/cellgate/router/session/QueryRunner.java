@@ -459,6 +459,8 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     Plan.Access access = compiled.plan().getAccess();
     if (access == Plan.Access.WRITE) {
       catalog.requireWritable();
+    } else if (keepsLocks(access)) {
+      catalog.requireLockable();
     }
     ShardSession session =
         access == Plan.Access.ROUTER ? null : transaction.beginStatement(compiled.plan(), catalog);
@@ -466,6 +468,15 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     boolean commits = usesShards && transaction.isCommittedByStatement();
     ExecutionContext context = new ExecutionContext(state, session, commits, bound.values());
     return Execution.create(compiled.plan(), context, this, this);
+  }
+
+  /** Returns whether a read with {@code access} takes locks that outlast its statement. */
+  private boolean keepsLocks(Plan.Access access) {
+    return (transaction.isOpen() || !state.getSettings().isAutocommit)
+        && (access == Plan.Access.LOCK
+            || (access == Plan.Access.READ
+                && state.isSerializable()
+                && transaction.readsPrimaries()));
   }
 
   private static boolean hasBinaryColumn(Plan plan) {

@@ -301,6 +301,14 @@ public final class Catalog {
     }
   }
 
+  /** Throws error 1290 while a restore runs, since a reader's locks would block it. */
+  public void requireLockable() {
+    if (objects.isReadOnly) {
+      throw SqlError.READ_ONLY_SERVER.toException(
+          "A transaction cannot lock rows until 'cellgate restore' has ended; omit the locking clause, and use REPEATABLE READ or START TRANSACTION READ ONLY");
+    }
+  }
+
   public boolean hasLocks() {
     return !objects.locks.isEmpty();
   }
