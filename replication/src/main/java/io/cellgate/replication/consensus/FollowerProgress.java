@@ -79,6 +79,9 @@ final class FollowerProgress {
 
   private long roundTripNanos;
 
+  /** The bytes of old entries that may be sent unpaced, in place of as many new ones. */
+  private long creditBytes;
+
   private long notifiedCommitIndex;
   private ClosedPosition closed = ClosedPosition.NONE;
 
@@ -175,7 +178,8 @@ final class FollowerProgress {
   /** Exempts new entries from the catch-up rate, so that catch-up ends at any write rate. */
   void creditNewEntry(LogEntry entry, long now) {
     if (now < responsiveUntil && !needsSnapshot() && isFarBehind()) {
-      pacer.recordEntries(-1, -entry.getMemoryBytes(), now);
+      creditBytes = Math.min(creditBytes, MAX_IN_FLIGHT_BYTES) + entry.getMemoryBytes();
+      nextBatchTime = Math.min(nextBatchTime, now + FULL_BATCH_INTERVAL_NANOS);
     }
   }
 
@@ -198,7 +202,8 @@ final class FollowerProgress {
     long sentBytes = 0;
     while (batchDue && sentBytes < FULL_BATCH_BYTES && nextIndex <= dueIndex && canSendEntries()) {
       boolean paced = throttled && isFarBehind();
-      if (paced && waitForPacer(now)) {
+      boolean credited = paced && creditBytes > 0;
+      if (paced && !credited && waitForPacer(now)) {
         break;
       }
       if (!reader.hasEntry(nextIndex)) {
@@ -206,11 +211,16 @@ final class FollowerProgress {
         break;
       }
       lastSent = requireNonNullElse(reader.findPreviousId(nextIndex), lastSent);
+      int pacedBytes = credited ? (int) Math.min(creditBytes, bulkMessageBytes) : bulkMessageBytes;
       List<LogEntry> entries =
-          reader.takeEntries(nextIndex, paced ? bulkMessageBytes : log.getMessageBytes());
+          reader.takeEntries(nextIndex, paced ? pacedBytes : log.getMessageBytes());
       long bytes = LogEntry.sumMemoryBytes(entries);
-      if (paced) {
+      if (credited) {
+        creditBytes -= bytes;
+      } else if (paced) {
         pacer.recordEntries(entries.size(), bytes, now);
+      } else {
+        creditBytes = 0;
       }
       sentBytes += bytes;
       inFlight.add(entries.getLast().index(), bytes);

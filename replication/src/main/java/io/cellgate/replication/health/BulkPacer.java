@@ -24,6 +24,14 @@ public final class BulkPacer {
   /** The time for which the least round trip, the last congestion and an unused rate are kept. */
   private static final long WINDOW_NANOS = SECONDS.toNanos(5);
 
+  /** A waiting sender asks again after this time, since the rate may have risen. */
+  private static final long MAX_WAIT_NANOS = 2 * HealthMonitor.INTERVAL_NANOS;
+
+  /** A longer queue always lowers the rate, since it would delay heartbeats. */
+  private static final long MAX_EXTERNAL_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final long EXTERNAL_DELAY_EXPIRY_NANOS = SECONDS.toNanos(60);
+
   /** What the receiver spends on a byte of a file, and on an entry and each of its bytes. */
   private static final long FILE_BYTE_COST_NANOS = 1;
 
@@ -39,7 +47,6 @@ public final class BulkPacer {
   private long nextBackloggedTime = Long.MIN_VALUE;
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private long nextSendTime;
-  private long lastSendTime;
   private long slowGrowthEnd;
   private boolean limited;
   private long windowEnd;
@@ -47,11 +54,15 @@ public final class BulkPacer {
   private long previousMinRoundTripNanos = Long.MAX_VALUE;
   private long previousQueueNanos;
 
+  /** The delay that the link has added at the lowest rate, so that this sender is not its cause. */
+  private long externalDelayNanos;
+
+  private long externalDelayExpiry;
+
   public BulkPacer(BackgroundThrottle throttle, long now) {
     this.throttle = throttle;
     nextThrottledTime = now;
     nextSendTime = now;
-    lastSendTime = now;
     slowGrowthEnd = now;
     windowEnd = now;
   }
@@ -70,7 +81,7 @@ public final class BulkPacer {
   public long getLinkWaitNanos(long now) {
     long waitNanos = nextSendTime - now;
     limited |= waitNanos > 0;
-    return waitNanos > 0 ? Math.max(waitNanos, BURST_NANOS / 2) : 0;
+    return waitNanos > 0 ? Math.clamp(waitNanos, BURST_NANOS / 2, MAX_WAIT_NANOS) : 0;
   }
 
   /** Like {@link #getWaitNanos}, but slower while the peer has too many unflushed entries. */
@@ -88,7 +99,7 @@ public final class BulkPacer {
     recordLinkSend(bytes, now);
   }
 
-  /** Counts {@code entryCount} entries of {@code bytes} as sent. Negative values return them. */
+  /** Counts {@code entryCount} entries of {@code bytes} as sent. */
   public void recordEntries(int entryCount, long bytes, long now) {
     if (peerBacklogged) {
       nextBackloggedTime =
@@ -105,9 +116,6 @@ public final class BulkPacer {
   }
 
   private void recordLinkSend(long bytes, long now) {
-    if (bytes > 0) {
-      lastSendTime = now;
-    }
     nextSendTime =
         Math.max(nextSendTime, now - BURST_NANOS) + (long) (bytes * 1e9 / bytesPerSecond);
   }
@@ -120,25 +128,44 @@ public final class BulkPacer {
       minRoundTripNanos = Long.MAX_VALUE;
     }
     minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
-    long queueNanos =
+    if (now >= externalDelayExpiry) {
+      externalDelayNanos = 0;
+    }
+    long delayNanos =
         roundTripNanos - Math.min(minRoundTripNanos, previousMinRoundTripNanos) - loopDelayNanos;
-    if (now - lastSendTime > WINDOW_NANOS) {
+    long queueNanos = delayNanos - externalDelayNanos;
+    if (now - nextSendTime > WINDOW_NANOS) {
       bytesPerSecond = INITIAL_BYTES_PER_SECOND;
     } else if (queueNanos > TARGET_QUEUE_NANOS) {
       // One long round trip may be a pause, and a queue that already shrinks needs no lower rate.
       if (previousQueueNanos > TARGET_QUEUE_NANOS / 2 && queueNanos > previousQueueNanos * 3 / 4) {
-        scaleRate(BACKOFF);
-        slowGrowthEnd = now + 4 * WINDOW_NANOS;
+        respondToDelay(delayNanos, now);
       }
     } else if (limited && queueNanos < TARGET_QUEUE_NANOS / 2) {
-      scaleRate(now < slowGrowthEnd ? SLOW_GROWTH : FAST_GROWTH);
+      scaleRate(now < slowGrowthEnd ? SLOW_GROWTH : FAST_GROWTH, now);
     }
-    previousQueueNanos = queueNanos;
-    limited = false;
+    previousQueueNanos = delayNanos - externalDelayNanos;
+    limited &= nextSendTime > now;
   }
 
-  private void scaleRate(double factor) {
+  private void respondToDelay(long delayNanos, long now) {
+    if (bytesPerSecond > MIN_BYTES_PER_SECOND || delayNanos > MAX_EXTERNAL_DELAY_NANOS) {
+      scaleRate(BACKOFF, now);
+      slowGrowthEnd = now + 4 * WINDOW_NANOS;
+    } else {
+      externalDelayNanos = delayNanos;
+      externalDelayExpiry = now + EXTERNAL_DELAY_EXPIRY_NANOS;
+      slowGrowthEnd = now;
+    }
+  }
+
+  /** The new rate also applies to the rest of the wait for the last message. */
+  private void scaleRate(double factor, long now) {
+    double previousBytesPerSecond = bytesPerSecond;
     bytesPerSecond =
         Math.clamp(bytesPerSecond * factor, MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
+    if (nextSendTime > now) {
+      nextSendTime = now + (long) ((nextSendTime - now) * previousBytesPerSecond / bytesPerSecond);
+    }
   }
 }
