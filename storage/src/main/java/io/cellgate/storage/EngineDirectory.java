@@ -26,7 +26,7 @@ final class EngineDirectory {
   private static final String FORMAT_VERSION = "1";
   private static final String GENERATION_PREFIX = "generation-";
   private static final Pattern POINTER_PATTERN =
-      Pattern.compile("cellgate-engine (\\d+)\n(?:" + GENERATION_PREFIX + "(\\d{1,18})\n)?");
+      Pattern.compile("cellgate-engine ([1-9]\\d*)\n(?:" + GENERATION_PREFIX + "(\\d{1,18})\n)?");
 
   private final Path root;
   private final Path pointerFile;
@@ -55,7 +55,7 @@ final class EngineDirectory {
     Matcher matcher = POINTER_PATTERN.matcher(pointer);
     boolean hasVersion = matcher.lookingAt();
     if (hasVersion && !matcher.group(1).equals(FORMAT_VERSION)) {
-      throw new IllegalStateException(
+      throw new UnknownEngineFormatException(
           "%s has format version %s, but this build reads version %s"
               .formatted(pointerFile, matcher.group(1), FORMAT_VERSION));
     }

@@ -191,6 +191,13 @@ final class RocksEngineTest extends EngineContract {
   }
 
   @Test
+  void formatVersionThatNeverExistedIsCorruption() throws IOException {
+    engine.close();
+    Files.writeString(root.resolve("ACTIVE"), "cellgate-engine 0\ngeneration-0\n");
+    assertThatThrownBy(this::openEngine).isInstanceOf(EngineCorruptedException.class);
+  }
+
+  @Test
   void secondOpenIsRejected() {
     assertThatThrownBy(this::openEngine)
         .isInstanceOf(UncheckedIOException.class)

@@ -22,9 +22,15 @@ public final class DurableFiles {
       createDirectories(directory);
       // Temporary files are created with mode 600.
       Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
-      Files.writeString(temporaryFile, text);
-      PrivateFiles.syncPath(temporaryFile);
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      try {
+        Files.writeString(temporaryFile, text);
+        PrivateFiles.syncPath(temporaryFile);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      } catch (IOException e) {
+        // On a full disk, each retry would leave another file.
+        Files.deleteIfExists(temporaryFile);
+        throw e;
+      }
       PrivateFiles.syncPath(directory);
     } catch (IOException e) {
       throw new CommandException("cannot write " + file + ": " + e, e);

@@ -234,7 +234,7 @@ final class HostedReplicas {
    */
   private boolean isDeletable(ReplicaSpec spec) {
     Path marker = engines.getConflictMarker(spec);
-    boolean isDeletable = Files.notExists(marker);
+    boolean isDeletable = !starter.hasUnwrittenMarker(spec) && Files.notExists(marker);
     if (!isDeletable && keptSpecs.add(spec)) {
       LOGGER.error(
           "Keeping the retired replica {} while {} exists; see docs/site-loss-runbook.md",

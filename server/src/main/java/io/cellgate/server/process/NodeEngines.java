@@ -3,6 +3,7 @@ package io.cellgate.server.process;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.CheckedFiles;
+import io.cellgate.core.error.DiskErrors;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
@@ -12,6 +13,7 @@ import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.EngineResources;
 import io.cellgate.storage.RocksEngine;
+import io.cellgate.storage.UnknownEngineFormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -63,30 +65,30 @@ final class NodeEngines implements AutoCloseable {
   }
 
   /**
-   * Opens the engines of {@code specs} in parallel, and returns why those that are corrupted did
-   * not open.
+   * Opens the engines of {@code specs} in parallel, and returns the errors that {@link
+   * #affectsOneReplica}.
    */
   Map<ReplicaSpec, RuntimeException> openAll(List<ReplicaSpec> specs) {
     specs.forEach(
         spec -> quarantines.put(spec, new QuarantineDirectory(getDirectory(stateDirectory, spec))));
     long startNanoTime = System.nanoTime();
-    Map<ReplicaSpec, RuntimeException> corruptions = new ConcurrentHashMap<>();
+    Map<ReplicaSpec, RuntimeException> openErrors = new ConcurrentHashMap<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(OPEN_THREAD_COUNT)) {
       specs.stream()
-          .map(spec -> CompletableFuture.runAsync(() -> tryOpen(spec, corruptions), executor))
+          .map(spec -> CompletableFuture.runAsync(() -> tryOpen(spec, openErrors), executor))
           .toList()
           .forEach(CompletableFuture::join);
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    if (corruptions.size() < specs.size()) {
+    if (openErrors.size() < specs.size()) {
       DurableFiles.deleteTree(getNoEnginesMarker());
     }
     LOGGER.info(
         "Opened {} engines in {} ms",
-        specs.size() - corruptions.size(),
+        specs.size() - openErrors.size(),
         (System.nanoTime() - startNanoTime) / 1_000_000);
-    return corruptions;
+    return openErrors;
   }
 
   /**
@@ -146,12 +148,24 @@ final class NodeEngines implements AutoCloseable {
     return quarantines.size() == 1;
   }
 
-  private void tryOpen(ReplicaSpec spec, Map<ReplicaSpec, RuntimeException> corruptions) {
+  private void tryOpen(ReplicaSpec spec, Map<ReplicaSpec, RuntimeException> openErrors) {
     try {
       open(spec);
-    } catch (EngineCorruptedException e) {
-      corruptions.put(spec, e);
+    } catch (RuntimeException e) {
+      if (!affectsOneReplica(e)) {
+        throw e;
+      }
+      openErrors.put(spec, e);
     }
+  }
+
+  /**
+   * Returns whether the node's other replicas run although an engine's open threw {@code error}.
+   */
+  static boolean affectsOneReplica(RuntimeException error) {
+    return error instanceof EngineCorruptedException
+        || error instanceof UnknownEngineFormatException
+        || DiskErrors.isDiskFull(error);
   }
 
   private void open(ReplicaSpec spec) {

@@ -390,6 +390,7 @@ public final class NodeProcess {
           starter.runRebuilds();
           if (checkCount % ELIGIBILITY_CHECK_SECONDS == 0) {
             starter.restoreEligibility();
+            reclaimQuarantinedSpace(starter);
           }
           if (quarantine.isAwaitingRebuild() && hosted.areAllVerified()) {
             quarantine.markRebuilt();
@@ -417,6 +418,13 @@ public final class NodeProcess {
 
   private static Path getStateDirectory(DataDirectory directory) {
     return directory.getPath().resolve("state");
+  }
+
+  private void reclaimQuarantinedSpace(ReplicaStarter starter) {
+    new QuarantineReclaimer(stateDirectory, rebuildGuard::selectReplaceable)
+        .reclaimSpace(
+            starter.getRebuildPhases(),
+            new StartupSpace(stateDirectory).findShortage().isPresent());
   }
 
   private boolean isRemoved() {

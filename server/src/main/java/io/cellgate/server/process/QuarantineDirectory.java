@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +18,8 @@ import org.slf4j.LoggerFactory;
  */
 final class QuarantineDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(QuarantineDirectory.class);
+  private static final String DAMAGED_NAME = "damaged";
+  private static final String DISCARDED_NAME = "discarded";
 
   private final Path stateDirectory;
   private final Path damagedDirectory;
@@ -26,11 +29,16 @@ final class QuarantineDirectory {
 
   QuarantineDirectory(Path stateDirectory) {
     this.stateDirectory = stateDirectory;
-    this.damagedDirectory = stateDirectory.resolveSibling("damaged");
-    this.discardedDirectory = stateDirectory.resolveSibling("discarded");
+    this.damagedDirectory = stateDirectory.resolveSibling(DAMAGED_NAME);
+    this.discardedDirectory = stateDirectory.resolveSibling(DISCARDED_NAME);
     this.rebuiltMarker = stateDirectory.resolveSibling("damaged.rebuilt");
     // If either file cannot be examined, the earlier data is kept.
     this.awaitingRebuild = !Files.notExists(damagedDirectory) && !Files.exists(rebuiltMarker);
+  }
+
+  /** Returns the paths to which {@link #quarantineContents} can move {@code stateDirectory}. */
+  static List<Path> listTargets(Path stateDirectory) {
+    return Stream.of(DAMAGED_NAME, DISCARDED_NAME).map(stateDirectory::resolveSibling).toList();
   }
 
   /** Removes the state directory with one rename. */

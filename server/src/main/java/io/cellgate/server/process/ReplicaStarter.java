@@ -10,7 +10,9 @@ import io.cellgate.replication.NodeReplication;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.server.admin.PlacementView;
 import io.cellgate.server.config.DurableFiles;
+import io.cellgate.server.process.QuarantineReclaimer.RebuildPhase;
 import io.cellgate.storage.EngineCorruptedException;
+import io.cellgate.storage.UnknownEngineFormatException;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.netty.NettyEventLoop;
 import java.io.IOException;
@@ -64,9 +66,16 @@ final class ReplicaStarter {
   private final Set<ReplicaSpec> specsWithUnknownMarker = new HashSet<>();
 
   /**
-   * The replicas whose log is discarded, and whose engine a media error kept from being replaced.
+   * The replicas whose log is discarded, and whose engine a media error or a full disk kept from
+   * being replaced.
    */
   private final Set<ReplicaSpec> specsAwaitingEngine = new HashSet<>();
+
+  /** The replicas whose engine a full disk kept from opening. */
+  private final Set<ReplicaSpec> specsAwaitingSpace = new HashSet<>();
+
+  /** The contents of the conflict markers that a full disk kept from being written. */
+  private final Map<ReplicaSpec, String> unwrittenMarkers = new ConcurrentHashMap<>();
 
   /** The unverified replicas whose engine was deleted, as the runbook does to end a conflict. */
   private final Set<ReplicaSpec> specsWithDeletedEngine = ConcurrentHashMap.newKeySet();
@@ -119,7 +128,7 @@ final class ReplicaStarter {
       if (error == null) {
         startReplica(spec);
       } else {
-        handleCorruption(spec, error);
+        handleOpenError(spec, error);
       }
     }
     resolveMediaErrors();
@@ -131,6 +140,10 @@ final class ReplicaStarter {
       if (checkConflictMarker(spec)) {
         reopenReplica(spec);
       }
+    }
+    unwrittenMarkers.forEach(this::writeConflictMarker);
+    for (ReplicaSpec spec : List.copyOf(specsAwaitingSpace)) {
+      reopenReplica(spec);
     }
     for (ReplicaSpec spec : List.copyOf(specsAwaitingEngine)) {
       startWithEmptyEngine(spec);
@@ -152,7 +165,12 @@ final class ReplicaStarter {
     removedSpecs.add(spec);
     clearMediaError(spec);
     rebuildCounts.remove(spec);
-    Stream.of(specsWithUnknownMarker, specsAwaitingEngine, specsWithDeletedEngine, ineligibleSpecs)
+    Stream.of(
+            specsWithUnknownMarker,
+            specsAwaitingEngine,
+            specsAwaitingSpace,
+            specsWithDeletedEngine,
+            ineligibleSpecs)
         .forEach(specs -> specs.remove(spec));
   }
 
@@ -205,7 +223,11 @@ final class ReplicaStarter {
     if (retriedSpecs.add(spec)) {
       LOGGER.error("Replica {} starts once this I/O error ends: {}", spec.id(), cause.toString());
     }
-    stopReasons.put(spec.id(), "it is stopped until an I/O error ends; check the disk");
+    stopReasons.put(
+        spec.id(),
+        DiskErrors.isDiskFull(cause)
+            ? "it is stopped until its disk has free space"
+            : "it is stopped until an I/O error ends; check the disk");
   }
 
   private void startReplica(ReplicaSpec spec) throws IOException {
@@ -291,11 +313,34 @@ final class ReplicaStarter {
   private void reopenReplica(ReplicaSpec spec) throws IOException {
     try {
       engines.reopenEngine(spec);
-    } catch (EngineCorruptedException e) {
-      handleCorruption(spec, e);
+    } catch (RuntimeException e) {
+      if (!NodeEngines.affectsOneReplica(e)) {
+        throw e;
+      }
+      handleOpenError(spec, e);
       return;
     }
+    specsAwaitingSpace.remove(spec);
+    stopReasons.remove(spec.id());
     startReplica(spec);
+  }
+
+  private void handleOpenError(ReplicaSpec spec, RuntimeException error) throws IOException {
+    if (DiskErrors.isDiskFull(error)) {
+      deferStart(spec, specsAwaitingSpace, error);
+      return;
+    }
+    specsAwaitingSpace.remove(spec);
+    if (error instanceof UnknownEngineFormatException) {
+      throwIfOnlyReplica(error);
+      stopReasons.put(
+          spec.id(),
+          "it is stopped, because its engine has an unknown format version; start a later release, or move that engine away to rebuild it");
+      LOGGER.error(
+          "Replica {} stays stopped and keeps its data: {}", spec.id(), error.getMessage());
+    } else {
+      handleCorruption(spec, error);
+    }
   }
 
   /** Runs on the event loop. */
@@ -312,10 +357,43 @@ final class ReplicaStarter {
       return;
     }
     // The log may not have recorded the last commits, which the primary could then overwrite.
-    DurableFiles.writeFile(engines.getConflictMarker(spec), conflict.getMessage() + "\n");
+    writeConflictMarker(spec, conflict.getMessage() + "\n");
     reportConflict(spec);
     node.stopReplica(spec.id(), () -> {});
     replication.stopReplica(spec);
+  }
+
+  private void writeConflictMarker(ReplicaSpec spec, String content) {
+    try {
+      DurableFiles.writeFile(engines.getConflictMarker(spec), content);
+      unwrittenMarkers.remove(spec);
+    } catch (RuntimeException e) {
+      if (!DiskErrors.isDiskFull(e)) {
+        throw e;
+      }
+      if (unwrittenMarkers.put(spec, content) == null) {
+        LOGGER.error("The conflict marker is written once the disk has space: {}", e.getMessage());
+      }
+    }
+  }
+
+  /** Returns whether {@code spec} has a conflict that its marker does not record yet. */
+  boolean hasUnwrittenMarker(ReplicaSpec spec) {
+    return unwrittenMarkers.containsKey(spec);
+  }
+
+  /** Returns the phase of each running replica. */
+  Map<ReplicaSpec, RebuildPhase> getRebuildPhases() {
+    return loop.callAndWait(() -> {
+      Map<ReplicaSpec, RebuildPhase> phases = new HashMap<>();
+      for (ReplicaSpec spec : engines.listSpecs()) {
+        Replica replica = node.getReplicas().get(spec.id());
+        if (replica != null) {
+          phases.put(spec, RebuildPhase.fromStatus(replica.getStatus()));
+        }
+      }
+      return phases;
+    });
   }
 
   private void reportConflict(ReplicaSpec spec) {
@@ -365,7 +443,7 @@ final class ReplicaStarter {
     try {
       engines.replaceEngine(spec);
     } catch (IOException | RuntimeException e) {
-      if (!DiskErrors.isMediaError(e)) {
+      if (!DiskErrors.isMediaError(e) && !DiskErrors.isDiskFull(e)) {
         throw e;
       }
       deferStart(spec, specsAwaitingEngine, e);

@@ -1,0 +1,14 @@
+# R79: After a corrupted log, a node whose disk is over half full never rebuilds
+
+Verdict: fixed. Test: `QuarantineReclaimerTest`
+
+Found by a model tester of replication, on a disk that was 63% full. The node moved its whole state to `damaged`, and its copies waited for disk space without end.
+
+**Cause.** Only a later corruption deleted `damaged`.
+
+**Fix.** Every 10 s, a node whose disk is full, or one of whose copies waits for space, deletes quarantined engines. It deletes only that of a replica which a primary has verified or offered a copy,
+and whose shard has three other replicas running with data. That covers the quarantine of a single replica too. The quarantined log stays.
+
+The test covers the decision and the deletion. The whole rebuild needs a small file system, so only the tester's script covers it.
+
+**Cost.** On such a disk, the corrupted tables can be gone before an operator has inspected them.

@@ -1,0 +1,76 @@
+package io.cellgate.server.process;
+
+import static io.cellgate.server.process.QuarantineReclaimer.RebuildPhase.COPYING_OR_VERIFIED;
+import static io.cellgate.server.process.QuarantineReclaimer.RebuildPhase.WAITING_FOR_DISK_SPACE;
+import static io.cellgate.server.process.QuarantineReclaimer.RebuildPhase.WAITING_FOR_PRIMARY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellgate.core.topology.ReplicaSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class QuarantineReclaimerTest {
+  private static final ReplicaSpec FIRST = new ReplicaSpec("shard-0-a-0", "a", 0, "node-a-0");
+  private static final ReplicaSpec SECOND = new ReplicaSpec("shard-1-a-0", "a", 1, "node-a-0");
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void quarantineNode() throws IOException {
+    createEngines();
+    new QuarantineDirectory(directory.resolve("state")).quarantineContents();
+    createEngines();
+  }
+
+  private void createEngines() throws IOException {
+    for (ReplicaSpec spec : List.of(FIRST, SECOND)) {
+      Files.writeString(Files.createDirectories(getEngine("state", spec)).resolve("ACTIVE"), "");
+    }
+  }
+
+  private Path getEngine(String parentName, ReplicaSpec spec) {
+    return NodeEngines.getDirectory(directory.resolve(parentName), spec);
+  }
+
+  private QuarantineReclaimer createReclaimer(ReplicaSpec... replaceableSpecs) {
+    return new QuarantineReclaimer(
+        directory.resolve("state"),
+        specs -> specs.stream().filter(List.of(replaceableSpecs)::contains).toList());
+  }
+
+  @Test
+  void copyThatLacksSpaceDeletesOnlyTheEnginesThatTheirShardsCanReplace() {
+    createReclaimer(SECOND)
+        .reclaimSpace(Map.of(FIRST, WAITING_FOR_DISK_SPACE, SECOND, COPYING_OR_VERIFIED), false);
+
+    assertThat(getEngine("damaged", FIRST)).isNotEmptyDirectory();
+    assertThat(getEngine("damaged", SECOND)).doesNotExist();
+    assertThat(getEngine("state", SECOND)).isNotEmptyDirectory();
+  }
+
+  @Test
+  void fullDiskKeepsTheEngineOfAShardWithoutAPrimary() throws IOException {
+    new QuarantineDirectory(getEngine("state", SECOND)).quarantineContents();
+    createReclaimer(FIRST, SECOND)
+        .reclaimSpace(Map.of(FIRST, WAITING_FOR_PRIMARY, SECOND, COPYING_OR_VERIFIED), true);
+
+    assertThat(getEngine("damaged", FIRST)).isNotEmptyDirectory();
+    assertThat(getEngine("damaged", SECOND)).doesNotExist();
+    assertThat(getEngine("state", SECOND).resolveSibling("damaged")).doesNotExist();
+  }
+
+  @Test
+  void nothingIsDeletedWhileTheDiskHasSpace() {
+    createReclaimer(FIRST, SECOND)
+        .reclaimSpace(Map.of(FIRST, COPYING_OR_VERIFIED, SECOND, COPYING_OR_VERIFIED), false);
+
+    assertThat(getEngine("damaged", FIRST)).isNotEmptyDirectory();
+    assertThat(getEngine("damaged", SECOND)).isNotEmptyDirectory();
+  }
+}
