@@ -125,6 +125,30 @@ final class UndetectableFaultTest {
 
   @Test
   @ExpectedToFail(
+      value = "F137: a replica that is stopped during a forced recovery discards its extra writes",
+      withExceptions = BrokenPromiseException.class)
+  void replicaThatMissedAForcedRecoveryKeepsItsWrite() {
+    shard.getReplicas(3, 4).forEach(SimulatedReplica::kill);
+    shard.runFor(100);
+    EntryId entry = commitEntry();
+    shard.runFor(3000);
+    SimulatedReplica holder = shard.getReplica(0);
+    holder.kill();
+    shard.getReplicas(1, 2).forEach(SimulatedReplica::wipe);
+    shard.getReplicas(1, 2, 3, 4).forEach(SimulatedReplica::start);
+    shard.runFor(3000);
+    shard.invariants.expireHistory();
+    shard.acceptDataLoss();
+    shard.waitUntilHealthy();
+    shard.corruptionExpected = true;
+    holder.start();
+    assertThat(holder.log.getLastAppended().index()).isGreaterThanOrEqualTo(entry.index());
+    shard.runFor(10_000);
+    requirePromise(holder.rebuildCount == 0, "the only holder of the write keeps its data");
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "B2: a rebooted replica may have an old disk, so it does not count",
       withExceptions = BrokenPromiseException.class)
   void shardSurvivesARebootWhileASiteIsDown() {

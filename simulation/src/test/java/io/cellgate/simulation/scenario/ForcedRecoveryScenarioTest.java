@@ -44,6 +44,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shard 1 loses its PREPARE in a forced recovery. Shards 0 and 2 must still agree. */
 @OneReplicaPerNode
@@ -309,6 +310,21 @@ final class ForcedRecoveryScenarioTest extends Scenario {
 
     assertThat(countCommittedWrites(X, Y, Z)).containsExactly(1, 0, 1);
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "N7: a forced recovery discards one shard's part of a committed transaction",
+      withExceptions = PartialTransactionException.class)
+  void recoveryKeepsAllOrNoneOfATransaction() {
+    runUntilSuccessful("a", planWrite(X, Y, Z));
+    recoverFromBackups();
+
+    if (Set.copyOf(countCommittedWrites(X, Y, Z)).size() > 1) {
+      throw new PartialTransactionException();
+    }
+  }
+
+  private static final class PartialTransactionException extends RuntimeException {}
 
   @Test
   void voteFromBeforeTheRecoveryDecidesNothing() {
