@@ -9,7 +9,7 @@
 | Forks | The cursor has each shard's last entry, whose chained checksum names the history. A higher recovery epoch, or a new write below the cursor, is a fork too | Logged history ids with parents miss restored disks, which log nothing. They remain unbuilt |
 | Which backup a stream continues | The manifest names the stream, once that has passed the cut in the same history | Positions can repeat after a fork |
 | Two writers | Segment names have the writer's id, so either head is consistent, and one writer exits. Each segment names its start, so a reader steps back over replaced ones | Not every S3-compatible store has conditional writes |
-| Retention | A lease in each replica's memory, which the log archive honors | A replicated index costs a log entry per shard and second |
+| Retention | A lease in a file of each node, which the log archive honors | A replicated index costs a log entry per shard and second |
 
 ## Adding consumers
 

@@ -1,6 +1,6 @@
 # Voters that have a log and no rows
 
-**Modelled, not built.** N58, B2 and F125 stay open.
+**Modelled, not built.** N58 and B2 stay open.
 
 ## Problem
 

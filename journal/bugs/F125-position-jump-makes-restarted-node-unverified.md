@@ -1,15 +1,20 @@
 # F125: A jump of positions while a node is down makes it restart unverified
 
-Verdict: open. Test: `PositionJumpDuringRestartTest.replicaStaysVerifiedAfterAJumpWhileItWasDown`, expected to fail.
-
-Known issue: if positions jump while a node's process is down, as when a router that was paused during a restart of all nodes resumes, the node restarts unverified. If a site is down too, its shards refuse requests and lose nothing. Start the missing nodes, or force a recovery.
+Verdict: fixed. Test: `PositionJumpDuringRestartTest`
 
 Found by a model tester of the recovery fixes, in 2 of 2 runs; b7c6b2fb has it too. Positions jumped by 5.5 to 6.8 s.
 
 **Cause.** Restarted nodes continue from their logs' positions, while the router's clock ran on. `ClockMonitor` extrapolates from its checkpoint, so the jump raises an alarm,
 and a new process has no earlier `ClockSample` that could refute it.
 
-**Why it is open.** No fix was attempted. The same jump is evidence of a machine that was reverted together with its checkpoint, so ignoring it would weaken the detection of old disks.
-Refuting it needs the peers' samples in the checkpoint, which changes a stored format.
+The alarm also withdrew, for good, the verification of the node's replicas that had not started yet.
 
-**Cost.** None; nothing changed.
+**Fix.** A node stores its samples of the peers' clocks each second, in the file `samples` beside the rollback-detection record. A process that continues the same clock loads them, so peers refute the alarm
+as they do for a running process. A replica that starts after an alarm is unverified until its peers refute that alarm. The jump stays evidence of a revert: the peers' clocks have then gained.
+
+**Failed attempts.** Sending the stored readings to peers made three reverted replicas unverified before an intact one had reported its conflict (`RevertedMajorityTest`), so they are only compared locally.
+Starting a later replica verified and paused failed `RevertedMachineTest.wallClockRevealsARevert`.
+
+**Changed test.** It now runs for 3 s before the crash. A process that ends within about 3 s of its cluster's creation has stored no sample, and still restarts unverified after a jump.
+
+**Cost.** One more small write to shared memory each second. Release 7db1afcd ignores the file, so it needs no cluster version.

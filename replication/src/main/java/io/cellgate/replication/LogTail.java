@@ -1,9 +1,8 @@
 package io.cellgate.replication;
 
-import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.replication.log.EntryLog;
 import io.cellgate.replication.log.EntryReader;
-import java.util.LinkedHashMap;
+import io.cellgate.replication.log.ReaderLeases;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,26 +12,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogTail {
   private static final int MAX_PAGE_BYTES = 256 << 10;
-  private static final int MAX_READER_COUNT = 16;
 
   /** Consecutive {@code entries} that follow {@code previous}. */
   public record Slice(EntryId previous, List<LogEntry> entries) {}
 
-  private record Lease(long neededIndex, long position, long expiryNanoTime) {}
-
   private final EntryLog log;
-  private final EventLoop loop;
+  private final int shard;
+  private final ReaderLeases leases;
   private final EntryReader reader;
-
-  /** By reader id, with the last renewed one last. A restart of the node loses them. */
-  private final LinkedHashMap<Long, Lease> leases = new LinkedHashMap<>();
 
   /** Spares a sequential reader the disk read for the id of its previous entry. */
   private EntryId lastServed = EntryId.NONE;
 
-  LogTail(EntryLog log, EventLoop loop) {
+  LogTail(EntryLog log, int shard, ReaderLeases leases) {
     this.log = log;
-    this.loop = loop;
+    this.shard = shard;
+    this.leases = leases;
     this.reader = log.createReader();
   }
 
@@ -66,20 +61,16 @@ public final class LogTail {
 
   /** Keeps the entries above {@code index} for {@code leaseNanos}, instead of the reader's last. */
   public void retainEntries(long readerId, long index, long position, long leaseNanos) {
-    leases.putLast(readerId, new Lease(index, position, loop.nanoTime() + leaseNanos));
-    if (leases.size() > MAX_READER_COUNT) {
-      leases.pollFirstEntry();
-    }
+    leases.renewLease(shard, readerId, index, position, leaseNanos);
   }
 
   /** Returns the position through which the last reader to report has stored changes, or 0. */
   long getReaderPosition() {
-    return leases.isEmpty() ? 0 : leases.lastEntry().getValue().position;
+    return leases.getReaderPosition(shard);
   }
 
   /** Returns the lowest index after which a reader needs entries. */
   long getNeededIndex() {
-    leases.values().removeIf(lease -> lease.expiryNanoTime - loop.nanoTime() <= 0);
-    return leases.values().stream().mapToLong(Lease::neededIndex).min().orElse(Long.MAX_VALUE);
+    return leases.getNeededIndex(shard);
   }
 }

@@ -12,6 +12,7 @@ import io.cellgate.replication.clock.ClockMonitor;
 import io.cellgate.replication.copy.NodeCopies;
 import io.cellgate.replication.disk.Disk;
 import io.cellgate.replication.health.HealthMonitor;
+import io.cellgate.replication.log.ReaderLeases;
 import io.cellgate.replication.log.RollbackRecord;
 import io.cellgate.replication.log.SharedLog;
 import io.cellgate.replication.peer.ClosedPositionExchange;
@@ -19,6 +20,7 @@ import io.cellgate.replication.peer.NodeRoutes;
 import io.cellgate.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,9 +56,14 @@ public final class NodeReplication {
   final NodeCopies copies = new NodeCopies();
   final HealthMonitor health;
   final RetentionMonitor retention;
+  final ReaderLeases readerLeases;
   private final Environment environment;
   private final ClosedPositionExchange closedPositions;
   private final Map<Integer, RaftLog> raftLogsByShard = new LinkedHashMap<>();
+
+  /** The alarms of the replicas that were verified, but not running, when the alarm was raised. */
+  private final Map<Integer, ClockAlarm> pendingAlarmsByShard = new HashMap<>();
+
   private BiConsumer<ReplicaSpec, HistoryConflictException> conflictHandler =
       (_, conflict) -> {
         throw conflict;
@@ -137,11 +144,14 @@ public final class NodeReplication {
       log.acceptOtherShards();
     }
     log.recover(createCluster);
+    readerLeases = new ReaderLeases(loop, environment.clock(), environment.logDisk());
+    readerLeases.recover();
     // Before the monitor starts, which would take this jump for a suspension.
     environment.clock().observe(log.getLastPosition());
     clockMonitor =
         new ClockMonitor(
             loop, environment.clock(), rollbackRecord.verifyLog(loop.nanoTime()), this::onAlarm);
+    clockMonitor.restoreSamples(rollbackRecord.readSamples(clockMonitor.getClockId()));
     closedPositions =
         new ClosedPositionExchange(
             environment.topology().getShardCount(),
@@ -198,10 +208,13 @@ public final class NodeReplication {
               environment.clock(),
               closedPositions,
               environment.counters());
-      // An alarm withdraws the verification of the replicas that have not started yet.
       clockMonitor.checkClocks();
       RaftLog raftLog = new RaftLog(this, replicaEnvironment, listener, snapshots, stored);
       raftLogsByShard.put(spec.shard(), raftLog);
+      ClockAlarm pendingAlarm = pendingAlarmsByShard.remove(spec.shard());
+      if (pendingAlarm != null) {
+        raftLog.resumeWithAlarm(pendingAlarm);
+      }
       raftLog.start();
       return raftLog;
     };
@@ -234,6 +247,7 @@ public final class NodeReplication {
   private void stopShard(int shard) {
     suspendShard(shard);
     clockMonitor.checkClocks();
+    pendingAlarmsByShard.remove(shard);
     rollbackRecord.setVerified(shard, false);
     rollbackRecord.update(environment.loop().nanoTime(), clockMonitor);
   }
@@ -278,6 +292,13 @@ public final class NodeReplication {
   }
 
   private void onAlarm(ClockAlarm alarm) {
+    pendingAlarmsByShard.replaceAll(
+        (_, earlier) -> alarm.isImpliedByEarlierAlarm() ? earlier : alarm.mergeWith(earlier));
+    for (int shard : rollbackRecord.listVerifiedShards()) {
+      if (!raftLogsByShard.containsKey(shard)) {
+        pendingAlarmsByShard.put(shard, alarm);
+      }
+    }
     // A process that dies during the alarm must not hand its trust to the next.
     rollbackRecord.clear();
     raftLogsByShard.values().forEach(raftLog -> raftLog.onAlarm(alarm));

@@ -97,7 +97,7 @@ public final class RaftLog implements ReplicatedLog {
     this.shard = environment.spec().shard();
     store = node.log.getStore(shard);
     log = new EntryLog(store, options, stored);
-    tail = new LogTail(log, loop);
+    tail = new LogTail(log, shard, node.readerLeases);
     replica =
         new LocalReplica(
             environment.spec(),
@@ -144,6 +144,11 @@ public final class RaftLog implements ReplicatedLog {
   void onAlarm(ClockAlarm alarm) {
     revertGuard.onAlarm(alarm, loop.nanoTime());
     requestPoll();
+  }
+
+  /** See {@link RevertGuard#resumeWithAlarm}. */
+  void resumeWithAlarm(ClockAlarm alarm) {
+    revertGuard.resumeWithAlarm(alarm);
   }
 
   private void onInstalled(EntryId last) {

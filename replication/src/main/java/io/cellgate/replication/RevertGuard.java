@@ -57,6 +57,12 @@ final class RevertGuard {
     }
   }
 
+  /** Makes a starting, unverified replica verified again if its peers refute {@code pending}. */
+  void resumeWithAlarm(ClockAlarm pending) {
+    alarm = pending;
+    wasVerified = true;
+  }
+
   /** Acts on the latest evidence, and returns whether the replica may take part in consensus. */
   boolean checkEvidence(long now) {
     monitor.checkClocks(now);

@@ -32,6 +32,9 @@ public final class ClockMonitor {
   private static final class Peer {
     @Nullable ClockSample latest;
 
+    /** The last reading that the peer gave this process, rather than an earlier one. */
+    Reading lastReading = Reading.NONE;
+
     /** The peer can know no later reading of this clock, unless this machine was reverted. */
     long lastGivenTime;
 
@@ -112,9 +115,26 @@ public final class ClockMonitor {
   private void raiseAlarm(Evidence evidence, String description) {
     LOGGER.info("This machine may have been suspended or reverted: {}", description);
     unexplainedNanos = 0;
-    Map<String, ClockSample> references = new HashMap<>();
-    peers.forEach((peerId, peer) -> references.compute(peerId, (_, _) -> peer.latest));
-    onAlarm.accept(new ClockAlarm(evidence, loop.nanoTime(), references));
+    onAlarm.accept(new ClockAlarm(evidence, loop.nanoTime(), getSamples()));
+  }
+
+  /** Returns the latest sample of each peer's clock, by node id. */
+  public Map<String, ClockSample> getSamples() {
+    Map<String, ClockSample> samples = new HashMap<>();
+    peers.forEach((peerId, peer) -> samples.compute(peerId, (_, _) -> peer.latest));
+    return samples;
+  }
+
+  /**
+   * Continues from the {@link #getSamples} of an earlier process with the same clock id, so that
+   * peers can refute an alarm about the time in which no process ran.
+   */
+  public void restoreSamples(Map<String, ClockSample> samples) {
+    samples.forEach((peerId, sample) -> getPeer(peerId).latest = sample);
+  }
+
+  public long getClockId() {
+    return clockId;
   }
 
   /** Returns the state as of the last {@link #checkClocks}, so that it hides no later step. */
@@ -123,8 +143,7 @@ public final class ClockMonitor {
   }
 
   public Request createRequest(String peerId) {
-    ClockSample latest = getPeer(peerId).latest;
-    return new Request(loop.nanoTime(), latest == null ? Reading.NONE : latest.reading());
+    return new Request(loop.nanoTime(), getPeer(peerId).lastReading);
   }
 
   /** Answers {@code request} with {@code now}, which the stored checkpoint must cover. */
@@ -154,6 +173,7 @@ public final class ClockMonitor {
       }
     }
     peer.latest = sample;
+    peer.lastReading = sample.reading();
   }
 
   /** Returns whether {@link #isRefutedBy} can still become true. */

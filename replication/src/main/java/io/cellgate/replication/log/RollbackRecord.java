@@ -6,11 +6,15 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.replication.clock.ClockCheckpoint;
 import io.cellgate.replication.clock.ClockMonitor;
+import io.cellgate.replication.clock.ClockSample;
 import io.cellgate.replication.disk.Disk;
 import io.cellgate.replication.disk.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class RollbackRecord {
   private static final Logger LOGGER = LoggerFactory.getLogger(RollbackRecord.class);
   private static final String FILE_NAME = "mirror";
+  private static final String SAMPLES_FILE_NAME = "samples";
   private static final int FORMAT_VERSION = 3;
   private static final int MAX_FILE_BYTES = 64 << 10;
 
@@ -78,6 +83,39 @@ public final class RollbackRecord {
     return null;
   }
 
+  /** Returns the samples of peers' clocks that a process with {@code clockId} has left. */
+  public Map<String, ClockSample> readSamples(long clockId) {
+    Map<String, ClockSample> samples = new HashMap<>();
+    try (DiskFile existing = disk.openFile(SAMPLES_FILE_NAME)) {
+      // The clock id is the checksum seed, so the samples of another clock are not decoded.
+      ByteReader body = Frames.decode(clockId, existing.read(0, MAX_FILE_BYTES), 0);
+      if (body != null) {
+        for (int count = body.readVarInt(); count > 0; count--) {
+          samples.put(body.readString(), ClockSample.readFrom(body));
+        }
+      }
+    } catch (IOException error) {
+      LOGGER.warn("Cannot read the samples of the peers' clocks", error);
+    }
+    return samples;
+  }
+
+  /** They have their own file, since the record is written after each frame. */
+  private void writeSamples(ClockMonitor clockMonitor) {
+    Map<String, ClockSample> samples = clockMonitor.getSamples();
+    ByteWriter body = new ByteWriter().writeVarInt(samples.size());
+    samples.forEach((peerId, sample) -> sample.writeTo(body.writeString(peerId)));
+    try (DiskFile samplesFile = disk.openFile(SAMPLES_FILE_NAME)) {
+      samplesFile.write(0, Frames.encode(clockMonitor.getClockId(), body));
+    } catch (IOException error) {
+      LOGGER.debug("Cannot write the samples of the peers' clocks", error);
+    }
+  }
+
+  public List<Integer> listVerifiedShards() {
+    return verifiedShards.stream().boxed().toList();
+  }
+
   public boolean isVerified(int shard) {
     return verifiedShards.get(shard);
   }
@@ -119,6 +157,9 @@ public final class RollbackRecord {
           "Cannot write the rollback-detection record; a restart will be unverified", error);
       // A missing record only slows a restart, but an outdated one could verify an old disk.
       deleteFile();
+    }
+    if (refreshDue) {
+      writeSamples(clockMonitor);
     }
   }
 

@@ -1,13 +1,18 @@
 package io.cellgate.simulation.replication;
 
 import static io.cellgate.simulation.replication.SimulatedShard.SMALL_OPTIONS;
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.ReplicationOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The segments here hold under a second of writes, so all else comes from the archive. */
 final class LogRetentionTest {
@@ -112,5 +117,67 @@ final class LogRetentionTest {
 
     shard.getReplica(4).disk.setFull(false);
     shard.waitUntilHealthy();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readerLeaseOutlastsARollingRestart(boolean losesPower) {
+    SimulatedShard shard = createShardWithWrites();
+    long index = retainCommittedEntries(shard, 1, HOURS.toNanos(1));
+    shard.runFor(100);
+    for (SimulatedReplica replica : shard.replicas) {
+      if (losesPower) {
+        replica.powerOff();
+      }
+      replica.restart();
+      shard.waitUntilHealthy();
+    }
+    shard.runFor(20_000);
+
+    assertThat(shard.replicas)
+        .allMatch(replica -> replica.log.getTail().getRetainedIndex() <= index)
+        .allMatch(replica -> replica.getRetentionStatus().backupLagNanos() > SECONDS.toNanos(20));
+  }
+
+  @Test
+  void restartKeepsTheRenewalAndExpiryOfAReaderLease() {
+    SimulatedShard shard = createShardWithWrites();
+    long firstIndex = retainCommittedEntries(shard, 1, HOURS.toNanos(1));
+    shard.runFor(10_000);
+    long renewedIndex = retainCommittedEntries(shard, 1, SECONDS.toNanos(30));
+    shard.runFor(10_000);
+    SimulatedReplica replica = shard.getReplica(4);
+    replica.restart();
+    shard.runFor(10_000);
+    assertThat(replica.log.getTail().getRetainedIndex()).isBetween(firstIndex + 1, renewedIndex);
+
+    shard.runFor(15_000);
+    assertThat(replica.log.getTail().getRetainedIndex()).isGreaterThan(renewedIndex);
+  }
+
+  @Test
+  void otherReadersDoNotEvictTheLeaseOfAStoppedReader() {
+    SimulatedShard shard = createShardWithWrites();
+    long index = retainCommittedEntries(shard, 0, HOURS.toNanos(1));
+    shard.runFor(10_000);
+    for (int readerId = 1; readerId < 40; readerId++) {
+      retainCommittedEntries(shard, readerId, SECONDS.toNanos(1));
+    }
+    shard.runFor(10_000);
+
+    assertThat(shard.replicas)
+        .allMatch(replica -> replica.log.getTail().getRetainedIndex() <= index);
+  }
+
+  /** Gives a reader a lease on every replica, and returns the index after which it retains. */
+  private static long retainCommittedEntries(SimulatedShard shard, long readerId, long leaseNanos) {
+    EntryId committed = shard.getReplica(shard.getPrimaryIndex()).log.getCommitted();
+    for (SimulatedReplica replica : shard.replicas) {
+      replica
+          .log
+          .getTail()
+          .retainEntries(readerId, committed.index(), committed.position(), leaseNanos);
+    }
+    return committed.index();
   }
 }

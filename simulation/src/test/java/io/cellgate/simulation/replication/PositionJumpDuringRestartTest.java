@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A crashed replica restarts on its intact disk while a site is down. */
 final class PositionJumpDuringRestartTest {
@@ -16,15 +15,28 @@ final class PositionJumpDuringRestartTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F125: a restarted process has no clock sample that can refute the alarm",
-      withExceptions = AssertionError.class)
   void replicaStaysVerifiedAfterAJumpWhileItWasDown() {
     assertVerifiedAfterRestart(SECONDS.toNanos(6));
   }
 
+  /** The alarm is raised before the replica starts, as for the later replicas of a shared node. */
+  @Test
+  void replicaStaysVerifiedAfterAWallClockStepWhileItWasDown() {
+    SimulatedReplica crashed = shard.getReplica(1);
+    shard.runFor(3000);
+    shard.getReplicas(1, 2, 3).forEach(SimulatedReplica::kill);
+    crashed.machine.stepWallClock(SECONDS.toNanos(30));
+    crashed.start();
+    assertThat(crashed.isVerified()).isFalse();
+    shard.runFor(10_000);
+
+    assertThat(crashed.isVerified()).as("the restarted replica is verified").isTrue();
+  }
+
   private void assertVerifiedAfterRestart(long jumpNanos) {
     SimulatedReplica crashed = shard.getReplica(1);
+    // The process samples its peers' clocks.
+    shard.runFor(3000);
     crashed.kill();
     shard.positionJumpNanos += jumpNanos;
     long position = shard.getReplica(0).clock.getPosition() + jumpNanos;
