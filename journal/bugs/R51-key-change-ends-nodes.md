@@ -8,4 +8,4 @@ Found by a model tester of schema changes. A key change that added a generated c
 
 **Fix.** That of [R60](R60-schema-job-stops-every-shard.md): both the listing and the copy end their page after computing 4 MiB of values.
 
-**Cost.** More transactions for such a job.
+**Cost.** More transactions for such a job. On three shared cores, 30 such rows took 18 s; with 300 the client timed out after 100 s, and no node exited.

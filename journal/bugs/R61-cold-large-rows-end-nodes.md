@@ -18,4 +18,4 @@ Known from reading as part of K24, and shown by a model tester of replication. 4
 A charge expires after 3 s, and its rows are dropped. A request can vanish with its connection or term, and would otherwise block loads for good.
 A row's size is unknown before it is read, so each running disk thread can exceed the budget by one load.
 
-**Cost.** Under such a load, reads that wait too long for the disk get 9002. An insert over large rows sends its request again for each page.
+**Cost.** Under such a load, reads that wait too long for the disk get 9002: of 6,507 reads by 400 clients on three shared cores, 1,266 returned rows, 5,167 got 9002 and 74 got 9001. An insert over large rows sends its request again for each page.

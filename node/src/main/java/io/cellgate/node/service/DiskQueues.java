@@ -15,7 +15,7 @@ public record DiskQueues(DiskQueue point, DiskQueue bulk, LoadedRowMemory memory
 
   static DiskQueues create(
       EventLoop loop, int maxPointThreads, int capacity, long memoryBytes, Counters counters) {
-    LoadedRowMemory memory = new LoadedRowMemory(memoryBytes, loop::nanoTime);
+    LoadedRowMemory memory = new LoadedRowMemory(memoryBytes, loop);
     int maxBulkThreads = maxPointThreads / POINT_THREADS_PER_BULK_THREAD;
     return new DiskQueues(
         new DiskQueue(loop, maxPointThreads, capacity, memory, counters),

@@ -2,9 +2,9 @@ package io.cellgate.node.service;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.core.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import java.util.function.LongSupplier;
 
 /**
  * Bounds the rows that one class of request has loaded from disk, on all replicas of a node. No
@@ -21,17 +21,18 @@ public final class LoadedRowMemory {
   private record Charge(long byteCount, boolean isRunnable, long nanoTime) {}
 
   private final long capacityBytes;
-  private final LongSupplier nanoClock;
+  private final EventLoop loop;
 
   /** Oldest first. */
   private final SequencedMap<RowLoader, Charge> chargesByLoader = new LinkedHashMap<>();
 
   private long runnableBytes;
   private long waitingBytes;
+  private boolean isExpiryScheduled;
 
-  LoadedRowMemory(long capacityBytes, LongSupplier nanoClock) {
+  LoadedRowMemory(long capacityBytes, EventLoop loop) {
     this.capacityBytes = capacityBytes;
-    this.nanoClock = nanoClock;
+    this.loop = loop;
   }
 
   boolean canStartLoad() {
@@ -65,9 +66,25 @@ public final class LoadedRowMemory {
 
   private void addCharge(RowLoader loader, long byteCount, boolean isRunnable) {
     if (byteCount >= MIN_COUNTED_BYTES) {
-      chargesByLoader.put(loader, new Charge(byteCount, isRunnable, nanoClock.getAsLong()));
+      chargesByLoader.put(loader, new Charge(byteCount, isRunnable, loop.nanoTime()));
       addBytes(byteCount, isRunnable);
+      scheduleExpiry();
     }
+  }
+
+  /** The rows of a dropped request also retain all later evictions, even if no load follows. */
+  private void scheduleExpiry() {
+    if (isExpiryScheduled || chargesByLoader.isEmpty()) {
+      return;
+    }
+    isExpiryScheduled = true;
+    loop.schedule(
+        MAX_IDLE_NANOS,
+        () -> {
+          isExpiryScheduled = false;
+          discardIdleRows();
+          scheduleExpiry();
+        });
   }
 
   private void addBytes(long byteCount, boolean isRunnable) {
@@ -80,7 +97,7 @@ public final class LoadedRowMemory {
 
   private void discardIdleRows() {
     for (var oldest = chargesByLoader.firstEntry();
-        oldest != null && nanoClock.getAsLong() - oldest.getValue().nanoTime > MAX_IDLE_NANOS;
+        oldest != null && loop.nanoTime() - oldest.getValue().nanoTime > MAX_IDLE_NANOS;
         oldest = chargesByLoader.firstEntry()) {
       oldest.getKey().discardRows();
     }

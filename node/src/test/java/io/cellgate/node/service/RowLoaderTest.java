@@ -190,7 +190,7 @@ final class RowLoaderTest {
       } catch (Suspension.OnDisk miss) {
         assertThat(++loadCount).as("loads").isLessThan(100);
         loader.load(List.of(work), miss, RowLoader.LONG_WAIT_NANOS, () -> {}, refusals::add);
-        while (loop.runNextTask()) {}
+        runReadyTasks();
       }
     }
     return refusals.getFirst();
