@@ -125,6 +125,31 @@ class CutsDuringMovesIT {
     private static final long serialVersionUID = 1;
   }
 
+  @Test
+  void replacedHoldersOfALongSnapshotServeItAfterARestart() throws Exception {
+    try (Connection reader = cluster.connect("a")) {
+      Queries.execute(reader, "START TRANSACTION WITH CONSISTENT SNAPSHOT", "SELECT * FROM orders");
+      cutNames = List.of("the long snapshot");
+      Waiting.waitUntil("three nodes have stored the snapshot", () -> listHolderIds().size() == 3);
+      List<String> holderIds = listHolderIds();
+      startRemoval(holderIds);
+      Waiting.waitUntil(
+          "the holders are replaced",
+          MOVE_TIMEOUT,
+          () ->
+              cluster.getStatus().replicas().stream()
+                  .noneMatch(replica -> holderIds.contains(replica.node())));
+      // A primary sends entries to a removed replica for 10 s.
+      Thread.sleep(Duration.ofSeconds(11));
+      cluster.kill(holderIds.toArray(String[]::new));
+      cluster.getLauncher().startProcesses(holderIds);
+
+      Waiting.waitUntil(
+          "the snapshot is readable",
+          () -> Queries.queryRows(reader, "SELECT COUNT(*) FROM orders").equals(List.of("3")));
+    }
+  }
+
   /** Returns the nodes that hold the cuts. */
   private List<String> createCuts(int cutCount) throws SQLException {
     cutNames = IntStream.range(0, cutCount).mapToObj(index -> "cut" + index).toList();

@@ -89,7 +89,7 @@ public final class SnapshotReads {
         .log()
         .getCopyService()
         .setProvider(
-            FileSetId.Kind.RETAINED_SNAPSHOT, new RetainedSnapshotFiles(cuts, this::canCopyCuts));
+            FileSetId.Kind.RETAINED_SNAPSHOT, new RetainedSnapshotFiles(cuts, this::canServeCuts));
   }
 
   /** Returns the cuts that this replica holds, and the one that it is receiving. */
@@ -190,16 +190,12 @@ public final class SnapshotReads {
     return cut;
   }
 
-  private boolean canServeCuts() {
-    return hasCaughtUp || reads.isReadable();
-  }
-
   /**
    * A retired replica can never catch up, and may have the last copy of a cut. If a forced recovery
-   * has invalidated that cut, its receiver refuses the offer or releases the copy.
+   * has invalidated that cut, its reader or receiver sees that from the cut's recovery epoch.
    */
-  private boolean canCopyCuts() {
-    return canServeCuts() || holders.isRetired();
+  private boolean canServeCuts() {
+    return hasCaughtUp || reads.isReadable() || holders.isRetired();
   }
 
   private void enqueuePage(Call call, SnapshotRequest.ReadSnapshot request, RowLoader loader) {
