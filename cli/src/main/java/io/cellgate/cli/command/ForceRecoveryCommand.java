@@ -7,6 +7,7 @@ import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.admin.Polling;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
@@ -70,6 +71,7 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
       printReplicas(plans, status, output);
       plans.forEach(ForceRecoveryCommand::requireRunningQuorum);
       requireSingleHistory(plans, output);
+      requireNoNewerNonVoter(plans, status, admin);
       printPossibleLoss(plans, output);
       printExcludedProcesses(generationChange.listExcludedIds(), output);
       if (!acceptQuorumLoss) {
@@ -220,6 +222,23 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
         """);
     throw new CommandException(
         "nothing was changed, because the logs belong to different histories");
+  }
+
+  private static void requireNoNewerNonVoter(
+      List<RecoveryPlan> plans, ClusterStatus status, ClusterAdmin admin) {
+    List<PlacementReport.History> retired =
+        admin.getExchange().pull(status.collectProcessStatuses().keySet()).values().stream()
+            .flatMap(report -> report.listHistories().stream())
+            .toList();
+    List<String> ids =
+        plans.stream()
+            .flatMap(plan -> plan.findNewerNonVoterIds(status, retired).stream())
+            .toList();
+    if (!ids.isEmpty()) {
+      throw new CommandException(
+          "nothing was changed, because these learners or replaced replicas have commits that every running voter lacks, and cannot be elected: %s. Start a voter that has its data. To give those writes up, stop their nodes, move their data directories away, and start them empty"
+              .formatted(String.join(", ", ids)));
+    }
   }
 
   private static String formatReplicas(List<ClusterStatus.Replica> replicas) {

@@ -9,13 +9,16 @@ import io.cellgate.replication.ReplicationStatus;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.ClusterStatus.Replica;
 import io.cellgate.server.admin.PlacementExchange;
+import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Placement;
 import io.cellgate.server.config.PlacementMap;
 import io.cellgate.server.config.ProcessConfig;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -85,6 +88,31 @@ record RecoveryPlan(int shard, List<Replica> running, long runningVoterCount) {
             Comparator.comparing(RecoveryPlan::getLastEntry, EntryId.LOG_ORDER)
                 .thenComparingInt(source -> -findUnconfirmedReplicas(source).size()))
         .orElseThrow();
+  }
+
+  /**
+   * Returns the learners of {@code status} and the replicas of {@code retired} that have a commit
+   * beyond the source's log. They cannot be elected, so a recovery would discard it.
+   */
+  List<String> findNewerNonVoterIds(ClusterStatus status, List<PlacementReport.History> retired) {
+    Map<String, EntryId> commitsById = new TreeMap<>();
+    for (Replica replica : status.getReplicas(shard)) {
+      if (replica.state() != null && !running.contains(replica)) {
+        // The last term is an upper bound for that of the commit.
+        commitsById.put(
+            replica.id(),
+            new EntryId(getLog(replica).lastTerm(), getLog(replica).committedIndex(), 0));
+      }
+    }
+    retired.stream()
+        .filter(history -> history.replica().shard() == shard)
+        .forEach(history -> commitsById.put(history.replica().id(), history.history().last()));
+    EntryId sourceLast = getLastEntry(findSource());
+    commitsById
+        .values()
+        .removeIf(
+            commit -> commit.index() == 0 || EntryId.LOG_ORDER.compare(commit, sourceLast) <= 0);
+    return List.copyOf(commitsById.keySet());
   }
 
   /** Returns the term and index at which the newest log ends, with {@code position}. */

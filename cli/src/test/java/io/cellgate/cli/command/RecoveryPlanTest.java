@@ -8,13 +8,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.replication.CommittedHistory;
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.HistoryComparison;
 import io.cellgate.replication.ReplicationStatus;
 import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.replication.log.TermStarts;
 import io.cellgate.server.admin.AdminReply;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.ClusterStatus.Replica;
 import io.cellgate.server.admin.ClusterStatus.Role;
+import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.admin.ProcessStatus;
 import io.cellgate.server.admin.ServerStatus;
 import io.cellgate.server.admin.StatusAssembler;
@@ -29,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +94,29 @@ class RecoveryPlanTest {
     RecoveryPlan plan = createPlanDuringMove(isJoint, "r3", "r4", "r5");
     assertThat(plan.runningVoterCount()).isEqualTo(2);
     assertThat(plan.running()).hasSize(isJoint ? 3 : 2);
+  }
+
+  @Test
+  void learnerOrRetiredReplicaWithLaterCommitsIsFound() {
+    RecoveryPlan plan = new RecoveryPlan(0, List.of(older, empty));
+    ClusterStatus status =
+        new ClusterStatus(
+            "",
+            List.of(),
+            List.of(),
+            List.of(
+                older,
+                empty,
+                createReplica("current", 3, 900, true, Map.of()),
+                createReplica("newer", 3, 901, true, Map.of())));
+    List<PlacementReport.History> retired =
+        LongStream.of(2, 4)
+            .mapToObj(term ->
+                new PlacementReport.History(
+                    new ReplicaSpec("retired-" + term, "a", 0, "node"),
+                    new CommittedHistory(new EntryId(term, 950, 0), TermStarts.NONE)))
+            .toList();
+    assertThat(plan.findNewerNonVoterIds(status, retired)).containsExactly("newer", "retired-4");
   }
 
   @Test

@@ -29,13 +29,15 @@ public record PlacementReport(
     @Nullable List<History> retiredHistories) {
   public record History(ReplicaSpec replica, CommittedHistory history) {}
 
+  public List<History> listHistories() {
+    return retiredHistories == null ? List.of() : retiredHistories;
+  }
+
   public @Nullable History findHistory(ReplicaSpec replica) {
-    return retiredHistories == null
-        ? null
-        : retiredHistories.stream()
-            .filter(history -> history.replica().equals(replica))
-            .findFirst()
-            .orElse(null);
+    return listHistories().stream()
+        .filter(history -> history.replica().equals(replica))
+        .findFirst()
+        .orElse(null);
   }
 
   /**
