@@ -50,11 +50,9 @@ public final class StopCheck {
     for (List<ClusterStatus.Replica> replicas : shards) {
       // A learner replaces a voter at any time, but only once it has caught up.
       Set<String> servingIds =
-          streamRemaining(replicas)
-              .filter(replica ->
-                  replica.role() == ClusterStatus.Role.LEARNER
-                      || (replica.role() != ClusterStatus.Role.RECOVERING
-                          && replica.problem().isEmpty()))
+          replicas.stream()
+              .filter(this::isRemaining)
+              .filter(replica -> replica.role() == ClusterStatus.Role.LEARNER || isServing(replica))
               .map(ClusterStatus.Replica::id)
               .collect(Collectors.toSet());
       long remainingCount =
@@ -90,9 +88,17 @@ public final class StopCheck {
   }
 
   private Stream<ClusterStatus.Replica> streamRemaining(List<ClusterStatus.Replica> replicas) {
-    return replicas.stream()
-        .filter(replica ->
-            !ids.contains(replica.node()) && replica.state() != null && !replica.draining());
+    return replicas.stream().filter(replica -> replica.state() != null && isRemaining(replica));
+  }
+
+  private boolean isRemaining(ClusterStatus.Replica replica) {
+    return !ids.contains(replica.node()) && !replica.draining();
+  }
+
+  private static boolean isServing(ClusterStatus.Replica replica) {
+    return replica.state() != null
+        && replica.role() != ClusterStatus.Role.RECOVERING
+        && replica.problem().isEmpty();
   }
 
   private static List<RetainedSnapshotStatus> getCompleteSnapshots(ClusterStatus.Replica replica) {
