@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -104,6 +105,22 @@ class StatementCutIT extends AbstractTransactionIT {
             first.run(
                 "INSERT INTO t VALUES (1, 0, 0) ON DUPLICATE KEY UPDATE v = (SELECT 1 UNION SELECT 2)"))
         .isEqualTo("1");
+  }
+
+  /** The router raises the first error, and a node the second. */
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT (SELECT id FROM t WHERE id > 100), error 1242",
+    "SELECT id * 9223372036854775807 FROM t WHERE id = 120, error 1690"
+  })
+  void failedFirstReadFixesTheCutOnReplicas(String query, String expectedError) throws Exception {
+    try (Client writer = connect("a")) {
+      first.execute("SET read_mode = DEFAULT", "START TRANSACTION READ ONLY");
+      assertThat(first.run(query)).isEqualTo(expectedError);
+      writer.execute("DELETE FROM t WHERE id = 120");
+
+      assertThat(first.run("SELECT id FROM t WHERE id > 100 ORDER BY id")).isEqualTo("110,120");
+    }
   }
 
   private void createOrders() throws SQLException {

@@ -1,5 +1,7 @@
 package io.cellgate.core.error;
 
+import java.util.Arrays;
+
 /**
  * Errors of the transaction and cut layers. The session rolls back the whole transaction before a
  * client receives one of SQLSTATE class 40.
@@ -35,6 +37,13 @@ public enum ClusterError implements ErrorCode {
   ClusterError(int code, String sqlState) {
     this.code = code;
     this.sqlState = sqlState;
+  }
+
+  /**
+   * Returns false for an error such as an overflow, which is a result of the rows that were read.
+   */
+  public static boolean isClusterError(DatabaseException error) {
+    return Arrays.stream(values()).anyMatch(error::hasCode);
   }
 
   @Override

@@ -16,7 +16,6 @@ import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.Request;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -220,7 +219,7 @@ final class Batch {
 
   private static boolean isClusterError(Reply reply) {
     return reply instanceof Reply.Failed(DatabaseException error)
-        && Arrays.stream(ClusterError.values()).anyMatch(error::hasCode);
+        && ClusterError.isClusterError(error);
   }
 
   private void sendRequest(Participant participant, Consumer<Reply> onReply) {

@@ -24,7 +24,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A read-only session on replicas. Its first successful batch fixes the cut for all later ones. */
+/**
+ * A read-only session on replicas. The first result of a batch fixes the cut for all later ones.
+ */
 public final class CutSession implements ShardSession {
   /** How long a long snapshot waits for every primary to answer. It outlasts a failover. */
   private static final long SNAPSHOT_ROUND_TIMEOUT_NANOS = SECONDS.toNanos(3);
@@ -243,7 +245,10 @@ public final class CutSession implements ShardSession {
       }
       DatabaseException error = ReplyCollector.findError(replies);
       long requiredPosition = ReplyCollector.findRequiredPosition(replies);
-      if (error != null) {
+      boolean fixesCut = error != null && position == 0 && !ClusterError.isClusterError(error);
+      if (error != null && !(fixesCut && requiredPosition > 0)) {
+        // Such an error is a result, which later statements and the token must not contradict.
+        position = fixesCut ? target.position() : position;
         fail(error);
       } else if (requiredPosition > 0) {
         if (position == 0

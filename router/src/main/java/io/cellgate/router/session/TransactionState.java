@@ -37,7 +37,6 @@ import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.plan.Footprints;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.plan.SkippedShards;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -496,10 +495,10 @@ public final class TransactionState {
 
   /** An error such as a duplicate key is a result, so its locks and snapshot must last. */
   private boolean revealsRows(DatabaseException error) {
-    return transaction != null
-        && transaction.isActive()
-        && transaction.getPosition() != 0
-        && Arrays.stream(ClusterError.values()).noneMatch(error::hasCode);
+    return session != null
+        && session.getPosition() != 0
+        && (transaction == null || transaction.isActive())
+        && !ClusterError.isClusterError(error);
   }
 
   /**
