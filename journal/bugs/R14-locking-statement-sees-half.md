@@ -3,7 +3,8 @@
 Verdict: fixed. Test: `StatementCutScenarioTest`
 
 Found by model testers of the promises and of constraints. `UPDATE`, `DELETE` and `FOR UPDATE` through a global index or a join saw some rows of one `INSERT` and not the others.
-The test also showed it for a `DELETE` with a cascade, and for `INSERT ... SELECT ... FOR UPDATE`. `INSERT IGNORE` of several pages, beside a transaction that inserts their parents, was a lead from reading.
+The test also showed it for a `DELETE` with a cascade, and for `INSERT ... SELECT ... FOR UPDATE`.
+A lead from reading, `INSERT IGNORE` of several pages beside a transaction that inserts their parents, was wrong: an absent parent returns a continuation, which already locked ranges. The test keeps that case.
 
 **Cause.** The first batch locked only the rows that matched. A later batch moved the cut, and nothing checked the keys that the first had passed. [N22](N22-read-committed-update-sees-half.md)'s fix locked ranges only after a continuation.
 

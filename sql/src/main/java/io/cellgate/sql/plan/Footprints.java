@@ -1,7 +1,6 @@
 package io.cellgate.sql.plan;
 
 import io.cellgate.core.shard.Footprint;
-import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.program.RowUpdate;
 import io.cellgate.sql.schema.TableDefinition;
@@ -41,7 +40,7 @@ public final class Footprints {
               || hasLaterReads(query)
               || (!query.route().path().selectsAtMostOneRow()
                   && modify.tables().stream().anyMatch(Footprints::readsChildren));
-      case Operation.Insert insert -> insert.source() != null || skipsRowsByParents(insert);
+      case Operation.Insert insert -> insert.source() != null;
       case Operation.Tree _, Operation.ExplainAnalyze _ -> true;
     };
   }
@@ -58,17 +57,5 @@ public final class Footprints {
     return update == null
         ? !foreignKeys.getEdgesToChildren(table).isEmpty()
         : update.canChangeAny(foreignKeys.getReferencedColumns(table));
-  }
-
-  /** An absent parent fails any other INSERT. */
-  private static boolean skipsRowsByParents(Operation.Insert insert) {
-    return insert.program().mode() == Statement.Insert.Mode.IGNORE
-        && insert.rows().size() > 1
-        && insert.routerTarget() != null
-        && !insert
-            .routerTarget()
-            .foreignKeys()
-            .getEdgesToParents(insert.program().table().definition())
-            .isEmpty();
   }
 }
