@@ -35,6 +35,11 @@ final class Batch {
   private static final int MAX_ATTEMPTS = 64;
   private static final long CLOCK_POLL_NANOS = MILLISECONDS.toNanos(20);
 
+  private static final int MIN_PACED_REQUESTS = 64;
+
+  /** Below {@link ReplicaCall#TIMEOUT_NANOS}, which also counts from the batch's creation. */
+  private static final long MAX_PACING_DELAY_NANOS = MILLISECONDS.toNanos(3000);
+
   /** From this attempt on READ COMMITTED locks ranges, or steady writes could repeat it forever. */
   private static final int FIRST_ATTEMPT_WITH_RANGES = 4;
 
@@ -92,8 +97,36 @@ final class Batch {
     this.startNanoTime = client.getLoop().nanoTime();
   }
 
+  /**
+   * Starts the batch, but paces the locking statements of many shards: a burst of their requests
+   * would keep the nodes from their heartbeats. A limit on their number could deadlock.
+   */
+  void startInTurn(long minPosition) {
+    if (requests.size() < MIN_PACED_REQUESTS
+        || !snapshot.locksRows()
+        || !snapshot.isFirstOfStatement(number)) {
+      start(minPosition);
+      return;
+    }
+    RequestPacer pacer = transaction.getWideStatementPacer();
+    long delayNanos = pacer.getDelayNanos();
+    if (delayNanos > MAX_PACING_DELAY_NANOS) {
+      abortWith(
+          ClusterError.OVERLOADED.toException(
+              "Refused: the router has too many statements that lock rows on %d or more shards; nothing was written"
+                  .formatted(MIN_PACED_REQUESTS)));
+      return;
+    }
+    pacer.recordRequests(requests.size());
+    if (delayNanos == 0) {
+      start(minPosition);
+    } else {
+      client.getLoop().schedule(delayNanos, () -> start(minPosition));
+    }
+  }
+
   /** A token is client input, so the clock must reach it by itself before it becomes a cut. */
-  void start(long minPosition) {
+  private void start(long minPosition) {
     long clockPosition = client.getMonitor().getClock().getPosition();
     if (!transaction.isActive()) {
       fail(transaction.getAbortCause());

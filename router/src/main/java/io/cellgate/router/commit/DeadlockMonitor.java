@@ -31,10 +31,8 @@ final class DeadlockMonitor {
   /** A round ends without the primaries that have not answered by then. */
   private static final long ROUND_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-  /** A loop forwards at most 2,000 probes a second. */
-  private static final long PROBE_INTERVAL_NANOS = MICROSECONDS.toNanos(500);
-
-  private static final long PROBE_BURST_NANOS = MILLISECONDS.toNanos(250);
+  private static final int PROBES_PER_SECOND = 2000;
+  private static final int PROBE_BURST_COUNT = 500;
 
   private final ClusterClient client;
   private final EventLoop loop;
@@ -43,14 +41,14 @@ final class DeadlockMonitor {
   /** The links with an unanswered request, which get no further one. */
   private final Set<NodeLink> awaitedLinks = new HashSet<>();
 
-  private long probeDueNanoTime;
+  private final RequestPacer probes;
   private boolean isScheduled;
 
   DeadlockMonitor(ClusterClient client, Map<TransactionId, PrimaryTransaction> transactions) {
     this.client = client;
     this.loop = client.getLoop();
     this.transactions = transactions;
-    this.probeDueNanoTime = loop.nanoTime();
+    this.probes = new RequestPacer(loop, PROBES_PER_SECOND, PROBE_BURST_COUNT);
   }
 
   /** Passes {@code probe} on to where its holder may be waiting, or ends a deadlock. */
@@ -60,12 +58,10 @@ final class DeadlockMonitor {
     if (holder == null || batch == null) {
       return;
     }
-    long debtNanos = Math.max(0, probeDueNanoTime - loop.nanoTime());
     if (probe.hasFoundCycle()) {
       holder.abortAsDeadlockVictim();
-    } else if (debtNanos < PROBE_BURST_NANOS) {
-      int sentCount = batch.sendToWaitingShards(probe);
-      probeDueNanoTime = loop.nanoTime() + debtNanos + sentCount * PROBE_INTERVAL_NANOS;
+    } else if (probes.getDelayNanos() == 0) {
+      probes.recordRequests(batch.sendToWaitingShards(probe));
     }
   }
 

@@ -32,20 +32,31 @@ public final class OpenTransactions {
   /** It outlasts an election. */
   private static final long LATE_ANSWER_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  private static final int WIDE_REQUESTS_PER_SECOND = 2500;
+  private static final int WIDE_REQUEST_BURST_COUNT = 512;
+
   private final ClusterClient client;
   private final Map<TransactionId, PrimaryTransaction> transactions = new HashMap<>();
   private final DeadlockMonitor deadlocks;
+  private final RequestPacer wideStatements;
   private boolean isScheduled;
   private @Nullable StrongCut lastRound;
   private Map<Integer, Long> lastLimitByShard = Map.of();
 
   public OpenTransactions(ClusterClient client) {
     this.client = client;
+    this.wideStatements =
+        new RequestPacer(client.getLoop(), WIDE_REQUESTS_PER_SECOND, WIDE_REQUEST_BURST_COUNT);
     this.deadlocks = new DeadlockMonitor(client, transactions);
   }
 
   public void onProbe(PrimaryRequest.DeadlockProbe probe) {
     deadlocks.onProbe(probe);
+  }
+
+  /** Returns the pacer of the locking statements that start on many shards. */
+  RequestPacer getWideStatementPacer() {
+    return wideStatements;
   }
 
   void add(PrimaryTransaction transaction) {

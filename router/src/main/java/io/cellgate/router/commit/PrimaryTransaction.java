@@ -231,6 +231,10 @@ public final class PrimaryTransaction implements Transaction {
     return openTransactions.collectLimits(round);
   }
 
+  RequestPacer getWideStatementPacer() {
+    return openTransactions.getWideStatementPacer();
+  }
+
   NodeFailureCounter getNodeFailures() {
     return nodeFailures;
   }
@@ -370,8 +374,8 @@ public final class PrimaryTransaction implements Transaction {
     openTransactions.add(this);
     Batch batch = new Batch(client, this, nextBatch++, requests, ending, callback);
     running = batch;
-    if (nextBatch > 1 || !tryReserveRow(() -> batch.start(minPosition))) {
-      batch.start(minPosition);
+    if (nextBatch > 1 || !tryReserveRow(() -> batch.startInTurn(minPosition))) {
+      batch.startInTurn(minPosition);
     }
   }
 

@@ -50,6 +50,10 @@ final class SnapshotState {
     return hasLaterReads;
   }
 
+  boolean locksRows() {
+    return locksRows;
+  }
+
   boolean isFirstOfStatement(int batch) {
     return batch == statementBatch;
   }
