@@ -12,3 +12,9 @@ First seen as a failure of `DictionaryReadIT`, and reproduced by a model tester 
 Rejected by reading: making the first statement wait for the missing shard, which would stall every transaction during each election.
 
 **Cost.** A transaction that took its snapshot during a stall or an election gets 1213 if it later reads a row of that shard that was written between its snapshot and the late answer.
+
+## A bug of the fix
+
+A model tester of sessions found that 5 of 624 readers of healthy shards got 1213 while another shard was down. The round had found a commit's PREPARE on one shard, and missed its later one on another, so the commit was uncertain and above the cut.
+Letting that move the snapshot would show later writes again. Instead, an incomplete round is now followed by a second, which raises the cut and keeps the first one's limits (`MissingShardScenarioTest`).
+While a primary is missing, a snapshot therefore takes 30 ms and a round longer. A PREPARE that is delayed by more than that still gives its readers 1213.

@@ -11,6 +11,7 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ReplicaCall;
 import io.cellgate.router.cluster.ReplyCollector;
+import io.cellgate.router.cluster.StrongCut;
 import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Reply.Outcome;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class Batch {
   private static final int MAX_ATTEMPTS = 64;
   private static final long CLOCK_POLL_NANOS = MILLISECONDS.toNanos(20);
+
+  /** The PREPAREs of one commit usually reach their shards within this time of each other. */
+  private static final long PREPARE_SKEW_NANOS = MILLISECONDS.toNanos(30);
 
   private static final int MIN_PACED_REQUESTS = 64;
 
@@ -206,17 +210,40 @@ final class Batch {
     awaitsRound = true;
     client
         .getStrongCuts()
-        .startRound(strongCut -> {
-          awaitsRound = false;
-          client.getMetrics().incompleteSnapshotRounds().add(strongCut.isComplete() ? 0 : 1);
-          if (transaction.isActive() && !(strongCut.isComplete() && transaction.isRunning(this))) {
-            snapshot.setLateLimits(number, transaction.collectLimits(strongCut));
-          }
-          if (transaction.isRunning(this)) {
-            snapshot.addStrongCut(strongCut);
-            continueBatch();
+        .startRound(round -> {
+          client.getMetrics().incompleteSnapshotRounds().add(round.isComplete() ? 0 : 1);
+          if (round.isComplete() || !transaction.isRunning(this)) {
+            finishRound(round, round);
+          } else {
+            client.getLoop().schedule(PREPARE_SKEW_NANOS, () -> repeatRound(round));
           }
         });
+  }
+
+  /**
+   * After an incomplete round, a PREPARE that one shard has reported is uncertain if it commits
+   * above the cut. A second round raises the cut above its other PREPAREs while that is harmless.
+   */
+  private void repeatRound(StrongCut first) {
+    client
+        .getStrongCuts()
+        .startRound(second -> {
+          long position = Math.max(first.position(), second.position());
+          finishRound(
+              second.isComplete() ? second : new StrongCut(position, false, first.limitByShard()),
+              second);
+        });
+  }
+
+  private void finishRound(StrongCut strongCut, StrongCut lastRound) {
+    awaitsRound = false;
+    if (transaction.isActive() && !(strongCut.isComplete() && transaction.isRunning(this))) {
+      snapshot.setLateLimits(number, transaction.collectLimits(lastRound));
+    }
+    if (transaction.isRunning(this)) {
+      snapshot.addStrongCut(strongCut);
+      continueBatch();
+    }
   }
 
   private void send(List<Participant> targets) {

@@ -30,7 +30,9 @@ final class WideBurstScenarioTest extends Scenario {
     runForMillis(500);
 
     assertThat(narrow.findResult()).isEqualTo("0");
-    assertThat(burst).filteredOn(statement -> "0".equals(statement.findResult())).hasSizeBetween(8, 40);
+    assertThat(burst)
+        .filteredOn(statement -> "0".equals(statement.findResult()))
+        .hasSizeBetween(8, 40);
     assertThat(burst).map(ScriptedTransaction::await).containsOnly("0", "error 9002");
     burst.forEach(ScriptedTransaction::close);
   }
