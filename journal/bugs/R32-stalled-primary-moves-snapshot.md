@@ -13,8 +13,4 @@ Rejected by reading: making the first statement wait for the missing shard, whic
 
 **Cost.** A transaction that took its snapshot during a stall or an election gets 1213 if it later reads a row of that shard that was written between its snapshot and the late answer.
 
-## A bug of the fix
-
-A model tester of sessions found that 5 of 624 readers of healthy shards got 1213 while another shard was down. The round had found a commit's PREPARE on one shard, and missed its later one on another, so the commit was uncertain and above the cut.
-Letting that move the snapshot would show later writes again. Instead, an incomplete round is now followed by a second, which raises the cut and keeps the first one's limits (`MissingShardScenarioTest`).
-While a primary is missing, a snapshot therefore takes 30 ms and a round longer. A PREPARE that is delayed by more than that still gives its readers 1213.
+The fix caused [R125](R125-missing-shard-rolls-back-healthy-reads.md).
