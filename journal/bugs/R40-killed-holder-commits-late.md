@@ -11,3 +11,5 @@ Found by model testers of drivers, promises and constraints. `KILL` during a slo
 **Failed attempt.** The first unit test relied on the in-memory cluster, which has no lock waits. The test cluster's delayed commit now keeps its locks. `NamedLockIT` injects no delay, and passed once without the fix; the unit tests fail without it.
 
 **Cost.** A release waits for the outcome of its connection's last commit. A transaction that takes a lock after its last write pays one more round trip.
+
+The first fix ran the commit's fence as a batch of the previous statement. A model tester of sessions showed that this moved the snapshot, and gave a false 1213. The fence is now a statement of its own (`NamedLockIT.fenceOfCommitKeepsTheSnapshot`).

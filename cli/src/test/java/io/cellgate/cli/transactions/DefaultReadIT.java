@@ -41,4 +41,29 @@ class DefaultReadIT extends AbstractTransactionIT {
       }
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE parents SET code = 100 + id WHERE id = %d",
+        "INSERT INTO parents VALUES (%d, 0) ON DUPLICATE KEY UPDATE code = 100 + id"
+      })
+  void readIncludesCascadeOfUpdateThatItsRouterHasRepeated(String update) throws Exception {
+    first.execute(
+        "CREATE TABLE parents (id INT PRIMARY KEY, code INT, UNIQUE KEY (code))",
+        "CREATE TABLE children (id INT PRIMARY KEY, code INT, FOREIGN KEY (code) REFERENCES parents (code) ON UPDATE CASCADE)",
+        "INSERT INTO parents SELECT k, k FROM t",
+        "INSERT INTO children SELECT id, k FROM t");
+    try (Client reader = connect("b")) {
+      reader.execute("SELECT * FROM children", "SET read_mode = 'replica'");
+      for (int id = 1; id <= ROW_COUNT; id++) {
+        var original = first.start(update.formatted(id));
+        second.execute(update.formatted(id));
+
+        assertThat(reader.run("SELECT code FROM children WHERE id = " + 10 * id))
+            .isEqualTo(Integer.toString(100 + id));
+        Client.await(original);
+      }
+    }
+  }
 }

@@ -51,6 +51,15 @@ class NamedLockIT extends AbstractTransactionIT {
     assertThat(second.run("SELECT SUM(v) FROM t")).isEqualTo("515");
   }
 
+  @Test
+  void fenceOfCommitKeepsTheSnapshot() throws Exception {
+    first.begin(REPEATABLE_READ);
+    first.execute("UPDATE t SET v = 1 WHERE id = 10", ACQUIRE, SUM);
+    second.execute("UPDATE t SET v = 1 WHERE id > 10");
+
+    assertThat(first.run("COMMIT")).isEqualTo("0");
+  }
+
   /** A holder releases its lock, or is killed at a random time of its commit. */
   @Test
   void eachHolderSeesAllCommitsOfEarlierHolders() throws Exception {

@@ -5,6 +5,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.mysql.ProtocolError;
+import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import java.util.function.Consumer;
@@ -77,11 +78,12 @@ final class AccountChecks {
   }
 
   /**
-   * Closes the connection and returns false if another one has changed its account's password. A
-   * pool would keep a connection whose statements only fail.
+   * Closes the connection and returns false if {@code statement} starts work, and another
+   * connection has changed the account's password. A pool would keep a connection whose statements
+   * only fail.
    */
-  boolean checkPassword() {
-    if (!hasPasswordChanged()) {
+  boolean checkPassword(Statement statement) {
+    if (!hasPasswordChanged() || !ClientGate.startsWork(statement)) {
       return true;
     }
     state.connection.closeWithError(

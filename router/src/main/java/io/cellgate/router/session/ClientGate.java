@@ -155,7 +155,7 @@ public final class ClientGate {
     return true;
   }
 
-  private static boolean startsWork(Statement statement) {
+  static boolean startsWork(Statement statement) {
     return switch (statement) {
       case SessionStatement.Begin _, SessionStatement.LockTables _ -> true;
       case SessionStatement.Commit(boolean chain) -> chain;

@@ -263,7 +263,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     }
     if (usesShards) {
       catalogChecks.recordUsedTables(requireNonNull(plan));
-      if (SkippedShards.maySkipShards(plan, result.matchedRows())) {
+      if (SkippedShards.maySkipShards(plan, result.matchedRows(), result.affectedRows())) {
         transaction.markSkippedShards();
       }
       transaction.finishStatement();

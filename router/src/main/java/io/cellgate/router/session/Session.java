@@ -403,7 +403,7 @@ final class Session implements CommandHandler {
 
   private void authorizeAndDescribe(
       StatementTemplate template, Consumer<StatementDescription> respond) {
-    if (!state.accountChecks.checkPassword()) {
+    if (!state.accountChecks.checkPassword(template.getStatement())) {
       return;
     }
     Statement statement = template.getStatement();

@@ -149,7 +149,7 @@ final class StatementDispatcher {
   }
 
   private void authorizeAndExecute(StatementTemplate template, @Nullable Object[] parameters) {
-    if (!state.accountChecks.checkPassword()) {
+    if (!state.accountChecks.checkPassword(template.getStatement())) {
       return;
     }
     Statement statement = template.getStatement();

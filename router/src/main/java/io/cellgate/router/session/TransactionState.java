@@ -593,6 +593,8 @@ public final class TransactionState {
     } else if (fence == null) {
       current.commit(Callback.of(onCommit, onFailure));
     } else {
+      // As a batch of the SELECT that took the snapshot, the fence would move that.
+      current.beginStatement(Footprint.LOCK);
       fence.accept(Callback.of(_ -> current.commit(Callback.of(onCommit, onFailure)), onFailure));
     }
   }

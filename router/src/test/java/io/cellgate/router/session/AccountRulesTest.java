@@ -117,6 +117,18 @@ class AccountRulesTest extends SessionFixture {
   }
 
   @Test
+  void newPasswordSparesCommitAndTheStatementsThatFollowIt() throws SQLException {
+    execute(connection, "GRANT ALL ON app.* TO ann");
+    Connection ann = connectAnn("app");
+    execute(ann, "SET autocommit = 0", INCREMENT);
+    execute(connection, "ALTER USER ann IDENTIFIED BY 'second'");
+
+    execute(ann, "COMMIT", "SET autocommit = 1");
+
+    assertFails(ann, INCREMENT, 1053);
+  }
+
+  @Test
   void preparedLockTablesKeepsItsDatabase() throws SQLException {
     execute(
         connection,

@@ -7,9 +7,19 @@ package io.cellgate.sql.plan;
 public final class SkippedShards {
   private SkippedShards() {}
 
-  /** Returns whether {@code plan} may have done so, if it has matched {@code rowCount} rows. */
-  public static boolean maySkipShards(Plan plan, long rowCount) {
-    return plan.getAccess() != Plan.Access.READ && maySkipShards(plan.operation(), rowCount, false);
+  /**
+   * Returns whether {@code plan} may have done so, given the rows that it has matched and changed.
+   */
+  public static boolean maySkipShards(Plan plan, long matchedRowCount, long affectedRowCount) {
+    // A row that already has its new values starts no cascade.
+    return plan.getAccess() != Plan.Access.READ
+        && switch (plan.operation()) {
+          case Operation.Insert insert ->
+              insert.routerTarget() != null && matchedRowCount > affectedRowCount;
+          case Operation.ModifyInRouter modify ->
+              maySkipShards(modify.source().operation(), affectedRowCount, true);
+          default -> maySkipShards(plan.operation(), matchedRowCount, false);
+        };
   }
 
   /** {@code hasDependents} is whether each row of {@code operation} leads to other shards. */
@@ -21,10 +31,8 @@ public final class SkippedShards {
       case Operation.Modify modify -> maySkipShards(modify.route(), rowCount, hasDependents);
       case Operation.ModifyByKeys modify ->
           maySkipShards(modify.keyQuery(), rowCount, hasDependents);
-      case Operation.ModifyInRouter modify ->
-          maySkipShards(modify.source().operation(), rowCount, true);
       case Operation.Tree _ -> true;
-      case Operation.Insert _, Operation.Explain _, Operation.ExplainAnalyze _ -> false;
+      default -> false;
     };
   }
 
