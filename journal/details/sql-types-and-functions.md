@@ -46,7 +46,7 @@ A string column compares, sorts, groups, enforces uniqueness and hashes to a sha
 by the latter, so a join of the two runs in the router.
 
 `utf8mb3` (or `utf8`) has `_general_ci`, `_unicode_ci` and `_bin`, and `ascii` has `_general_ci` and `_bin`. Other
-collations are error 1273, and other character sets 1115. `COLLATE` overrides a column's collation, and a column's or user variable's
+collations and character sets of MySQL are error 1235, and unknown names 1273 and 1115. `COLLATE` overrides a column's collation, and a column's or user variable's
 overrides a literal's, which is `collation_connection`. Two columns with different collations compare by that of the larger character set, or else by the case-sensitive one; if both or neither
 are, that is error 1235 until you add `COLLATE`. Give shard keys that you join the same collation.
 

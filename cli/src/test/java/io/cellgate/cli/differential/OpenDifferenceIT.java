@@ -62,11 +62,23 @@ class OpenDifferenceIT {
   }
 
   @Test
-  @ExpectedToFail(value = "F149: error 3065", withExceptions = AssertionFailedError.class)
   void distinctAnyValueSortedByItsCastAgrees() {
     checkAgreement(
         "SELECT DISTINCT ANY_VALUE(COALESCE(DATE(created), created)) FROM documents"
             + " ORDER BY CAST(ANY_VALUE(COALESCE(DATE(created), created)) AS DOUBLE)");
+  }
+
+  @Test
+  @ExpectedToFail(value = "R100: error 1242", withExceptions = AssertionFailedError.class)
+  void uncorrelatedSubqueryBehindTrueConditionAgrees() {
+    checkAgreement("SELECT id FROM documents WHERE 1 = 1 OR id = (SELECT 1 UNION SELECT 2)");
+  }
+
+  @Test
+  @ExpectedToFail(value = "R100: error 1690", withExceptions = AssertionFailedError.class)
+  void derivedColumnOfUnmatchedRowAgrees() {
+    checkAgreement(
+        "SELECT e.total FROM documents d LEFT JOIN (SELECT id, id + 9223372036854775807 AS total FROM documents) e ON e.id = d.id + 1");
   }
 
   @Test

@@ -29,6 +29,7 @@ class ScriptComparisonIT {
         "time_zones",
         "framework_functions",
         "queries",
+        "reports",
         "global_indexes",
         "shard_keys",
         "key_parts",

@@ -57,13 +57,15 @@ public final class VariableAssignment {
       switch (setting) {
         case UserVariableSetting(String name, Expression value) ->
             userValues.put(name, evaluator.evaluateForUserVariable(value));
-        case SystemVariableSetting(String name, Scope scope, Expression value) ->
-            addSystemValue(
-                name,
-                scope,
-                value instanceof Expression.Default
-                    ? AccountDefaults.getDefaultValue(name, state)
-                    : evaluator.evaluate(value));
+        case SystemVariableSetting(String name, Scope scope, Expression value) -> {
+          UnsupportedVariables.checkAssignable(name);
+          addSystemValue(
+              name,
+              scope,
+              value instanceof Expression.Default
+                  ? AccountDefaults.getDefaultValue(name, state)
+                  : evaluator.evaluate(value));
+        }
         case NamesSetting names -> addNames(names);
       }
     }
@@ -201,6 +203,7 @@ public final class VariableAssignment {
   }
 
   private Definition getDefinition(String name) {
+
     return state.getSettings().getVariables().getDefinition(name);
   }
 }

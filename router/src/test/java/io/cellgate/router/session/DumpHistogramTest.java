@@ -19,4 +19,13 @@ class DumpHistogramTest extends SessionFixture {
         .isEqualTo("app.stock|analyze|status|OK");
     assertFails(connection, "ANALYZE TABLE stock DROP HISTOGRAM ON quantity", 1235);
   }
+
+  @Test
+  void histogramStatementCommitsTheOpenTransaction() throws SQLException {
+    execute(connection, "BEGIN");
+    execute(connection, "UPDATE stock SET quantity = 0");
+    execute(connection, "ANALYZE TABLE stock UPDATE HISTOGRAM ON quantity WITH 4 BUCKETS");
+    execute(connection, "ROLLBACK");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("0");
+  }
 }

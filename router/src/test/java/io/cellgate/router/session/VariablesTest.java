@@ -108,6 +108,8 @@ class VariablesTest extends SessionFixture {
     assertFails(connection, "SET GLOBAL wait_timeout = 1", 1235);
     assertFails(connection, "SET version = 'x'", 1238);
     assertFails(connection, "SET missing = 1", 1193);
+    assertFails(connection, "SET div_precision_increment = 8", 1235);
+    assertFails(connection, "SET lc_time_names = DEFAULT", 1235);
     assertFails(connection, "SELECT @@missing", 1193);
   }
 

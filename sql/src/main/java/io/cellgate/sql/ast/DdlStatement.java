@@ -136,6 +136,9 @@ public sealed interface DdlStatement extends Statement {
   /** FLUSH PRIVILEGES, which only reloads the catalog. */
   record FlushPrivileges() implements DdlStatement {}
 
+  /** Has no effect, except that it commits the open transaction. */
+  record UpdateHistogram() implements DdlStatement {}
+
   /** Takes or renews the locks on {@code tables}, or releases the owner's locks if it is empty. */
   record ChangeTableLocks(long ownerId, List<TableName> tables, boolean isRenewal)
       implements DdlStatement {}

@@ -110,7 +110,7 @@ final class StatementEditor {
               change, change.tables().stream().map(this::getTable).toList(), editor);
       case DdlStatement.AnalyzeTables analyze ->
           analyze.statistics().forEach(objects::putStatistics);
-      case DdlStatement.FlushPrivileges _ -> {}
+      case DdlStatement.FlushPrivileges _, DdlStatement.UpdateHistogram _ -> {}
     }
     return Optional.empty();
   }

@@ -402,6 +402,9 @@ public final class Binder {
       return conversion.apply(operand);
     }
     Coercions.checkConvertible(operand.type(), type);
+    if (type.getFamily().isNumber() && type.kind() != TypeKind.BIGINT) {
+      DateFunctionBinder.checkNoDayName(operand);
+    }
     if (type.getFamily() == TypeFamily.FLOATING_POINT) {
       Coercions.checkNoTimeParameter(operand);
     }
@@ -462,5 +465,10 @@ public final class Binder {
             call.type(),
             branch -> coercions.convertBranch(truncateUnixTime(branch), call.type()))
         : arithmetic.bindRounding(Operator.FLOOR, value, Constant.of(0L));
+  }
+
+  /** Returns {@code value} as the operand of a CAST to DECIMAL or DOUBLE. */
+  public static BoundExpression toFractionalCastOperand(BoundExpression value) {
+    return Coercions.convertDateChoice(value, SqlType.DOUBLE);
   }
 }

@@ -60,6 +60,7 @@ final class Coercions {
     checkConvertible(source, type);
     if (type.getFamily().isNumber()) {
       checkNoTimeParameter(operand);
+      DateFunctionBinder.checkNoDayName(operand);
     }
     if (type.getFamily().isNumber() && hasDateBranch(operand, DATE_CHOICES)) {
       // MySQL's number has the digits of a time in some contexts only.

@@ -415,6 +415,7 @@ final class ComparisonBinder {
     if (family.isExactNumber() || Coercions.isHexadecimal(operand)) {
       return coercions.toNumber(operand);
     }
+    DateFunctionBinder.checkNoDayName(operand);
     return otherFamily == TypeFamily.INTEGER && !Coercions.isDateArithmeticOnText(operand)
         ? Call.of(Operator.INTEGER_COMPARAND, exact, operand)
         : coercions.convert(operand, exact);

@@ -13,6 +13,9 @@ import java.util.function.Predicate;
 
 /** Binds the date and time functions. */
 final class DateFunctionBinder {
+  /** This instance marks a call of DAYNAME. */
+  private static final Constant DAY_NAME_FORMAT = Constant.of("%W");
+
   private final Scope scope;
   private final Coercions coercions;
   private final Predicate<BoundExpression> containsVariable;
@@ -51,7 +54,10 @@ final class DateFunctionBinder {
               SqlType.BIGINT,
               coercions.convert(arguments.getOnly(), Coercions.PRECISE_TIME));
       case "MONTHNAME" -> bindFormat(arguments.getOnly(), Constant.of("%M"));
-      case "DAYNAME" -> bindFormat(arguments.getOnly(), Constant.of("%W"));
+      case "DAYNAME" ->
+          bindFormat(
+              arguments.getOnly(),
+              scope.isStoredExpression() ? Constant.of("%W") : DAY_NAME_FORMAT);
       case "EXTRACT" -> bindExtract(arguments.requireCount(2));
       case "DATE_ADD", "ADDDATE" ->
           bindAddition(
@@ -260,6 +266,27 @@ final class DateFunctionBinder {
         coercions.convert(value, Coercions.PRECISE_DATETIME),
         coercions.toText(arguments.get(1)),
         coercions.toText(arguments.get(2)));
+  }
+
+  /**
+   * Throws error 1235 if {@code operand} is a DAYNAME, which MySQL reads as the weekday's number in
+   * most contexts.
+   */
+  @SuppressWarnings("ReferenceEquality") // DATE_FORMAT can have an equal format.
+  static void checkNoDayName(BoundExpression operand) {
+    if (!(operand instanceof Call call)) {
+      return;
+    }
+    switch (call.operator()) {
+      case CONVERT, BRANCH_CONVERT -> checkNoDayName(call.operands().getFirst());
+      case CASE -> Logic.getBranches(call).forEach(DateFunctionBinder::checkNoDayName);
+      default -> {
+        if (call.operator() == Operator.DATE_FORMAT
+            && call.operands().getLast() == DAY_NAME_FORMAT) {
+          throw SqlError.unsupported("DAYNAME as a number; use WEEKDAY");
+        }
+      }
+    }
   }
 
   private Call bindFormat(BoundExpression date, BoundExpression format) {

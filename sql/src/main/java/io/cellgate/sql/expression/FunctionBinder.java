@@ -127,7 +127,7 @@ final class FunctionBinder {
       case "JSON_LENGTH" -> bindJson(SqlType.BIGINT, arguments.requireCount(1, 2));
       case "JSON_CONTAINS" -> bindJson(SqlType.BIGINT, arguments.requireCount(2, 3));
       case "JSON_CONTAINS_PATH" -> bindJson(SqlType.BIGINT, arguments.requireCount(3, UNLIMITED));
-      case "JSON_KEYS" -> bindJson(SqlType.JSON, arguments.requireCount(1, 2));
+      case "JSON_KEYS" -> bindKeys(arguments.requireCount(1, 2));
       case "JSON_VALID" -> bindJson(SqlType.TRUTH_VALUE, arguments.requireCount(1));
       case "JSON_UNQUOTE" -> bindJson(SqlType.ofString(Collation.BIN), arguments.requireCount(1));
 
@@ -332,6 +332,18 @@ final class FunctionBinder {
     operands.add(2, coercions.toText(arguments.getOrDefault(stringCount, "")));
     return new Call(
         operator, operator == Operator.REGEXP_LIKE ? SqlType.TRUTH_VALUE : type, operands);
+  }
+
+  private Call bindKeys(Arguments arguments) {
+    Call call = bindJson(SqlType.JSON, arguments);
+    return call.operands().size() == 1 || scope.isStoredExpression()
+        ? call
+        : Call.of(
+            call.operator(),
+            call.type(),
+            call.operands().getFirst(),
+            call.operands().getLast(),
+            Constant.of(1L));
   }
 
   private Call bindJson(SqlType type, Arguments arguments) {

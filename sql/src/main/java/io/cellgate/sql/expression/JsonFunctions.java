@@ -3,6 +3,7 @@ package io.cellgate.sql.expression;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
@@ -59,7 +60,8 @@ final class JsonFunctions {
   }
 
   static @Nullable Object listKeys(Call call, Object[] values) {
-    JsonNode node = findNode(call, values, 1);
+    JsonNode node =
+        values.length > 2 ? findNodeWithoutWrapping(call, values) : findNode(call, values, 1);
     if (node == null || !node.isObject()) {
       return null;
     }
@@ -173,5 +175,13 @@ final class JsonFunctions {
     return values.length > pathIndex
         ? JsonPath.parseWithoutWildcard((String) values[pathIndex]).findNode(document)
         : document;
+  }
+
+  private static JsonNode findNodeWithoutWrapping(Call call, Object[] values) {
+    JsonNode node = parseOperand(call, 0, values[0]);
+    for (JsonPath.Step step : JsonPath.parseWithoutWildcard((String) values[1]).steps()) {
+      node = step.selectsSelf(node) ? MissingNode.getInstance() : step.select(node);
+    }
+    return node;
   }
 }

@@ -209,6 +209,10 @@ public enum Operator {
   JSON_CONTAINS(propagateNull(JsonFunctions::contains)),
   JSON_CONTAINS_PATH(propagateNull(JsonFunctions::containsPath)),
   JSON_SORT_KEY(propagateNull((_, values) -> JsonOrder.createSortKey((String) values[0]))),
+  /**
+   * With a third operand, which nodes of cluster version 7 ignore, an index in the path selects
+   * only in an array.
+   */
   JSON_KEYS(propagateNull(JsonFunctions::listKeys)),
   /** Its operand as the value of an assignment to a JSON column. */
   JSON_DOCUMENT(propagateNull((_, values) -> new JsonText.Document((String) values[0]))),

@@ -138,7 +138,12 @@ public final class ParameterSignature {
           boolean isDate =
               type.getFamily() == TypeFamily.DATETIME
                   && Temporals.isDateWithoutTime(TextFormat.toText(number));
-          value = convertToTemporal(isDate ? SqlType.DATE : type, number);
+          value =
+              convertToTemporal(
+                  isDate
+                      ? SqlType.DATE
+                      : type.kind() == TypeKind.DATE ? Coercions.PRECISE_DATETIME : type,
+                  number);
         }
         values[index] = value;
         usesDerivedTypes &=

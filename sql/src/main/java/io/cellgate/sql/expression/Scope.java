@@ -36,4 +36,12 @@ public interface Scope {
   default @Nullable ParameterInference getParameterInference() {
     return null;
   }
+
+  /**
+   * Returns whether this binds a CHECK constraint or generated column, whose meaning no release may
+   * change.
+   */
+  default boolean isStoredExpression() {
+    return false;
+  }
 }

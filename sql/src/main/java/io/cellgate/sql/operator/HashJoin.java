@@ -3,6 +3,8 @@ package io.cellgate.sql.operator;
 import io.cellgate.sql.spill.RowStore;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +17,26 @@ import org.jspecify.annotations.Nullable;
 public record HashJoin(Side probe, Side build, int @Nullable [] cacheSlots, boolean keepsOrder)
     implements PlanNode {
   /** An input, of which the join keeps {@code slots}. */
-  public record Side(PlanNode node, JoinKeys keys, int[] slots) {}
+  public record Side(PlanNode node, JoinKeys keys, int[] slots) {
+    /**
+     * Returns a side that has each row once for each of {@code alternatives}, whose index is in
+     * {@code selectorSlot}.
+     */
+    public Side withAlternatives(JoinKeys alternatives, int selectorSlot) {
+      List<@Nullable Object[]> indexes =
+          LongStream.range(0, alternatives.types().size())
+              .<@Nullable Object[]>mapToObj(index -> new Object[] {index})
+              .toList();
+      return new Side(
+          new LateralJoin(node, new ConstantRows(new int[] {selectorSlot}, indexes)),
+          new JoinKeys(
+              alternatives.expressions(),
+              alternatives.types(),
+              alternatives.nullSafeIndexes(),
+              selectorSlot),
+          IntStream.concat(Arrays.stream(slots), IntStream.of(selectorSlot)).toArray());
+    }
+  }
 
   private static final class Cache {
     @Nullable JoinTable table;

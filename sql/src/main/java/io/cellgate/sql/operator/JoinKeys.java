@@ -17,19 +17,40 @@ import org.jspecify.annotations.Nullable;
  * One side of some equalities. Two sides have the same encoding exactly if all equalities hold.
  *
  * @param types the type by which each equality compares
+ * @param nullSafeIndexes those of the equalities in which NULL equals NULL
+ * @param selectorSlot holds the index of the only equality that counts, or is -1 if all count
  */
-public record JoinKeys(List<BoundExpression> expressions, List<SqlType> types) {
-  /** Returns null if a value is NULL, since that equals nothing. */
+public record JoinKeys(
+    List<BoundExpression> expressions,
+    List<SqlType> types,
+    BitSet nullSafeIndexes,
+    int selectorSlot) {
+  /** Returns null if a value is a NULL that equals nothing. */
   byte @Nullable [] encode(TreeRun run) {
     ByteWriter key = new ByteWriter(16);
+    if (selectorSlot >= 0) {
+      int index = ((Long) requireNonNull(run.slots[selectorSlot])).intValue();
+      return appendKey(key.writeVarInt(index), index, run) ? key.toByteArray() : null;
+    }
     for (int index = 0; index < types.size(); index++) {
-      Object value = run.evaluate(expressions.get(index));
-      if (value == null) {
+      if (!appendKey(key, index, run)) {
         return null;
       }
-      appendValue(key, types.get(index), value);
     }
     return key.toByteArray();
+  }
+
+  /** Returns false if equality {@code index} cannot hold. */
+  private boolean appendKey(ByteWriter key, int index, TreeRun run) {
+    Object value = run.evaluate(expressions.get(index));
+    boolean isNullSafe = nullSafeIndexes.get(index);
+    if (isNullSafe) {
+      key.writeBoolean(value == null);
+    }
+    if (value != null) {
+      appendValue(key, types.get(index), value);
+    }
+    return value != null || isNullSafe;
   }
 
   /**

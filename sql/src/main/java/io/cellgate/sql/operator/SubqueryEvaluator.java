@@ -106,8 +106,16 @@ final class SubqueryEvaluator {
     return result.getValue();
   }
 
-  /** Computes the results for all {@code rows} of the outer query in one run of the plan. */
-  void prefetchResults(RowStore rows, int[] slots) {
+  /** Returns whether the result for the current row is cached. */
+  boolean hasResult() {
+    return results.containsKey(encodeOuterValues());
+  }
+
+  /**
+   * Computes the results for {@code rows} of the outer query in one run of the plan. Unless {@code
+   * guards} is empty, a row must reach one of them.
+   */
+  void prefetchResults(RowStore rows, int[] slots, List<SubqueryGuard> guards) {
     if (rows.getRowCount() + singleRunCount <= MAX_SINGLE_RUNS) {
       return;
     }
@@ -118,7 +126,8 @@ final class SubqueryEvaluator {
         slots,
         () -> {
           ByteBuffer key = encodeOuterValues();
-          if (!results.containsKey(key)) {
+          if (!results.containsKey(key)
+              && (guards.isEmpty() || guards.stream().anyMatch(guard -> guard.isReached(run)))) {
             bindings.addCurrentRow(key);
           }
           return resultBytes < 2 * run.memory.getShareBytes();

@@ -34,7 +34,7 @@ public final class TreeRun implements Row {
   /** What {@link #countSlot} has charged for each slot. */
   private final long[] slotBytes;
 
-  private final IdentityHashMap<PlanNode, Object> states = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Object> states = new IdentityHashMap<>();
 
   /** {@code profile} is null except for EXPLAIN ANALYZE. */
   public TreeRun(Operation.Tree tree, QueryWorker worker, @Nullable TreeProfile profile) {
@@ -84,10 +84,10 @@ public final class TreeRun implements Row {
         .toList();
   }
 
-  /** Returns what {@code node} keeps between its executions. */
-  @SuppressWarnings("unchecked") // Each node stores one type.
-  <T> T getState(PlanNode node, Supplier<T> createState) {
-    return (T) states.computeIfAbsent(node, _ -> createState.get());
+  /** Returns what an operator keeps between its executions. {@code key} is usually the operator. */
+  @SuppressWarnings("unchecked") // Each key has one type.
+  <T> T getState(Object key, Supplier<T> createState) {
+    return (T) states.computeIfAbsent(key, _ -> createState.get());
   }
 
   @Nullable Object[] copySlots(int[] slotList) {

@@ -99,7 +99,7 @@ public final class Parser {
     }
     tokens.readInteger(Integer.MAX_VALUE);
     tokens.expect("BUCKETS");
-    return new SessionStatement.SetVariables(List.of());
+    return new DdlStatement.UpdateHistogram();
   }
 
   private static Statement parseExplain(Tokens tokens, QueryParser queries) {

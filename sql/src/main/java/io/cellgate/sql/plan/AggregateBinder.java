@@ -53,7 +53,8 @@ final class AggregateBinder {
   /**
    * Returns null unless {@code node} is an aggregate, or a GROUPING of {@code keyResolver}'s names.
    */
-  @Nullable BoundExpression bindNode(Expression node, NameResolver keyResolver) {
+  @Nullable BoundExpression bindNode(
+      Expression node, NameResolver keyResolver, NameResolver argumentResolver) {
     if (node instanceof Expression.Call call && call.name().equals("GROUPING")) {
       int slot = context.slots().allocateSlot();
       groupingCalls.put(
@@ -64,9 +65,7 @@ final class AggregateBinder {
     if (!(node instanceof Expression.Aggregate) && !(node instanceof Expression.ListAggregate)) {
       return null;
     }
-    Aggregate aggregate =
-        bindCall(
-            node, context.createResolver(from.getScope(), "field list"), findRowOrder(), context);
+    Aggregate aggregate = bindCall(node, argumentResolver, findRowOrder(), context);
     BitSet argumentSlots = context.slots().findSlots(aggregate.argument());
     if (!argumentSlots.isEmpty() && !argumentSlots.intersects(from.getGroup().getSlots())) {
       throw SqlError.unsupported("an aggregate of an enclosing query");

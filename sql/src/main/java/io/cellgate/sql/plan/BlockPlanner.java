@@ -5,6 +5,7 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.expression.Aggregate;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.expression.VolatileFunctions;
 import io.cellgate.sql.operator.BufferedRows;
 import io.cellgate.sql.operator.ConstantRows;
 import io.cellgate.sql.operator.Distinct;
@@ -115,7 +116,7 @@ final class BlockPlanner {
   }
 
   private PlannedRows planRows(@Nullable ShardJoin wholeJoin) {
-    boolean keepsRows = block.windows.isEmpty() && !block.distinct;
+    boolean keepsRows = block.windows.isEmpty() && !block.distinct && !hasVolatileOrder();
     if (wholeJoin == null || !areEvaluable(block.getSortExpressions(), wholeJoin)) {
       return planJoin(
           bindings == null ? null : bindings.rows, afterGroups, keepsRows && block.limit != null);
@@ -134,7 +135,7 @@ final class BlockPlanner {
       @Nullable PlannedRows start, BitSet requiredSlots, boolean stopsEarly) {
     JoinTreePlanner planner = new JoinTreePlanner(block.group, start, requiredSlots, tree);
     PlannedRows rows;
-    if (block.limit == null || !skipsLockedRows()) {
+    if (block.limit == null || hasVolatileOrder() || !skipsLockedRows()) {
       rows = planner.planJoin(stopsEarly ? sortKeys : List.of());
     } else {
       rows =
@@ -156,6 +157,11 @@ final class BlockPlanner {
         new ConstantRows(new int[0], Collections.<@Nullable Object[]>singletonList(new Object[0]));
     return rows.withNode(
         new LateralJoin(new Filter(oneRow, List.of(constantCondition)), rows.node()));
+  }
+
+  /** Only the final sort may evaluate a key with RAND or UUID, once for each row of the result. */
+  private boolean hasVolatileOrder() {
+    return block.getSortExpressions().stream().anyMatch(VolatileFunctions::isVolatile);
   }
 
   private boolean isNeverNull(BoundExpression expression) {

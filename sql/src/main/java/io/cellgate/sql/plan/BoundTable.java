@@ -74,6 +74,11 @@ record BoundTable(
   }
 
   boolean hasName(TableName name) {
+    return alias.equals(name.name())
+        && (name.database() == null || name.database().equals(getDefinition().database()));
+  }
+
+  boolean hasNameIgnoringCase(TableName name) {
     return matchesName(name, getDefinition().database(), alias);
   }
 

@@ -13,7 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Binds one reference to a table of a WITH clause. Each reference computes the table anew. */
+/** Binds one reference to a table of a WITH clause. Each reference has its own slots. */
 final class CommonTableBinder {
   private final QueryContext.CommonTable table;
   private final String name;
@@ -86,7 +86,9 @@ final class CommonTableBinder {
                 new TableSource.SetOperation(union.operator(), true, anchors), anchorContext);
     List<ResultColumn> columns =
         anchor.columns().stream()
-            .map(column -> new ResultColumn(column.name(), column.type(), true, null))
+            .map(column ->
+                new ResultColumn(
+                    column.name(), DerivedTables.replaceEnum(column.type()), true, null))
             .toList();
     var workTable =
         new BoundQuery.WorkTable(context.slots().allocateSlot(), anchor.outputs(), columns);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Describes the result of a query as a table, so that names resolve as for a stored one. */
 public final class DerivedTables {
@@ -29,6 +30,35 @@ public final class DerivedTables {
             column.nullable(),
             null)
         : column;
+  }
+
+  /** Returns the columns of {@code block} as MySQL's temporary table has them. */
+  static List<ResultColumn> describeMaterialized(QueryBlock block) {
+    return IntStream.range(0, block.columns().size())
+        .mapToObj(index -> {
+          ResultColumn column = block.columns().get(index);
+          return block.rollup != null
+                  && block.groupKeys.contains(block.outputs().get(index))
+                  && column.type().kind() == TypeKind.ENUM
+              ? new ResultColumn(column.name(), replaceEnum(column.type()), column.nullable(), null)
+              : describeMaterialized(column);
+        })
+        .toList();
+  }
+
+  /**
+   * Returns the VARCHAR that holds each member if {@code type} is an ENUM, and else {@code type}.
+   */
+  static SqlType replaceEnum(SqlType type) {
+    if (type.kind() != TypeKind.ENUM) {
+      return type;
+    }
+    int length =
+        type.enumValues().stream()
+            .mapToInt(member -> member.codePointCount(0, member.length()))
+            .max()
+            .orElse(0);
+    return new SqlType(TypeKind.VARCHAR, length, 0, false, type.collation(), List.of());
   }
 
   /** {@code columnNames} replace those of {@code columns}, unless there are none. */

@@ -49,7 +49,7 @@ final class Disjunctions {
   }
 
   /** Returns the conjuncts of each operand of a short OR, or else nothing. */
-  private static List<List<BoundExpression>> splitDisjunction(BoundExpression condition) {
+  static List<List<BoundExpression>> splitDisjunction(BoundExpression condition) {
     List<BoundExpression> disjuncts = Expressions.flattenOperands(condition, Operator.OR);
     return disjuncts.size() == 1 || disjuncts.size() > MAX_DISJUNCT_COUNT
         ? List.of()

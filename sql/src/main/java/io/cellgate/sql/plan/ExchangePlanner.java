@@ -55,6 +55,7 @@ final class ExchangePlanner {
       List<BoundExpression> columns, BoundTable table, List<Call> equalities, int keySlot) {
     List<Call> sought =
         equalities.stream()
+            .filter(Expressions::isHashableEquality)
             .filter(equality ->
                 equality.operands().getLast() instanceof ColumnSlot column
                     && table.containsSlot(column.slot()))

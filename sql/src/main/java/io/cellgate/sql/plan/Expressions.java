@@ -9,6 +9,7 @@ import io.cellgate.sql.operator.JoinKeys;
 import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Searches in bound expressions. */
@@ -81,7 +82,12 @@ final class Expressions {
   static JoinKeys getJoinKeys(List<Call> equalities, int side) {
     return new JoinKeys(
         equalities.stream().map(equality -> equality.operands().get(side)).toList(),
-        equalities.stream().map(equality -> equality.operands().getFirst().type()).toList());
+        equalities.stream().map(equality -> equality.operands().getFirst().type()).toList(),
+        SlotSets.of(
+            IntStream.range(0, equalities.size())
+                .filter(index -> equalities.get(index).operator() == Operator.NULL_SAFE_EQUAL)
+                .toArray()),
+        -1);
   }
 
   static boolean isColumn(BoundExpression expression, int slot) {

@@ -20,7 +20,9 @@ import io.cellgate.sql.program.GuardedTable;
 import io.cellgate.sql.schema.IndexDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ final class FromBinder {
   private final Select.Lock lock;
   private final JoinGroup group = new JoinGroup();
   private final List<BoundTable> namedTables = new ArrayList<>();
+  private final Set<String> aliases = new HashSet<>();
   private final NameScope scope;
   private int conjunctCount;
 
@@ -59,6 +62,7 @@ final class FromBinder {
     this.lock = lock;
     slots = context.slots();
     spareTableCount = MAX_TABLE_COUNT - countTables(source);
+    collectAliases(source);
     scope = addSource(source == null ? NO_TABLE : source, group, false);
     LockPlanner.checkTableNames(lock, scope.tables());
     if (where != null) {
@@ -83,6 +87,22 @@ final class FromBinder {
         : 1;
   }
 
+  private void collectAliases(@Nullable TableSource source) {
+    switch (source) {
+      case TableSource.Table table -> aliases.add(getAlias(table));
+      case TableSource.Derived derived -> aliases.add(derived.alias());
+      case TableSource.Join join -> {
+        collectAliases(join.left());
+        collectAliases(join.right());
+      }
+      case null, default -> {}
+    }
+  }
+
+  private static String getAlias(TableSource.Table table) {
+    return table.alias() == null ? table.name().name() : table.alias();
+  }
+
   private NameScope addSource(TableSource source, JoinGroup target, boolean isOuterJoined) {
     return switch (source) {
       case TableSource.Table table -> addNamedTable(table, target, isOuterJoined);
@@ -91,7 +111,7 @@ final class FromBinder {
       case TableSource.Derived derived -> {
         NameScope preceding = NameScope.ofTables(derived.lateral() ? namedTables : List.of());
         QueryContext nested =
-            context.descend(context.createColumnResolver(preceding, "field list"));
+            context.descend(preceding, context.createColumnResolver(preceding, "field list"));
         BoundQuery query =
             bindTableQuery(null, () -> QueryBinder.bindQuery(derived.select(), nested));
         yield addQuery(derived.alias(), "", derived.columnNames(), query, target, isOuterJoined);
@@ -117,7 +137,7 @@ final class FromBinder {
 
   private NameScope addNamedTable(
       TableSource.Table table, JoinGroup target, boolean isOuterJoined) {
-    String alias = table.alias() == null ? table.name().name() : table.alias();
+    String alias = getAlias(table);
     QueryContext.CommonTable commonTable = context.findCommonTable(table.name());
     if (commonTable != null) {
       int earlierCallCount = context.binder().getVolatileCallCount();
@@ -136,6 +156,9 @@ final class FromBinder {
       if (context.binder().getVolatileCallCount() > earlierCallCount
           && !slots.addVolatileCommonTable(commonTable.definition().select())) {
         throw SqlError.unsupported("two references to a common table that calls RAND or UUID");
+      }
+      if (!(query instanceof BoundQuery.WorkTable)) {
+        slots.addCommonTableReference(commonTable, query);
       }
       return addQuery(
           alias, "", commonTable.definition().columnNames(), query, target, isOuterJoined);
@@ -217,7 +240,8 @@ final class FromBinder {
       throw SqlError.RECURSIVE_VIEW.toException("`" + name + "` contains view recursion");
     }
     QueryContext viewContext =
-        new QueryContext(context.binder(), slots, null, null, view.shape().database(), locking, 0);
+        new QueryContext(
+            context.binder(), slots, null, List.of(), null, view.shape().database(), locking, 0);
     try {
       return context
           .binder()
@@ -237,7 +261,7 @@ final class FromBinder {
   }
 
   private @Nullable Locking findLocking(String database, String alias) {
-    Locking locking = LockPlanner.findLocking(lock, database, alias);
+    Locking locking = LockPlanner.findLocking(lock, database, alias, aliases);
     return locking == null ? context.defaultLocking() : locking;
   }
 
@@ -266,9 +290,9 @@ final class FromBinder {
       boolean isOuterJoined) {
     boolean isSimple = query instanceof QueryBlock block && block.isMergeable();
     List<ResultColumn> columns =
-        isSimple || alias.isEmpty() || !(query instanceof QueryBlock)
-            ? query.columns()
-            : query.columns().stream().map(DerivedTables::describeMaterialized).toList();
+        !isSimple && !alias.isEmpty() && query instanceof QueryBlock block
+            ? DerivedTables.describeMaterialized(block)
+            : query.columns();
     if (!columnNames.isEmpty() && database.isEmpty()) {
       context.binder().recordColumnOrder(columns);
     }

@@ -27,9 +27,12 @@ final class GroupingCheck {
   private final SlotTable slots;
   private final List<BoundExpression> groupKeys;
   private final BitSet tableSlots;
+  private final BitSet aliasedSlots;
   private final BitSet determinedSlots = new BitSet();
 
-  GroupingCheck(QueryBlock block, SlotTable slots) {
+  /** Subqueries read {@code aliasedSlots} only through the aliases of group keys. */
+  GroupingCheck(QueryBlock block, SlotTable slots, BitSet aliasedSlots) {
+    this.aliasedSlots = aliasedSlots;
     this.block = block;
     this.slots = slots;
     groupKeys = block.groupKeys;
@@ -87,6 +90,7 @@ final class GroupingCheck {
           SlotSets.subtract(
               SlotSets.intersect(slots.findSlots(expression), tableSlots), determinedSlots);
       if (!slots.findSubqueries(expression).isEmpty()) {
+        undetermined.andNot(aliasedSlots);
         // The subquery can have read them through a key that is a derived table's column.
         undetermined.andNot(
             slots.findSlots(groupKeys.stream().filter(slots::isMergedColumn).toList()));

@@ -245,8 +245,12 @@ final class InsertPlanner {
     }
     if (insert.query() != null
         && node instanceof Column name
-        && getSourceValues().getScope().findColumn(name, CLAUSE) != null) {
-      if (targetScope.findColumn(name, CLAUSE) != null) {
+        && getSourceValues().getScope().findColumn(name, CLAUSE) != null
+        && (getSourceValues().getScope().hasExactColumn(name)
+            || !targetScope.hasExactColumn(name))) {
+      if (targetScope.findColumn(name, CLAUSE) != null
+          && getSourceValues().getScope().hasExactColumn(name)
+              == targetScope.hasExactColumn(name)) {
         throw NameScope.createAmbiguityError(name, CLAUSE);
       }
       return getSourceValues().addValue(node, firstSlot);

@@ -65,6 +65,17 @@ final class JoinGroup {
     return slots;
   }
 
+  /**
+   * Returns whether the only member is a derived table with ORDER BY, which MySQL applies to the
+   * enclosing query.
+   */
+  boolean hasOrderedRows() {
+    return members.size() == 1
+        && members.getFirst() instanceof Derived derived
+        && derived.query instanceof QueryBlock block
+        && (!block.sortKeys.isEmpty() || block.group.hasOrderedRows());
+  }
+
   /** Returns the slots that this group reads and does not set. */
   BitSet findOuterSlots(SlotTable slots) {
     return SlotSets.subtract(findReadSlots(slots), getSlots());

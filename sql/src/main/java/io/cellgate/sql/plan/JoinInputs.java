@@ -6,7 +6,10 @@ import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.operator.ConstantRows;
 import io.cellgate.sql.operator.Distinct;
+import io.cellgate.sql.operator.RowNumbers;
+import io.cellgate.sql.operator.SharedRows;
 import io.cellgate.sql.program.SortKey;
+import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +27,11 @@ final class JoinInputs {
 
   /** The slots of all inputs, and of the rows to which they are joined. */
   final BitSet varyingSlots;
+
+  /**
+   * Restores the order of a derived table after its joins with subqueries. Empty if none is needed.
+   */
+  final List<SortKey> restoredOrder;
 
   private final TreePlanner tree;
   private final SlotTable slots;
@@ -43,6 +51,8 @@ final class JoinInputs {
         addSemiJoin(conjunct);
       }
     }
+    restoredOrder =
+        inputs.size() > 1 && group.hasOrderedRows() ? List.of(numberFirstInput()) : List.of();
   }
 
   private void addShardJoin(ShardJoin join) {
@@ -94,12 +104,21 @@ final class JoinInputs {
 
   private void addDerived(JoinGroup.Derived derived, BitSet readSlots) {
     BoundTable table = derived.table();
-    conjuncts.forEach(conjunct -> ConditionPushdown.pushCondition(conjunct, derived));
+    List<BoundQuery> references = slots.getReferences(derived.query());
+    BitSet outerSlots = derived.query().outerSlots();
+    // Each evaluation could break ties, or round sums, in another way.
+    boolean isShared =
+        (references.size() > 1 || (tree.repeatsBlocks() && outerSlots.isEmpty()))
+            && !isSelection(derived.query());
+    if (references.size() == 1 || !isShared) {
+      conjuncts.forEach(conjunct -> ConditionPushdown.pushCondition(conjunct, derived));
+    }
     // A subquery takes its locks even if nothing reads its column.
     int[] targetSlots =
         table.getSlots().stream()
             .filter(slot ->
-                readSlots.get(slot)
+                isShared
+                    || readSlots.get(slot)
                     || (slots.hasLocking()
                         && !slots
                             .findSubqueries(derived.values().get(slot - table.firstSlot()))
@@ -109,12 +128,60 @@ final class JoinInputs {
         Arrays.stream(targetSlots)
             .mapToObj(slot -> derived.values().get(slot - table.firstSlot()))
             .toList();
-    BitSet outerSlots = derived.query().outerSlots();
     PlannedRows rows =
         tree.planRepeated(
             outerSlots.intersects(varyingSlots),
             () -> tree.planInto(derived.query(), values, targetSlots));
+    if (isShared) {
+      rows =
+          rows.withNode(
+              new SharedRows(
+                  rows.node(), references.getFirst(), targetSlots, SlotSets.toArray(outerSlots)));
+    }
     addRouterInput(rows, table.getSlots(), outerSlots);
+  }
+
+  /**
+   * Returns whether {@code query} only filters, joins and concatenates tables, so that any plan
+   * gives the same rows.
+   */
+  private static boolean isSelection(BoundQuery query) {
+    return switch (query) {
+      case QueryBlock block -> block.isMergeableInMySql() && joinsSelections(block.group);
+      case BoundQuery.SetOperation operation ->
+          operation.operator() == TableSource.SetOperator.UNION
+              && operation.all()
+              && operation.operands().stream().allMatch(JoinInputs::isSelection);
+      case BoundQuery.Recursive _ -> false;
+      case BoundQuery.WorkTable _, BoundQuery.TableFunction _ -> true;
+    };
+  }
+
+  private static boolean joinsSelections(JoinGroup group) {
+    return group.members.stream()
+        .allMatch(member ->
+            switch (member) {
+              case JoinGroup.Derived derived -> isSelection(derived.query());
+              case JoinGroup.Outer outer -> joinsSelections(outer.group());
+              case JoinGroup.Stored _, JoinGroup.Inline _ -> true;
+            });
+  }
+
+  /** Numbers the rows of the first input, and returns the sort key that restores their order. */
+  private SortKey numberFirstInput() {
+    int slot = slots.allocateSlot();
+    JoinInput input = inputs.getFirst();
+    inputs.set(
+        0,
+        new JoinInput(
+            new JoinInput.InRouter(
+                new RowNumbers(((JoinInput.InRouter) input.source()).node(), slot)),
+            SlotSets.unite(input.slots(), SlotSets.of(slot)),
+            input.outerSlots(),
+            input.rowCount(),
+            input.cost()));
+    varyingSlots.set(slot);
+    return new SortKey(new ColumnSlot(slot, SqlType.BIGINT), false);
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.sql.expression.BoundExpression;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +17,7 @@ final class JoinOrder {
 
   private final List<JoinInput> inputs;
   private final RowEstimates estimates;
+  private final SlotTable slots;
   private final long[] prerequisiteMasks;
 
   /** For each input, the conjuncts that read it. */
@@ -41,6 +43,7 @@ final class JoinOrder {
   JoinOrder(JoinInputs join, TreePlanner tree) {
     inputs = join.inputs;
     estimates = tree.estimates;
+    slots = tree.slots;
     prerequisiteMasks =
         inputs.stream().mapToLong(input -> findInputMask(input.outerSlots())).toArray();
     List<Conjunct> conjuncts =
@@ -86,7 +89,7 @@ final class JoinOrder {
       Step best = null;
       int bestIndex = -1;
       for (int index = 0; index < inputs.size(); index++) {
-        if ((joinedMask >> index & 1) == 0 && (prerequisiteMasks[index] & ~joinedMask) == 0) {
+        if (canJoin(index, joinedMask)) {
           Step step = createStep(index, joinedMask, rowCount);
           // An outer join removes no row, so it waits for the inner ones.
           if (best == null
@@ -95,6 +98,11 @@ final class JoinOrder {
             bestIndex = index;
           }
         }
+      }
+      int outerIndex = findOuterJoinBefore(bestIndex, joinedMask);
+      if (outerIndex >= 0) {
+        bestIndex = outerIndex;
+        best = createStep(outerIndex, joinedMask, rowCount);
       }
       steps.add(requireNonNull(best));
       rowCount = best.rowCount;
@@ -107,6 +115,42 @@ final class JoinOrder {
     return steps.stream().mapToDouble(Step::cost).sum();
   }
 
+  private boolean canJoin(int index, long joinedMask) {
+    return (joinedMask >> index & 1) == 0 && (prerequisiteMasks[index] & ~joinedMask) == 0;
+  }
+
+  /**
+   * Returns the index of an outer join that goes first, if input {@code nextIndex} would be a cross
+   * join while a condition between inputs waits for an outer join. Else returns -1.
+   */
+  private int findOuterJoinBefore(int nextIndex, long joinedMask) {
+    int[] outerIndexes =
+        IntStream.range(0, inputs.size())
+            .filter(index -> isOuterJoined(index) && (joinedMask >> index & 1) == 0)
+            .toArray();
+    if (outerIndexes.length == 0 || isOuterJoined(nextIndex) || hasJoinKey(nextIndex, joinedMask)) {
+      return -1;
+    }
+    long innerMask =
+        ~joinedMask & ~Arrays.stream(outerIndexes).mapToLong(index -> 1L << index).sum();
+    boolean isAwaited =
+        Arrays.stream(outerIndexes)
+            .anyMatch(index ->
+                conjunctsByInput.get(index).stream()
+                    .anyMatch(conjunct -> (conjunct.inputMask & innerMask) != 0));
+    return Arrays.stream(outerIndexes)
+        .filter(index -> isAwaited && canJoin(index, joinedMask))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private boolean hasJoinKey(int index, long joinedMask) {
+    return findNewConditions(index, joinedMask).stream()
+        .anyMatch(condition ->
+            JoinEqualities.canHaveKey(condition)
+                && !SlotSets.containsAll(inputs.get(index).slots(), slots.findSlots(condition)));
+  }
+
   private Step createStep(int index, long joinedMask, double joinedRowCount) {
     JoinInput input = inputs.get(index);
     List<BoundExpression> conditions = findNewConditions(index, joinedMask);
@@ -116,8 +160,8 @@ final class JoinOrder {
     double keyCost = Double.POSITIVE_INFINITY;
     boolean hasEquality = false;
     for (BoundExpression condition : conditions) {
+      hasEquality |= JoinEqualities.canHaveKey(condition);
       if (Expressions.isHashableEquality(condition)) {
-        hasEquality = true;
         for (BoundExpression operand : condition.getOperands()) {
           double cost =
               input.source() instanceof JoinInput.OnShards shards

@@ -3,8 +3,8 @@ package io.cellgate.sql.plan;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ColumnSlot;
-import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.operator.BufferedRows;
+import io.cellgate.sql.operator.Filter;
 import io.cellgate.sql.operator.HashJoin;
 import io.cellgate.sql.operator.LateralJoin;
 import io.cellgate.sql.operator.Limit;
@@ -16,7 +16,6 @@ import io.cellgate.sql.operator.Sort;
 import io.cellgate.sql.program.SortKey;
 import io.cellgate.sql.type.SqlType;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
@@ -60,7 +59,13 @@ final class JoinTreePlanner {
     } else {
       steps.addAll(order.chooseOrderAfter(0, rows.rowCount()));
     }
-    return joinSteps(rows);
+    rows = joinSteps(rows);
+    // The caller's order takes precedence.
+    return join.restoredOrder.isEmpty() || rows.isSorted()
+        ? rows
+        : rows.withNode(
+            new Sort(
+                rows.node(), join.restoredOrder, rows.findLiveSlots(requiredSlots), List.of()));
   }
 
   /** Plans a {@link PrefixJoin}, or returns null if no stored table has all of {@code sortKeys}. */
@@ -207,6 +212,7 @@ final class JoinTreePlanner {
   private BitSet findReadSlots() {
     BitSet read = SlotSets.unite(requiredSlots, slots.findSlots(conjuncts));
     steps.forEach(step -> read.or(step.input().outerSlots()));
+    join.restoredOrder.forEach(key -> read.or(slots.findSlots(key.expression())));
     return read;
   }
 
@@ -233,7 +239,9 @@ final class JoinTreePlanner {
       return new LateralJoin(rows.node(), planInput(input, findReadSlots()));
     }
     BitSet fetchedSlots = findReadSlots();
-    List<Call> equalities = takeEqualities(rows.slots(), input.slots());
+    var sides = new JoinEqualities(rows.slots(), input.slots(), slots);
+    List<Call> equalities = sides.takeEqualities(conjuncts);
+    List<Call> alternatives = equalities.isEmpty() ? sides.findAlternatives(conjuncts) : List.of();
     BitSet keptSlots = findReadSlots();
     var left =
         new HashJoin.Side(
@@ -243,6 +251,13 @@ final class JoinTreePlanner {
             planInput(input, fetchedSlots),
             Expressions.getJoinKeys(equalities, 1),
             SlotSets.toArray(SlotSets.intersect(input.slots(), keptSlots)));
+    var selector =
+        new ColumnSlot(alternatives.isEmpty() ? -1 : slots.allocateSlot(), SqlType.BIGINT);
+    if (!alternatives.isEmpty()) {
+      left = left.withAlternatives(Expressions.getJoinKeys(alternatives, 0), selector.slot());
+      right =
+          right.withAlternatives(Expressions.getJoinKeys(alternatives, 1), slots.allocateSlot());
+    }
     HashJoin fullJoin =
         new HashJoin(
             left,
@@ -252,12 +267,17 @@ final class JoinTreePlanner {
     // The estimate of a batch or of the rows up to a limit says little, and lookups adapt.
     boolean seeks = start != null || keepsOrder || rows.rowCount() < 2 * step.maxKeyCount();
     PlanNode lookupJoin =
-        seeks ? planLookupJoin(rows, step, fullJoin, equalities, fetchedSlots) : null;
+        seeks && alternatives.isEmpty()
+            ? planLookupJoin(rows, step, fullJoin, equalities, fetchedSlots)
+            : null;
     if (lookupJoin != null) {
       return lookupJoin;
     }
     boolean buildsLeft = !tree.isRepeated() && !keepsOrder && rows.rowCount() < input.rowCount();
-    return buildsLeft ? new HashJoin(right, left, null, false) : fullJoin;
+    PlanNode node = buildsLeft ? new HashJoin(right, left, null, false) : fullJoin;
+    return alternatives.isEmpty()
+        ? node
+        : new Filter(node, JoinEqualities.requireFirstMatch(alternatives, selector));
   }
 
   private @Nullable PlanNode planLookupJoin(
@@ -293,30 +313,5 @@ final class JoinTreePlanner {
         Expressions.getJoinKeys(lookup.equalities(), 0),
         keySlot,
         alwaysSeeks ? Long.MAX_VALUE : (long) step.maxKeyCount());
-  }
-
-  /** Removes the equalities between the two sides, and returns them with the left operand first. */
-  private List<Call> takeEqualities(BitSet leftSlots, BitSet rightSlots) {
-    List<Call> equalities = new ArrayList<>();
-    conjuncts.removeIf(conjunct -> {
-      if (!Expressions.isHashableEquality(conjunct)) {
-        return false;
-      }
-      for (List<BoundExpression> operands :
-          List.of(conjunct.getOperands(), conjunct.getOperands().reversed())) {
-        if (readsOnly(operands.getFirst(), leftSlots)
-            && readsOnly(operands.getLast(), rightSlots)) {
-          return equalities.add(new Call(Operator.EQUAL, conjunct.type(), operands));
-        }
-      }
-      return false;
-    });
-    return equalities;
-  }
-
-  private boolean readsOnly(BoundExpression operand, BitSet sideSlots) {
-    return SlotSets.containsAll(sideSlots, slots.findSlots(operand))
-        && !operand.isConstant()
-        && slots.findSubqueries(operand).isEmpty();
   }
 }

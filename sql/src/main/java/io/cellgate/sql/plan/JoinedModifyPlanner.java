@@ -70,8 +70,7 @@ final class JoinedModifyPlanner {
   }
 
   static BoundTable getTarget(NameScope scope, TableName name) {
-    return scope.tables().stream()
-        .filter(table -> table.hasName(name))
+    return scope.findTables(name).stream()
         .findFirst()
         .orElseThrow(() ->
             SqlError.UNKNOWN_TABLE_IN_CONTEXT.toException(

@@ -54,11 +54,30 @@ record NameScope(List<BoundTable> tables, List<BoundColumn> columns) {
     return matches.isEmpty() ? null : matches.getFirst();
   }
 
+  /**
+   * Returns whether {@code name} is a column of a table that its qualifier names in the same case.
+   */
+  boolean hasExactColumn(Column name) {
+    TableName tableName = name.table();
+    return tableName != null
+        && tables.stream()
+            .filter(table -> table.hasName(tableName))
+            .flatMap(table -> table.getColumns().stream())
+            .anyMatch(column -> column.hasName(name.name()));
+  }
+
+  /**
+   * Ignores case only if no table has exactly {@code name}, since stored views can rely on that.
+   */
+  List<BoundTable> findTables(TableName name) {
+    List<BoundTable> exactMatches = tables.stream().filter(table -> table.hasName(name)).toList();
+    return exactMatches.isEmpty()
+        ? tables.stream().filter(table -> table.hasNameIgnoringCase(name)).toList()
+        : exactMatches;
+  }
+
   List<BoundColumn> findColumnsOf(TableName name) {
-    return tables.stream()
-        .filter(table -> table.hasName(name))
-        .flatMap(table -> table.getColumns().stream())
-        .toList();
+    return findTables(name).stream().flatMap(table -> table.getColumns().stream()).toList();
   }
 
   static DatabaseException createUnknownError(Column name, String clause) {

@@ -5,6 +5,7 @@ import io.cellgate.sql.ast.Expression.AggregateFunction;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.expression.Aggregate;
+import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.Constant;
@@ -78,6 +79,10 @@ final class QueryBlock implements BoundQuery {
       // The temporary table computes the only group, as it does unordered ones.
       aggregates.replaceAll(Aggregate::withRoundedArgument);
     }
+    if (hasRollup && !selectList.findAliasedKeys(groupKeys).isEmpty()) {
+      throw SqlError.unsupported(
+          "the alias of a computed key of WITH ROLLUP in a subquery; use a derived table");
+    }
     RollupBinder rollupBinder = new RollupBinder(hasRollup ? groupKeys : List.of(), slots);
     rollup =
         rollupBinder.createRollup(
@@ -85,7 +90,8 @@ final class QueryBlock implements BoundQuery {
     boolean storesWindows = !selectList.getWindows().isEmpty() && !hasSingleGroup();
     windows =
         selectList.getWindows().stream()
-            .map(window -> window.adjustAggregate(storesWindows))
+            .map(window ->
+                window.adjustAggregate(storesWindows).mapKeys(rollupBinder::convertSortKey))
             .toList();
     sortsGroups =
         isGrouped()
@@ -102,6 +108,7 @@ final class QueryBlock implements BoundQuery {
     having = boundHaving == null ? null : rollupBinder.replaceKeys(boundHaving);
     sortKeys =
         boundKeys.stream()
+            .map(key -> key.mapExpression(rollupBinder::convertSortKey))
             .map(key -> key.mapExpression(rollupBinder::replaceKeys).mapExpression(roundOperands))
             .toList();
     columns = selectList.describeColumns(isGrouped() && (groupKeys.isEmpty() || hasRollup));
@@ -110,7 +117,7 @@ final class QueryBlock implements BoundQuery {
         context.binder().requiresFullGroupBy()
             && group.members.stream().noneMatch(JoinGroup.Inline.class::isInstance);
     if (isGrouped() && checksGrouping) {
-      new GroupingCheck(this, slots)
+      new GroupingCheck(this, slots, selectList.findSlotsBehindAliases(groupKeys))
           .checkClauses(
               selectList.getOutputs(), boundKeys.stream().map(SortKey::expression).toList());
     }
@@ -259,7 +266,8 @@ final class QueryBlock implements BoundQuery {
 
   private void requireComputableFromOutputs(
       BoundExpression expression, boolean requiresFullGroupBy) {
-    if (outputs.contains(expression)) {
+    if (outputs.contains(expression)
+        || outputs.stream().map(Binder::toFractionalCastOperand).anyMatch(expression::equals)) {
       return;
     }
     if (expression instanceof ColumnSlot) {

@@ -6,12 +6,15 @@ import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.expression.BoundExpression;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What surrounds a query while it is bound.
  *
  * @param outerColumns resolves the names of enclosing queries; null at the top level
+ * @param outerScopes the tables that {@code outerColumns} sees
  * @param commonTables the innermost visible definition of a WITH clause
  * @param database that of unqualified table names
  * @param defaultLocking applies to the tables that no locking clause names
@@ -21,6 +24,7 @@ record QueryContext(
     StatementBinder binder,
     SlotTable slots,
     @Nullable ColumnResolver outerColumns,
+    List<NameScope> outerScopes,
     @Nullable CommonTable commonTables,
     @Nullable String database,
     @Nullable Locking defaultLocking,
@@ -49,7 +53,7 @@ record QueryContext(
 
   static QueryContext ofStatement(StatementBinder binder, @Nullable Locking defaultLocking) {
     return new QueryContext(
-        binder, new SlotTable(), null, null, binder.getDatabase(), defaultLocking, 0);
+        binder, new SlotTable(), null, List.of(), null, binder.getDatabase(), defaultLocking, 0);
   }
 
   /** Returns the context of a query that is nested {@code outerDepth} deep. */
@@ -58,23 +62,38 @@ record QueryContext(
       throw SqlError.EXPRESSION_TOO_DEEP.toException("Too high level of nesting for select");
     }
     return new QueryContext(
-        binder, slots, outerColumns, commonTables, database, defaultLocking, outerDepth + 1);
+        binder,
+        slots,
+        outerColumns,
+        outerScopes,
+        commonTables,
+        database,
+        defaultLocking,
+        outerDepth + 1);
   }
 
-  /** Returns the context of a nested query that can read {@code columns}. */
-  QueryContext descend(ColumnResolver columns) {
+  /** Returns the context of a nested query that can read {@code columns} of {@code scope}. */
+  QueryContext descend(NameScope scope, ColumnResolver columns) {
     ColumnResolver allColumns =
         name -> {
           BoundExpression column = columns.findColumn(name);
           return column != null || outerColumns == null ? column : outerColumns.findColumn(name);
         };
     return new QueryContext(
-            binder, slots, allColumns, commonTables, database, defaultLocking, depth)
+            binder,
+            slots,
+            allColumns,
+            Stream.concat(Stream.of(scope), outerScopes.stream()).toList(),
+            commonTables,
+            database,
+            defaultLocking,
+            depth)
         .descend(depth);
   }
 
   QueryContext withCommonTable(CommonTable table) {
-    return new QueryContext(binder, slots, outerColumns, table, database, defaultLocking, depth);
+    return new QueryContext(
+        binder, slots, outerColumns, outerScopes, table, database, defaultLocking, depth);
   }
 
   @Nullable CommonTable findCommonTable(TableName name) {
@@ -87,7 +106,7 @@ record QueryContext(
 
   NameResolver createResolver(NameScope scope, String clause) {
     ColumnResolver columns = createColumnResolver(scope, clause);
-    return createResolver(columns, columns, clause, _ -> null);
+    return createResolver(scope, columns, columns, clause, _ -> null);
   }
 
   /**
@@ -97,6 +116,7 @@ record QueryContext(
    * @param functions binds the aggregates and window functions that the clause allows
    */
   NameResolver createResolver(
+      NameScope scope,
       ColumnResolver columns,
       ColumnResolver subqueryColumns,
       String clause,
@@ -111,7 +131,7 @@ record QueryContext(
           return value;
         }
         if (SubqueryBinder.hasSubquery(node)) {
-          return new SubqueryBinder(descend(subqueryColumns), this).bindNode(node);
+          return new SubqueryBinder(descend(scope, subqueryColumns), this).bindNode(node);
         }
         BoundExpression function = functions.resolve(node);
         if (function == null) {
@@ -122,9 +142,20 @@ record QueryContext(
     };
   }
 
+  /**
+   * An exact qualifier in an enclosing query takes precedence over one in another case in {@code
+   * scope}.
+   */
+  @Nullable BoundColumn findColumn(NameScope scope, Expression.Column name, String clause) {
+    return outerScopes.stream().anyMatch(outer -> outer.hasExactColumn(name))
+            && !scope.hasExactColumn(name)
+        ? null
+        : scope.findColumn(name, clause);
+  }
+
   ColumnResolver createColumnResolver(NameScope scope, String clause) {
     return name -> {
-      BoundColumn column = scope.findColumn(name, clause);
+      BoundColumn column = findColumn(scope, name, clause);
       if (column == null) {
         return null;
       }

@@ -4,7 +4,10 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.operator.Rollup;
+import io.cellgate.sql.type.SqlType;
+import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +64,13 @@ final class RollupBinder {
         ? new Call(
             call.operator(), call.type(), call.operands().stream().map(this::replaceKeys).toList())
         : expression;
+  }
+
+  /** MySQL sorts the groups by an ENUM key as text. */
+  BoundExpression convertSortKey(BoundExpression key) {
+    return key.type().kind() == TypeKind.ENUM && keys.contains(key)
+        ? Call.of(Operator.CONVERT, SqlType.ofString(key.type().collation()), key)
+        : key;
   }
 
   private int getKeyIndex(BoundExpression argument) {

@@ -15,18 +15,22 @@ import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.Nullability;
 import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.expression.ResultTypes;
+import io.cellgate.sql.expression.VolatileFunctions;
 import io.cellgate.sql.program.SortKey;
 import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the select list and the clauses that can refer to it. */
 final class SelectList {
   private static final int MAX_ITEM_COUNT = 4096;
+  private static final String FIELD_LIST = "field list";
 
   /** Each use of an alias repeats its expression, so a short statement can be a huge tree. */
   private static final int MAX_REPEATED_NODES = 100_000;
@@ -43,6 +47,10 @@ final class SelectList {
   private final Map<Integer, BoundColumn> outputColumns = new HashMap<>();
 
   private final Map<Integer, Expression> outputSyntax = new HashMap<>();
+  // What the subqueries of the select list, HAVING and ORDER BY read.
+  private final List<BoundExpression> aliasesInSubqueries = new ArrayList<>();
+  private final List<BoundExpression> columnsInSubqueries = new ArrayList<>();
+
   private long repeatedNodeCount;
 
   SelectList(Select select, FromBinder from, QueryContext context) {
@@ -82,6 +90,27 @@ final class SelectList {
     return outputs;
   }
 
+  /**
+   * Returns those of {@code groupKeys} that are computed, and that a subquery reads by their alias.
+   */
+  List<BoundExpression> findAliasedKeys(List<BoundExpression> groupKeys) {
+    return groupKeys.stream()
+        .filter(key -> !(key instanceof ColumnSlot) && aliasesInSubqueries.contains(key))
+        .toList();
+  }
+
+  /** Returns the slots that subqueries read only through the alias of one of {@code groupKeys}. */
+  BitSet findSlotsBehindAliases(List<BoundExpression> groupKeys) {
+    List<BoundExpression> otherValues =
+        Stream.concat(
+                columnsInSubqueries.stream(),
+                aliasesInSubqueries.stream().filter(value -> !groupKeys.contains(value)))
+            .toList();
+    return SlotSets.subtract(
+        context.slots().findSlots(findAliasedKeys(groupKeys)),
+        context.slots().findSlots(otherValues));
+  }
+
   AggregateBinder getAggregateBinder() {
     return aggregates;
   }
@@ -118,7 +147,7 @@ final class SelectList {
     QueryContext.ColumnResolver columns = findColumnOrOutput(clause);
     BoundExpression key =
         output == null
-            ? binder.bind(node, context.createResolver(columns, columns, clause, _ -> null))
+            ? binder.bind(node, context.createResolver(scope, columns, columns, clause, _ -> null))
             : output;
     if (readsAggregateOrWindow(key)) {
       throw SqlError.INVALID_GROUP_KEY.toException("Can't group on an aggregate");
@@ -155,9 +184,9 @@ final class SelectList {
   }
 
   private void bindOutput(Select.Output output) {
-    String clause = "field list";
+    String clause = FIELD_LIST;
     BoundColumn column =
-        output.expression() instanceof Column name ? scope.findColumn(name, clause) : null;
+        output.expression() instanceof Column name ? context.findColumn(scope, name, clause) : null;
     if (column == null) {
       outputSyntax.put(outputs.size(), output.expression());
     } else {
@@ -208,7 +237,7 @@ final class SelectList {
     }
     Nullability nullability =
         new Nullability(reference -> {
-          BoundColumn referenced = scope.findColumn(reference, "field list");
+          BoundColumn referenced = context.findColumn(scope, reference, FIELD_LIST);
           return hasEmptyGroup || referenced == null || context.slots().isNullable(referenced);
         });
     return new ResultColumn(
@@ -242,14 +271,14 @@ final class SelectList {
   /** Returns the resolver of a clause that allows aggregates. */
   private NameResolver createResolver(
       QueryContext.ColumnResolver columns, String clause, boolean allowsWindows) {
-    NameResolver keys = context.createResolver(columns, columns, clause, _ -> null);
+    NameResolver keys = context.createResolver(scope, columns, columns, clause, _ -> null);
     NameResolver functions =
         node ->
             allowsWindows && node instanceof Expression.Window window
                 ? windows.bindWindow(
                     window,
                     createResolver(context.createColumnResolver(scope, clause), clause, false))
-                : aggregates.bindNode(node, keys);
+                : aggregates.bindNode(node, keys, createArgumentResolver(clause));
     // A subquery of the select list can use the aliases before it.
     QueryContext.ColumnResolver visible = allowsWindows ? findColumnOrOutput(clause) : columns;
     QueryContext.ColumnResolver subqueryColumns =
@@ -260,9 +289,36 @@ final class SelectList {
                 "the alias '%s' of an aggregate or window function in a subquery; use a derived table"
                     .formatted(name.name()));
           }
+          if (column != null) {
+            (context.findColumn(scope, name, clause) == null
+                    ? aliasesInSubqueries
+                    : columnsInSubqueries)
+                .add(column);
+          }
           return column;
         };
-    return context.createResolver(columns, subqueryColumns, clause, functions);
+    return context.createResolver(scope, columns, subqueryColumns, clause, functions);
+  }
+
+  /** In HAVING and ORDER BY, the argument of an aggregate can use an alias. */
+  private NameResolver createArgumentResolver(String clause) {
+    QueryContext.ColumnResolver tableColumns = context.createColumnResolver(scope, FIELD_LIST);
+    QueryContext.ColumnResolver columns =
+        name -> {
+          BoundExpression column = tableColumns.findColumn(name);
+          if (column != null || clause.equals(FIELD_LIST)) {
+            return column;
+          }
+          BoundExpression output = findOutput(name, clause);
+          if (output != null && readsAggregateOrWindow(output)) {
+            throw SqlError.INVALID_AGGREGATE_USE.toException("Invalid use of group function");
+          }
+          if (output != null && VolatileFunctions.isVolatile(output)) {
+            throw VolatileFunctions.createRefusal("through an alias in an aggregate");
+          }
+          return output;
+        };
+    return context.createResolver(scope, columns, tableColumns, FIELD_LIST, _ -> null);
   }
 
   private boolean readsAggregateOrWindow(BoundExpression expression) {

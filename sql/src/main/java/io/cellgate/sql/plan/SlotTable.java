@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,10 @@ final class SlotTable {
   private final List<SubqueryTable> subqueryTables = new ArrayList<>();
   private final Set<BoundExpression> mergedColumns = new HashSet<>();
   private final Set<Select> volatileCommonTables = new HashSet<>();
+  private final IdentityHashMap<BoundQuery, List<BoundQuery>> referencesByQuery =
+      new IdentityHashMap<>();
+  private final IdentityHashMap<QueryContext.CommonTable, List<BoundQuery>> referencesByTable =
+      new IdentityHashMap<>();
   private int slotCount;
   private int tableCount;
   private int constantRowCount;
@@ -114,6 +119,20 @@ final class SlotTable {
   /** Returns false if {@code definition}, which calls RAND or UUID, is already read elsewhere. */
   boolean addVolatileCommonTable(Select definition) {
     return volatileCommonTables.add(definition);
+  }
+
+  void addCommonTableReference(QueryContext.CommonTable table, BoundQuery query) {
+    List<BoundQuery> references = referencesByTable.computeIfAbsent(table, _ -> new ArrayList<>());
+    references.add(query);
+    referencesByQuery.put(query, references);
+  }
+
+  /**
+   * Returns all references to the common table that {@code query} reads, or else only {@code
+   * query}.
+   */
+  List<BoundQuery> getReferences(BoundQuery query) {
+    return referencesByQuery.getOrDefault(query, List.of(query));
   }
 
   void addMergedColumns(List<BoundExpression> values) {

@@ -15,6 +15,7 @@ import io.cellgate.sql.operator.PlanNode;
 import io.cellgate.sql.operator.Project;
 import io.cellgate.sql.operator.RecursiveUnion;
 import io.cellgate.sql.operator.Subquery;
+import io.cellgate.sql.operator.SubqueryGuard;
 import io.cellgate.sql.operator.SubqueryPrefetch;
 import io.cellgate.sql.operator.UnionAll;
 import io.cellgate.sql.program.GuardProgram;
@@ -37,6 +38,7 @@ final class TreePlanner {
   final RowEstimates estimates;
   private final BitSet joinedSubquerySlots = new BitSet();
   private boolean isRepeated;
+  private boolean repeatsBlocks;
   private boolean readsSnapshot;
   private boolean locks;
 
@@ -81,6 +83,22 @@ final class TreePlanner {
     return operators;
   }
 
+  /**
+   * Returns whether the query that is now planned is part of a correlated subquery or a recursive
+   * step.
+   */
+  boolean repeatsBlocks() {
+    return repeatsBlocks;
+  }
+
+  private <T> T planRepeatedBlocks(boolean repeats, Supplier<T> planOperators) {
+    boolean repeatedBlocks = repeatsBlocks;
+    repeatsBlocks |= repeats;
+    T operators = planRepeated(repeats, planOperators);
+    repeatsBlocks = repeatedBlocks;
+    return operators;
+  }
+
   void recordQuery(Operation.Query query) {
     readsSnapshot |= query.program().readsSnapshot();
     locks |= query.program().locking();
@@ -101,19 +119,21 @@ final class TreePlanner {
   /** Returns {@code rows}, with the correlated subqueries of {@code expressions} run in batches. */
   PlannedRows prefetchSubqueries(
       PlannedRows rows, List<BoundExpression> expressions, BitSet requiredSlots) {
-    int[] subquerySlots =
+    Map<Integer, List<SubqueryGuard>> guards = SubqueryGuards.findGuards(expressions, slots);
+    List<SubqueryPrefetch.Target> targets =
         expressions.stream()
             .flatMap(expression -> slots.findSubqueries(expression).stream())
             .filter(
                 subquery -> isBatchable(subquery) && subquery.outerSlots().intersects(rows.slots()))
-            .mapToInt(BoundSubquery::slot)
+            .map(BoundSubquery::slot)
             .distinct()
-            .toArray();
+            .map(slot -> new SubqueryPrefetch.Target(slot, guards.getOrDefault(slot, List.of())))
+            .toList();
     int[] liveSlots =
         rows.findLiveSlots(SlotSets.unite(requiredSlots, slots.findSlots(expressions)));
-    return subquerySlots.length == 0
+    return targets.isEmpty()
         ? rows
-        : rows.withNode(new SubqueryPrefetch(rows.node(), liveSlots, subquerySlots));
+        : rows.withNode(new SubqueryPrefetch(rows.node(), liveSlots, targets));
   }
 
   /** Applies the conjuncts without subqueries first, and then the others one at a time. */
@@ -190,7 +210,7 @@ final class TreePlanner {
     BoundQuery anchor = recursive.anchor();
     recursive.steps().forEach(step -> checkTimeZone(step, recursive));
     List<PlanNode> steps =
-        planRepeated(
+        planRepeatedBlocks(
             true,
             () ->
                 recursive.steps().stream()
@@ -227,7 +247,7 @@ final class TreePlanner {
     List<BoundExpression> values =
         subquery.query().outputs().subList(0, subquery.outputSlots().length);
     List<Call> equalities = subquery.findMembershipEqualities(slots);
-    return planRepeated(
+    return planRepeatedBlocks(
         subquery.isCorrelated(),
         () ->
             new Subquery(

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Binds the window functions of one query block to slots. */
@@ -60,6 +61,14 @@ final class WindowBinder {
                   function.start(),
                   function.end()),
               slot);
+    }
+
+    BoundWindow mapKeys(UnaryOperator<BoundExpression> mapping) {
+      return new BoundWindow(
+          partitionKeys.stream().map(key -> key.mapExpression(mapping)).toList(),
+          orderKeys.stream().map(key -> key.mapExpression(mapping)).toList(),
+          function,
+          slot);
     }
 
     List<SortKey> getSortKeys() {
@@ -216,7 +225,10 @@ final class WindowBinder {
           "INTERVAL can only be used with RANGE frames.");
     }
     BoundExpression rowCount = requireNonNull(binder.bindRowCount(distance));
-    if (rowCount.type().getFamily() != TypeFamily.INTEGER) {
+    // PREPARE plans with NULL for each parameter. An execution checks the value.
+    boolean isNullParameter =
+        rowCount.type().kind() == TypeKind.NULL && !(distance instanceof Literal);
+    if (rowCount.type().getFamily() != TypeFamily.INTEGER && !isNullParameter) {
       throw createFrameError();
     }
     return new WindowFunction.RowOffset(rowCount, isPreceding);

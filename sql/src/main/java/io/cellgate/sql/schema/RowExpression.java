@@ -123,6 +123,11 @@ public final class RowExpression {
     }
 
     @Override
+    public boolean isStoredExpression() {
+      return true;
+    }
+
+    @Override
     public BoundExpression bindSessionValue(SessionValue value) {
       throw SqlError.unsupported(
           "a CHECK constraint or generated column that depends on the connection");

@@ -19,8 +19,10 @@ public final class DistinctRows {
   private final Set<ByteBuffer> keys = new HashSet<>();
   private long retainedBytes;
 
-  /** Has the two keys of each row swapped, so that it sorts by the distinct key. */
+  /** Sorts by the distinct key. The other key is the arrival number, followed by the sort key. */
   private @Nullable ExternalSorter deferredRows;
+
+  private long deferredRowCount;
 
   private @Nullable ExternalSorter resultRows;
 
@@ -36,7 +38,12 @@ public final class DistinctRows {
     }
     if (deferredRows != null) {
       if (!keys.contains(key)) {
-        deferredRows.addRow(swapKeys(row));
+        byte[] arrivalKey =
+            ByteBuffer.allocate(Long.BYTES + row.sortKey().length)
+                .putLong(deferredRowCount++)
+                .put(row.sortKey())
+                .array();
+        deferredRows.addRow(replaceKeys(row, row.distinctKey(), arrivalKey));
       }
       return false;
     }
@@ -48,7 +55,7 @@ public final class DistinctRows {
     return true;
   }
 
-  /** Ends the input, and returns the deferred results in sort key order, or null for none. */
+  /** Ends the input, and returns the deferred results in arrival order, or null for none. */
   public @Nullable RowSource finish() {
     releaseKeys();
     if (deferredRows == null) {
@@ -60,11 +67,12 @@ public final class DistinctRows {
     for (EncodedRow row = sorted.pollRow(); row != null; row = sorted.pollRow()) {
       if (!Arrays.equals(row.sortKey(), previousKey)) {
         previousKey = row.sortKey();
-        resultRows.addRow(swapKeys(row));
+        resultRows.addRow(
+            replaceKeys(row, /* sortKey= */ row.distinctKey(), /* distinctKey= */ row.sortKey()));
       }
     }
     deferredRows.releaseMemory();
-    return resultRows.finish();
+    return removeArrivalNumbers(resultRows.finish());
   }
 
   public void releaseMemory() {
@@ -77,8 +85,27 @@ public final class DistinctRows {
     retainedBytes = 0;
   }
 
-  private static EncodedRow swapKeys(EncodedRow row) {
-    return new EncodedRow(
-        row.distinctKey(), row.sortKey(), row.buffer(), row.offset(), row.length());
+  private static RowSource removeArrivalNumbers(RowSource rows) {
+    return new RowSource() {
+      @Override
+      public @Nullable EncodedRow pollRow() {
+        EncodedRow row = rows.pollRow();
+        return row == null
+            ? null
+            : replaceKeys(
+                row,
+                Arrays.copyOfRange(row.sortKey(), Long.BYTES, row.sortKey().length),
+                row.distinctKey());
+      }
+
+      @Override
+      public boolean isFinished() {
+        return rows.isFinished();
+      }
+    };
+  }
+
+  private static EncodedRow replaceKeys(EncodedRow row, byte[] sortKey, byte[] distinctKey) {
+    return new EncodedRow(sortKey, distinctKey, row.buffer(), row.offset(), row.length());
   }
 }

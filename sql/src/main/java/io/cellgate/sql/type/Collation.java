@@ -6,6 +6,7 @@ import io.cellgate.core.codec.CodedEnum;
 import io.cellgate.sql.SqlError;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,16 @@ public enum Collation implements CodedEnum {
   UTF8MB3_BIN(9, "utf8mb3_bin", 83, true),
   ASCII_GENERAL_CI(10, "ascii_general_ci", 11, true),
   ASCII_BIN(11, "ascii_bin", 65, true);
+
+  private static final Set<String> MYSQL_CHARACTER_SETS =
+      Set.of(
+          """
+          armscii8 ascii big5 cp1250 cp1251 cp1256 cp1257 cp850 cp852 cp866 cp932 dec8 eucjpms
+          euckr gb18030 gb2312 gbk geostd8 greek hebrew hp8 keybcs2 koi8r koi8u latin1 latin2
+          latin5 latin7 macce macroman sjis swe7 tis620 ucs2 ujis utf16 utf16le utf32 utf8mb3
+          utf8mb4
+          """
+              .split("\\s+"));
 
   public static final Collation DEFAULT = AI_CI_0900;
 
@@ -67,9 +78,13 @@ public enum Collation implements CodedEnum {
         return collation;
       }
     }
-    throw SqlError.UNKNOWN_COLLATION.toException(
-        "Unknown collation: '%s'; cellgate has %s"
-            .formatted(name, Arrays.stream(values()).map(Collation::getName).toList()));
+    String description =
+        "'%s'; cellgate has %s"
+            .formatted(name, Arrays.stream(values()).map(Collation::getName).toList());
+    throw MYSQL_CHARACTER_SETS.contains(canonical.replaceFirst("(_\\w+)?_(ci|cs|ks|bin)$", ""))
+            && canonical.contains("_")
+        ? SqlError.unsupported("the collation " + description)
+        : SqlError.UNKNOWN_COLLATION.toException("Unknown collation: " + description);
   }
 
   /** Returns the default collation of {@code characterSet}. */
@@ -79,9 +94,12 @@ public enum Collation implements CodedEnum {
       case "utf8", "utf8mb3" -> UTF8MB3_GENERAL_CI;
       case "ascii" -> ASCII_GENERAL_CI;
       case "binary" -> BINARY;
-      default ->
-          throw SqlError.UNKNOWN_CHARACTER_SET.toException(
-              "Unknown character set: '" + characterSet + "'; use utf8mb4 or binary");
+      default -> {
+        String description = "'" + characterSet + "'; use utf8mb4 or binary";
+        throw MYSQL_CHARACTER_SETS.contains(characterSet.toLowerCase(Locale.ROOT))
+            ? SqlError.unsupported("the character set " + description)
+            : SqlError.UNKNOWN_CHARACTER_SET.toException("Unknown character set: " + description);
+      }
     };
   }
 

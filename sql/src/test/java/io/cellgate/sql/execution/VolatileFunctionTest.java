@@ -3,6 +3,7 @@ package io.cellgate.sql.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.sql.program.PageLimits;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +52,25 @@ class VolatileFunctionTest {
   void changesAboutHalfOfTheRows(String sql) {
     database.run(sql);
     assertThat(database.run("SELECT id FROM t WHERE value < 0.5").size()).isBetween(840, 1160);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " FOR UPDATE SKIP LOCKED"})
+  void samplesRowsOfJoinIndependently(String lockingClause) {
+    database.run("UPDATE t SET parent = id % 50");
+    assertThat(
+            Set.copyOf(
+                database.run(
+                    "SELECT p.id FROM t p JOIN t c ON c.parent = p.id WHERE p.id < 50 ORDER BY RAND() LIMIT 40"
+                        + lockingClause)))
+        .hasSizeGreaterThan(10);
+  }
+
+  @Test
+  void samplesAllPagesOfDerivedTable() {
+    String sql = "SELECT id FROM (SELECT id FROM t ORDER BY RAND() LIMIT 1) d WHERE id < 300";
+    assertThat(IntStream.range(0, 1000).filter(_ -> !database.run(sql).isEmpty()).count())
+        .isBetween(70L, 230L);
   }
 
   @Test

@@ -83,7 +83,7 @@ class CollationTest {
   @Test
   void unknownCollationIsRefused() {
     assertThat(Collation.forName("UTF8_general_ci")).isEqualTo(Collation.UTF8MB3_GENERAL_CI);
-    assertThatThrownBy(() -> Collation.forName("latin1_swedish_ci"))
-        .hasMessageContaining("Unknown collation: 'latin1_swedish_ci'");
+    assertThatThrownBy(() -> Collation.forName("latin9_swedish_ci"))
+        .hasMessageContaining("Unknown collation: 'latin9_swedish_ci'");
   }
 }
