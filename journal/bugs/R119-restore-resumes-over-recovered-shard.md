@@ -8,4 +8,6 @@ Found by a model tester of the operator's tools, on real processes. `restore --f
 
 **Fix.** The first transaction compares all shards before it commits. Unequal progress is an error. `restore --end` needs a marker on any shard, and clears entries only if no shard has anything visible. It prints a warning instead of a token after a forced recovery. A sibling, from reading and without a test of its own: SIGTERM promoted a standby with exit status 0 although a full backup had passed its stopped stream; it now fails and names `restore --end`.
 
+**Wrong guess.** The first fix changed the program for every caller, because this build's restore needs a finalized cluster. The command of 7db1afcd does not: a model tester of archives showed that its `restore --end` then deleted every row of a live, unfinalized cluster. Nodes now answer its request as before; `RestoreProgramsTest.commandOfVersion7GetsOnlyTheProgressAndEndsOnlyARestore`.
+
 **Cost.** One round trip at the start of a restore.

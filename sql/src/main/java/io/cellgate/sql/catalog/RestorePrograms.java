@@ -171,7 +171,7 @@ public final class RestorePrograms {
    */
   public static ShardRequest createBeginRequest(int shard, Step step, boolean onlyEnds) {
     return CatalogPrograms.Kind.BEGIN_RESTORE.createRequest(
-        shard, step.startArguments().writeBoolean(onlyEnds).toByteArray());
+        shard, step.startArguments().writeBoolean(onlyEnds).writeBoolean(true).toByteArray());
   }
 
   /**
@@ -273,6 +273,11 @@ public final class RestorePrograms {
     Step step = Step.readFrom(reader);
     Marker marker = Marker.decode(view.getForUpdate(CatalogKeys.RESTORE_KEY));
     boolean onlyEnds = reader.readBoolean();
+    // A command of version 7 sends no further argument. It compares no states, so the shard checks.
+    boolean outputsState = reader.getRemaining() > 0;
+    if (!outputsState && onlyEnds && marker == null) {
+      throw ClusterError.UNSUPPORTED.toException("the cluster has no interrupted restore");
+    }
     boolean isEmpty =
         progress == null
             && CatalogKeys.decodeNumber(nextTableId) <= 1
@@ -284,11 +289,13 @@ public final class RestorePrograms {
           "the cluster is not empty: a restore needs one that has no accounts and has never had a table");
     }
     Marker.storeStep(view, step);
-    output
-        .writeBoolean(marker != null)
-        .writeBoolean(marker != null && marker.recoveryEpoch != view.getRecoveryEpoch())
-        .writeBoolean(isEmpty)
-        .writeNullableBytes(progress);
+    if (outputsState) {
+      output
+          .writeBoolean(marker != null)
+          .writeBoolean(marker != null && marker.recoveryEpoch != view.getRecoveryEpoch())
+          .writeBoolean(isEmpty);
+    }
+    output.writeNullableBytes(progress);
     return null;
   }
 
