@@ -8,4 +8,4 @@ Found by a model tester of resizing. The learners replaced running voters after 
 
 **Fix.** It counts the voters both before and after a move. A learner that stays running counts as serving, since it is promoted only when it has caught up.
 
-**Cost.** Some drains during a move are refused until it ends.
+**Cost.** Some drains during a move are refused until it ends. That includes one during a move whose learner does not answer. In the tester's script, with a learner on a stalled disk, already the first drain is refused.

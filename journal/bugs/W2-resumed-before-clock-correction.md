@@ -7,7 +7,7 @@ A replaced primary and a router's cache then answered for 800 ms, and a replica 
 
 **Wrong guess.** This file used to say that only a quorum round trip for each read can detect that. One message from any other host is enough for one machine.
 
-**Fix.** No answer rests on the clocks of one host alone. [second-host.md](../second-host.md) has the rule, its cost, and why two machines have no fix.
+**Fix.** No answer rests on the clocks of one host alone. [second-host.md](../second-host.md) has the rule, its cost, and an attempt for two machines that passed this test but broke the promises for a slow node.
 [M603](M603-position-jump-hides-suspension.md) remains for one.
 The old test asked the log for its lease with no message, which the log still believes that it has. The new ones read as a client does.
 
