@@ -11,6 +11,7 @@ import io.cellgate.sql.program.PageBudget;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
+import io.cellgate.sql.schema.PendingDefinition;
 import io.cellgate.sql.schema.RowCopy;
 import io.cellgate.sql.schema.RowFormat;
 import io.cellgate.sql.schema.ShardHash;
@@ -29,9 +30,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generation that of the shard's catalog
  * @param job the completed one that copied the rows from their former id
+ * @param source the shard's definition of those rows
  * @param target the table's newest definition
  */
-record LostCopy(int shard, long generation, SchemaJob job, TableDefinition target) {
+record LostCopy(
+    int shard, long generation, SchemaJob job, TableDefinition source, TableDefinition target) {
   /** Lists the key changes of {@code table} whose source rows {@code shard} still has. */
   static List<LostCopy> listLostCopies(int shard, Catalog stored, CatalogTable table) {
     List<SchemaJob> jobs =
@@ -51,7 +54,7 @@ record LostCopy(int shard, long generation, SchemaJob job, TableDefinition targe
               .allMatch(column ->
                   source.findColumnById(column.getId()) >= 0
                       || (column.isRowId() && job.equals(jobs.getLast())))) {
-        copies.add(new LostCopy(shard, stored.getGeneration(), job, target));
+        copies.add(new LostCopy(shard, stored.getGeneration(), job, source, target));
       }
     }
     return copies;
@@ -62,6 +65,7 @@ record LostCopy(int shard, long generation, SchemaJob job, TableDefinition targe
     ByteWriter arguments =
         new ByteWriter().writeVarInt(shard).writeVarInt(shardCount).writeVarLong(generation);
     job.writeTo(arguments);
+    source.writeTo(arguments);
     target.writeTo(arguments);
     return CatalogPrograms.Kind.REPEAT_LOST_COPY.createRequest(shard, arguments.toByteArray());
   }
@@ -77,6 +81,7 @@ record LostCopy(int shard, long generation, SchemaJob job, TableDefinition targe
             shard,
             reader.readVarLong(),
             SchemaJob.readFrom(reader),
+            TableDefinition.readFrom(reader),
             TableDefinition.readFrom(reader));
     output.writeBoolean(copy.copyNextRows(view, shardCount));
     return null;
@@ -117,6 +122,8 @@ record LostCopy(int shard, long generation, SchemaJob job, TableDefinition targe
     byte[] key;
     byte[] value;
     try {
+      new PendingDefinition(job.id(), List.of(), target, List.of())
+          .checkRow(source, new StoredRow(source).reset(rowBytes));
       @Nullable Object[] values = new StoredRow(target).reset(rowBytes).getValues();
       RowCopy.assignRowId(target, values, RowCopy.getMarkerKey(job.tableId(), job.id(), sourceKey));
       Row row = Row.of(values);

@@ -281,6 +281,22 @@ class CatalogRepairTest {
     assertThat(database.run("SELECT COUNT(*) FROM t")).containsExactly("3000");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"NULL", "5000000000"})
+  void lostKeyChangeCopiesNoRowThatViolatesItsColumns(String value) {
+    database.run("ALTER TABLE t MODIFY code BIGINT");
+    database.run("UPDATE t SET code = " + value + " WHERE id % 2 = 0");
+    savedEntries = IntStream.range(0, SHARD_COUNT).mapToObj(database.cluster::getEntries).toList();
+    database.run("UPDATE t SET code = 1");
+    database.run("ALTER TABLE t MODIFY code INT NOT NULL");
+    database.run("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, code)");
+
+    recoverShardAndIndexes(1);
+
+    assertThat(database.run("SELECT code FROM t")).containsOnly("1");
+    assertThat(database.run("SELECT COUNT(*) FROM t WHERE id % 2 = 1")).containsExactly("15");
+  }
+
   @Test
   void abandonedRebuildOfANonUniqueIndexIsRepeated() {
     database.run("CREATE INDEX by_code ON t (code)");
