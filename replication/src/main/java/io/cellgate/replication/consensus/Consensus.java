@@ -16,6 +16,8 @@ import io.cellgate.replication.consensus.RaftMessage.Append;
 import io.cellgate.replication.consensus.RaftMessage.DiscardBranch;
 import io.cellgate.replication.consensus.RaftMessage.ForkReport;
 import io.cellgate.replication.consensus.RaftMessage.LeaseRelease;
+import io.cellgate.replication.consensus.RaftMessage.LogRequest;
+import io.cellgate.replication.consensus.RaftMessage.LogResponse;
 import io.cellgate.replication.consensus.RaftMessage.NewerTerm;
 import io.cellgate.replication.consensus.RaftMessage.ProgressRequest;
 import io.cellgate.replication.consensus.RaftMessage.Rejection;
@@ -26,6 +28,7 @@ import io.cellgate.replication.consensus.RaftMessage.VoteResponse;
 import io.cellgate.replication.log.EntryLog;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +52,8 @@ public final class Consensus {
   private final ConsensusHost host;
   private final ReplicationOptions options;
   private final Election election;
+  private final LogFetcher logFetcher;
+  private final Map<Integer, LogSource> logSourcesByPeer = new TreeMap<>();
   private final LongAdder electionCount;
   private final LongAdder transferCount;
   private @Nullable Primary primary;
@@ -64,6 +69,7 @@ public final class Consensus {
     this.options = options;
     boolean newCluster = log.getTerm() == 0 && log.isInitialized();
     this.election = new Election(replica, newCluster, host.nanoTime());
+    this.logFetcher = new LogFetcher(replica, host.nanoTime());
     this.electionCount = counters.getCounter("replication_elections_won_total");
     this.transferCount = counters.getCounter("replication_primary_transfers_total");
   }
@@ -112,6 +118,18 @@ public final class Consensus {
         }
       }
       case LeaseRelease release -> onLeaseRelease(release);
+      case LogRequest request -> {
+        if (request.term() == log.getTerm() && canServeLog(sender)) {
+          logSourcesByPeer
+              .computeIfAbsent(sender, _ -> new LogSource(replica, sender))
+              .onRequest(request.last());
+        }
+      }
+      case LogResponse response -> {
+        if (getPrimaryIndex() < 0) {
+          logFetcher.onResponse(sender, response, now);
+        }
+      }
       case ProgressRequest request -> {
         if (primary != null) {
           primary.requestProgress(request.position(), request.needsEntry());
@@ -161,6 +179,7 @@ public final class Consensus {
       observeTerm(append.term() + 1, now);
       return;
     }
+    logFetcher.onPrimaryMessage(now);
     if (follower == null) {
       follower = new Follower(replica, sender);
     }
@@ -174,6 +193,7 @@ public final class Consensus {
       election.recordDeniedRequest(candidate, request, now);
     } else if (request.kind() == VoteKind.PRE_VOTE) {
       election.onPreVoteRequest(candidate, request, now);
+      logFetcher.onPreVote(candidate, request.last(), now);
     } else {
       observeTerm(request.term(), now);
       election.onVoteRequest(candidate, request);
@@ -207,6 +227,7 @@ public final class Consensus {
         releaseLease();
       }
       follower = null;
+      stopLogSources();
       election.startTerm(term);
     }
   }
@@ -250,6 +271,7 @@ public final class Consensus {
   public void startIncarnation() {
     stepDown("its machine may have been suspended or reverted", host.nanoTime());
     follower = null;
+    stopLogSources();
     election.startIncarnation();
     replica.startIncarnation();
   }
@@ -267,6 +289,7 @@ public final class Consensus {
     if (primary == null) {
       pollAsReplica(now);
     }
+    long logSourceDeadline = pollLogSources(now);
     if (primary != null) {
       if (primary.tryEndDeferral(releasedTerm == log.getTerm() - 1, now)) {
         replica.listener.onElected(log.getTerm(), primary.firstIndex);
@@ -277,7 +300,31 @@ public final class Consensus {
       }
     }
     return Math.min(
-        election.getDeadline(), follower == null ? Long.MAX_VALUE : follower.getRequestTime());
+        election.getDeadline(), follower == null ? logSourceDeadline : follower.getRequestTime());
+  }
+
+  private boolean canServeLog(int peer) {
+    return getPrimaryIndex() < 0 && election.canServeLog(peer) && host.isConnected(peer);
+  }
+
+  /** Returns the time of their next poll. */
+  private long pollLogSources(long now) {
+    if (logSourcesByPeer.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    if (!logSourcesByPeer.keySet().stream().allMatch(this::canServeLog)) {
+      stopLogSources();
+    }
+    long deadline = Long.MAX_VALUE;
+    for (LogSource source : logSourcesByPeer.values()) {
+      deadline = Math.min(deadline, source.poll(now));
+    }
+    return deadline;
+  }
+
+  private void stopLogSources() {
+    logSourcesByPeer.values().forEach(LogSource::cancelSnapshot);
+    logSourcesByPeer.clear();
   }
 
   private void pollAsReplica(long now) {

@@ -484,6 +484,23 @@ final class Election {
     return new Campaign(request, grants, Map.copyOf(reportedIncarnations), new BitSet(), expiry);
   }
 
+  /**
+   * Returns whether the emptied {@code voter} may copy this log. If the histories differ, or only a
+   * forced recovery can restart the shard, a copy could undo the operator's choice of a history.
+   */
+  boolean canServeLog(int voter) {
+    return replica.isVerified()
+        && !missedRecovery
+        && comparisons.containsKey(voter)
+        && !comparisons.containsValue(HistoryComparison.DIVERGES)
+        && !reportedRecoveryStates.containsValue(RecoveryState.LOSS_ACCEPTED)
+        && !replica
+            .getMembership()
+            .isMajorityOfAnyHalf(
+                peer -> reportedRecoveryStates.get(peer) == RecoveryState.EMPTY,
+                /* extraCount= */ 0);
+  }
+
   /** Describes the quorum rule, and each replica as this one last saw it. */
   String describeReplicas() {
     int replicaCount = ShardConfiguration.VOTER_COUNT;

@@ -24,7 +24,9 @@ public sealed interface RaftMessage extends Message {
     PROGRESS_REQUEST,
     FORK_REPORT,
     DISCARD_BRANCH,
-    LEASE_RELEASE
+    LEASE_RELEASE,
+    LOG_REQUEST,
+    LOG_RESPONSE
   }
 
   static RaftMessage readFrom(ByteReader reader) {
@@ -47,6 +49,13 @@ public sealed interface RaftMessage extends Message {
       case FORK_REPORT -> ForkReport.readFrom(term, reader);
       case DISCARD_BRANCH -> new DiscardBranch(term);
       case LEASE_RELEASE -> new LeaseRelease(term, EntryId.readFrom(reader));
+      case LOG_REQUEST -> new LogRequest(term, EntryId.readFrom(reader));
+      case LOG_RESPONSE ->
+          new LogResponse(
+              term,
+              EntryId.readFrom(reader),
+              TermStarts.readFrom(reader),
+              reader.readList(LogEntry::readFrom));
       case PROGRESS_REQUEST -> new ProgressRequest(term, reader.readLong(), reader.readBoolean());
     };
   }
@@ -333,6 +342,25 @@ public sealed interface RaftMessage extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writeHeader(writer, Type.PROGRESS_REQUEST, term).writeLong(position).writeBoolean(needsEntry);
+    }
+  }
+
+  /** An emptied replica that knows no primary asks for the entries after its {@code last}. */
+  record LogRequest(long term, EntryId last) implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      last.writeTo(writeHeader(writer, Type.LOG_REQUEST, term));
+    }
+  }
+
+  /** Answers a {@link LogRequest}. It states no commit, and is not acknowledged. */
+  record LogResponse(long term, EntryId previous, TermStarts termStarts, List<LogEntry> entries)
+      implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      previous.writeTo(writeHeader(writer, Type.LOG_RESPONSE, term));
+      termStarts.writeTo(writer);
+      writer.writeList(entries, LogEntry::writeTo);
     }
   }
 }

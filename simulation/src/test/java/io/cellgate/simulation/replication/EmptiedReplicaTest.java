@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.replication.EntryId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica has an empty disk while a site is down, so its shard has no primary. */
 final class EmptiedReplicaTest {
   private final SimulatedShard shard = SimulatedShard.create();
 
-  @Test
-  @ExpectedToFail(
-      value = "R10: an emptied replica copies nothing without a primary",
-      withExceptions = AssertionError.class)
-  void writeOutlastsTheLossOfTheSiteFromWhichAnEmptiedReplicaCouldCopyIt() {
+  /** Commits a write in the sites a and c while b is down, and then empties the replica in c. */
+  private EntryId commitEntryAndEmptySiteC(boolean purgesLog) {
+    if (purgesLog) {
+      shard.startWrites();
+      shard.runFor(10_000);
+      shard.stopWrites();
+    }
     shard.getReplicas(2, 3).forEach(SimulatedReplica::kill);
     shard.runFor(100);
     EntryId entry = shard.write(shard.getReplica(0), 100);
@@ -23,17 +27,56 @@ final class EmptiedReplicaTest {
     shard.getReplica(4).wipe();
     shard.runFor(3000);
     shard.getReplica(4).start();
+    return entry;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forcedRecoveryAfterTheLossOfSiteAKeepsTheWrite(boolean purgesLog) {
+    EntryId entry = commitEntryAndEmptySiteC(purgesLog);
     shard.runFor(20_000);
+    assertThat(shard.getReplica(4).getCounter("replication_snapshots_installed_total"))
+        .isEqualTo(purgesLog ? 1 : 0);
     shard.getReplicas(0, 1).forEach(SimulatedReplica::wipe);
+    shard.getReplica(4).powerOff();
+    shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::start);
+    shard.assertNoProgress();
+    assertThat(shard.getReplica(4).log.getStatus().emptyDisk()).isTrue();
+
+    shard.acceptDataLoss();
+    shard.waitUntilHealthy();
+    assertThat(shard.invariants.isCommitted(entry)).isTrue();
+    assertThat(shard.getReplica(2).log.getCommitted().index()).isGreaterThan(entry.index());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 3500, 4000, 4500, 20_000})
+  void siteThatReturnsDuringOrAfterTheFetchRestartsTheShard(int downtimeMillis) {
+    EntryId entry = commitEntryAndEmptySiteC(/* purgesLog= */ true);
+    shard.runFor(downtimeMillis);
     shard.getReplicas(2, 3).forEach(SimulatedReplica::start);
 
-    assertThat(shard.getReplicas(2, 3, 4))
-        .anyMatch(replica -> replica.log.getLastAppended().index() >= entry.index());
+    shard.waitUntilHealthy();
+    assertThat(shard.invariants.isCommitted(entry)).isTrue();
   }
 
   @Test
   @ExpectedToFail(
-      value = "R71: a site loss during a rebuild leaves two verified voters, and stops the copy",
+      value = "R10: only a verified replica serves its log without a primary",
+      withExceptions = AssertionError.class)
+  void emptiedReplicaFetchesTheWriteFromARebootedSite() {
+    EntryId entry = commitEntryAndEmptySiteC(/* purgesLog= */ false);
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::powerOff);
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::start);
+    shard.runFor(20_000);
+
+    assertThat(shard.getReplica(4).log.getLastAppended().index())
+        .isGreaterThanOrEqualTo(entry.index());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R71: a site loss during a rebuild leaves only two verified voters",
       withExceptions = AssertionError.class)
   void siteLossDuringARebuildStopsWritesForAtMost30Seconds() {
     shard.startWrites();

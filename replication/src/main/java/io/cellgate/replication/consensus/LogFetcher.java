@@ -1,0 +1,70 @@
+package io.cellgate.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.cellgate.core.version.ClusterVersion;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.consensus.RaftMessage.LogRequest;
+import io.cellgate.replication.consensus.RaftMessage.LogResponse;
+import io.cellgate.replication.log.EntryLog;
+
+/**
+ * Extends an emptied replica's log from a {@link LogSource} while there is no primary, so that the
+ * shard's newest writes are in two sites again. The effect is that of delayed appends which are
+ * never acknowledged: nothing is truncated or committed, and the replica still counts as empty.
+ */
+final class LogFetcher {
+  /** An election that can succeed ends sooner, and the source has heard from all its peers. */
+  private static final long START_DELAY_NANOS = SECONDS.toNanos(3);
+
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  private final LocalReplica replica;
+  private final EntryLog log;
+  private long nextRequestTime;
+
+  LogFetcher(LocalReplica replica, long now) {
+    this.replica = replica;
+    this.log = replica.log;
+    onPrimaryMessage(now);
+  }
+
+  void onPrimaryMessage(long now) {
+    nextRequestTime = now + START_DELAY_NANOS;
+  }
+
+  /** Candidates repeat their pre-votes while there is no primary, so retries need no timer. */
+  void onPreVote(int candidate, EntryId candidateLast, long now) {
+    if (now >= nextRequestTime && EntryId.LOG_ORDER.compare(candidateLast, log.getLast()) > 0) {
+      sendRequest(candidate, now);
+    }
+  }
+
+  /** The caller has checked that this replica knows no primary. */
+  void onResponse(int source, LogResponse response, long now) {
+    if (canFetch()
+        && response.term() == log.getTerm()
+        && response.previous().equals(log.getLast())) {
+      log.adoptTermStarts(response.termStarts());
+      response.entries().forEach(log::append);
+      sendRequest(source, now);
+    }
+  }
+
+  private void sendRequest(int source, long now) {
+    if (canFetch()
+        && log.getUnsyncedBytes() < FollowerProgress.MAX_IN_FLIGHT_BYTES
+        && !log.isNodeBacklogFull()) {
+      // The jitter keeps a retry from always following the pre-vote of the same candidate.
+      nextRequestTime = now + replica.host.getRandom().nextLong(RETRY_DELAY_NANOS);
+      replica.host.send(source, new LogRequest(log.getTerm(), log.getLast()));
+    }
+  }
+
+  /** After an acceptance of data loss, the log must stay what the operator has seen. */
+  private boolean canFetch() {
+    return replica.getPreVoteState() == RecoveryState.EMPTY
+        && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
+  }
+}
