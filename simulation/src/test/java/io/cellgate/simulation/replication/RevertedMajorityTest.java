@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas 2, 3 and 4 are reverted together. An intact replica keeps the write that they lost. */
 final class RevertedMajorityTest {
@@ -95,6 +96,24 @@ final class RevertedMajorityTest {
     writeEntries(300, 500);
     rebuilt.restart();
     shard.waitUntil("its failback", () -> shard.getPrimaryIndex() == 1);
+    assertIntactReplicaStops();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K4: neither the purged log nor the last 32 term starts reach the fork",
+      withExceptions = AssertionError.class)
+  void replicaAcceptsNoSnapshotThatLacksItsCommitAfterManyElections() {
+    List<MachineSnapshot> snapshots = createSnapshots();
+    commitEntry();
+    revertMajority(snapshots);
+    for (int count = 0; count < 40; count++) {
+      int successor = shard.getPrimaryIndex() == 2 ? 3 : 2;
+      shard.getReplica(shard.getPrimaryIndex()).log.transferPrimary(successor);
+      shard.waitUntil("the transfer", () -> shard.getPrimaryIndex() == successor);
+      shard.waitUntilHealthy();
+    }
+    writeEntries(300, 500);
     assertIntactReplicaStops();
   }
 
