@@ -9,6 +9,7 @@ import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -124,10 +125,12 @@ final class StagedIndexes {
   private static boolean hasSameKeys(IndexDefinition first, IndexDefinition second) {
     return first.columns().equals(second.columns())
         && first.unique() == second.unique()
-        && getStagedTypes(first).equals(getStagedTypes(second));
+        && describeStagedColumns(first).equals(describeStagedColumns(second));
   }
 
-  private static List<SqlType> getStagedTypes(IndexDefinition index) {
-    return index.stagedColumns().stream().map(ColumnDefinition::type).toList();
+  private static List<Map.Entry<String, SqlType>> describeStagedColumns(IndexDefinition index) {
+    return index.stagedColumns().stream()
+        .map(column -> Map.entry(column.name(), column.type()))
+        .toList();
   }
 }

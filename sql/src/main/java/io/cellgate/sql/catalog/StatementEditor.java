@@ -279,6 +279,7 @@ final class StatementEditor {
     if (planner.needsJob()) {
       return Optional.of(planner.startJob(editor, currentDatabase, statementTime));
     }
+    builder.sortFinishedIndexes();
     editor.putTable(builder);
     return Optional.empty();
   }
@@ -323,6 +324,7 @@ final class StatementEditor {
       throw StagedIndexes.createChangedError(staged);
     }
     views.checkAlteration(table, altered);
+    builder.sortFinishedIndexes();
     editor.putTable(builder);
     if (copy != null) {
       editor.replaceByCopy(job.tableId(), copy.id());

@@ -159,11 +159,7 @@ final class TableBuilder {
    * needs a build.
    */
   void alterColumns(List<DdlStatement.Alteration> clauses, LocalDateTime statementTime) {
-    // Keys that these clauses give one rank keep their present order. A job relies on the stored
-    // one.
-    if (pending == null && indexes.stream().allMatch(IndexDefinition::isEstablished)) {
-      sortIndexes();
-    }
+
     columns.clear();
     ColumnSuccessors successors =
         new ColumnEditor(template, columns, collation, clauses, this::allocateStorageIndex)
@@ -512,6 +508,16 @@ final class TableBuilder {
                 .filter(implicitIndexes::contains)
                 .toList()),
         pending);
+  }
+
+  /**
+   * Ends an ALTER TABLE, so that keys which a later one gives equal ranks keep this order. A job
+   * pairs its staged indexes with the final ones by position, so none may be running.
+   */
+  void sortFinishedIndexes() {
+    if (pending == null && indexes.stream().allMatch(IndexDefinition::isEstablished)) {
+      sortIndexes();
+    }
   }
 
   private void sortIndexes() {

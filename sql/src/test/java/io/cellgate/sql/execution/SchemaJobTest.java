@@ -251,6 +251,21 @@ class SchemaJobTest {
         "CREATE TABLE other (code VARCHAR(20), FOREIGN KEY (code) REFERENCES parent (code))", 1205);
   }
 
+  /** A router of version 7 can complete the job, and pairs the indexes in that order. */
+  @Test
+  void stagesIndexesInTheirStoredOrder() {
+    database.run("CREATE INDEX by_note ON t (note)");
+    database.run("CREATE UNIQUE INDEX by_code ON t (code)");
+
+    abandonJob("ALTER TABLE t CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_bin");
+
+    assertThat(
+            getTable().indexes().stream()
+                .filter(index -> !index.isEstablished())
+                .map(IndexDefinition::name))
+        .containsExactly("by_note_staged", "by_code_staged");
+  }
+
   @Test
   void locksColumnsButNotOptionsOrItsOwnRepetition() {
     abandonJob(CONVERSION);
