@@ -23,6 +23,10 @@ public final class Machine {
   private double cacheMissRate;
   private boolean powered = true;
   private long undetectableNanos;
+
+  /** The corrections of the wall clock after suspensions, since the process last read it. */
+  private long unreadCorrectionNanos;
+
   private long positionLagNanos;
   private long suspendedNanos;
   private long unsharedJumpNanos;
@@ -64,6 +68,7 @@ public final class Machine {
       resetClock();
     }
     undetectableNanos = 0;
+    unreadCorrectionNanos = 0;
     suspendedNanos = 0;
     // Until it reads a message, a new process's positions show nothing about the time before it.
     positionLagNanos = scheduler.getTime();
@@ -100,11 +105,16 @@ public final class Machine {
 
   /** Returns the wall time, which drifts with the monotonic clock, as both do under NTP. */
   public long readWallClock() {
+    unreadCorrectionNanos = 0;
     return readClock() + wallClockOffset;
   }
 
+  /** A backward step also hides a suspension whose correction the process has not read yet. */
   public void stepWallClock(long nanos) {
     wallClockOffset += nanos;
+    long hiddenNanos = Math.clamp(-nanos, 0, unreadCorrectionNanos);
+    unreadCorrectionNanos -= hiddenNanos;
+    undetectableNanos = Math.min(undetectableNanos + hiddenNanos, positionLagNanos);
   }
 
   /**
@@ -150,6 +160,7 @@ public final class Machine {
         rewindClock(missedNanos, keepsWallClock);
         long wallStepNanos = Math.clamp(wallClockOffset - oldWallClockOffset, 0, missedNanos);
         undetectableNanos = oldUndetectableNanos + missedNanos - wallStepNanos;
+        unreadCorrectionNanos += wallStepNanos;
         suspendedNanos += missedNanos;
         positionLagNanos = oldPositionLagNanos + missedNanos;
         resumeTime = scheduler.getTime();

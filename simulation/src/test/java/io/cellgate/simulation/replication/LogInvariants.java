@@ -124,12 +124,27 @@ final class LogInvariants {
       if (replica.isAlive()
           && !replica.isBehindItsRevert()
           && replica.log.getTerm() < term
-          && replica.log.hasLease()) {
+          && canUseLease(replica, winner)) {
         throw new InvariantViolation(
             "ExclusiveLease", replica.getId() + " has a lease as term " + term + " starts");
       }
     }
     checkCompleteness(term, firstIndex);
+  }
+
+  /**
+   * A node uses its lease only for a request, which carries a position from another host. If no
+   * local clock shows a suspension of {@code replica}, it gets the position of {@code winner}.
+   */
+  private static boolean canUseLease(SimulatedReplica replica, SimulatedReplica winner) {
+    if (!replica.log.hasLease()) {
+      return false;
+    }
+    if (replica.machine.getUndetectableNanos() == 0) {
+      return true;
+    }
+    replica.clock.observe(winner.clock.getPosition());
+    return replica.log.hasLease();
   }
 
   /** Checks the sender of {@code append}, which may be deposed before its deferral ends. */

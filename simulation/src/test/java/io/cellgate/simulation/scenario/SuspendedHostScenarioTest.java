@@ -40,6 +40,8 @@ final class SuspendedHostScenarioTest extends Scenario {
   enum WallClock {
     /** W1. */
     SET_BACK,
+    /** W1, with the step after the machine resumes, but before its paused process continues. */
+    SET_BACK_DURING_PAUSE,
     /** W2. */
     STOPPED
   }
@@ -72,7 +74,12 @@ final class SuspendedHostScenarioTest extends Scenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"STOPPED, AUTOCOMMIT", "SET_BACK, AUTOCOMMIT", "STOPPED, STRONG_CUT"})
+  @CsvSource({
+    "STOPPED, AUTOCOMMIT",
+    "SET_BACK, AUTOCOMMIT",
+    "SET_BACK_DURING_PAUSE, AUTOCOMMIT",
+    "STOPPED, STRONG_CUT"
+  })
   void replacedPrimaryOnTheRoutersHostGivesNoStaleRow(WallClock wallClock, Mode mode) {
     suspendSharedHost(wallClock, "a", getNode(0, 0));
 
@@ -248,13 +255,18 @@ final class SuspendedHostScenarioTest extends Scenario {
   private void writeDuringSuspension(WallClock wallClock, Member... members) {
     List<Machine> machines = Stream.of(members).map(Member::getMachine).toList();
     List<Cancellable> suspensions =
-        machines.stream().map(machine -> machine.suspend(wallClock == WallClock.SET_BACK)).toList();
+        machines.stream().map(machine -> machine.suspend(wallClock != WallClock.STOPPED)).toList();
     writeThroughFailover();
     runForMillis(SUSPENSION_MILLIS - FAILOVER_MILLIS);
-    if (wallClock == WallClock.SET_BACK) {
+    List<Cancellable> pauses = List.of();
+    if (wallClock == WallClock.SET_BACK_DURING_PAUSE) {
+      pauses = Stream.of(members).map(Member::pause).toList();
+      suspensions.forEach(Cancellable::cancel);
+    }
+    if (wallClock != WallClock.STOPPED) {
       machines.forEach(machine -> machine.stepWallClock(-MILLISECONDS.toNanos(SUSPENSION_MILLIS)));
     }
-    suspensions.forEach(Cancellable::cancel);
+    (pauses.isEmpty() ? suspensions : pauses).forEach(Cancellable::cancel);
   }
 
   /** The other hosts become reachable 400 ms after the read has begun. */
