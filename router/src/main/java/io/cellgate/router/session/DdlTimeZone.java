@@ -10,7 +10,6 @@ import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Literals;
-import io.cellgate.sql.type.Temporals;
 import io.cellgate.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,9 +32,7 @@ final class DdlTimeZone {
     } else if (statement instanceof DdlStatement.CreateTableSelect select) {
       checkStatement(select.definition(), database, catalog);
     } else if (statement instanceof DdlStatement.CreateTable create) {
-      create
-          .columns()
-          .forEach(column -> checkDefault(isTimestamp(column), column.defaultValue(), false));
+      create.columns().forEach(column -> checkDefault(column, false));
     } else if (statement instanceof DdlStatement.AlterTable alter) {
       TableDefinition table =
           catalog.findTable(
@@ -100,17 +97,20 @@ final class DdlTimeZone {
 
   private static void checkClause(DdlStatement.Alteration clause, @Nullable TableDefinition table) {
     switch (clause) {
-      case DdlStatement.AddColumn add ->
-          checkDefault(isTimestamp(add.column()), add.column().defaultValue(), true);
+      case DdlStatement.AddColumn add -> checkDefault(add.column(), true);
       case DdlStatement.SetColumnDefault set ->
-          checkDefault(mayBeTimestamp(table, set.name(), true), set.defaultValue(), false);
+          checkDefault(
+              mayBeTimestamp(table, set.name(), true),
+              !isText(table, set.name(), false),
+              set.defaultValue(),
+              false);
       case DdlStatement.ChangeColumn change -> {
         boolean isTimestamp = isTimestamp(change.column());
-        checkDefault(isTimestamp, change.column().defaultValue(), false);
+        checkDefault(change.column(), false);
         if (mayBeTimestamp(table, change.name(), !isTimestamp) != isTimestamp) {
           throw createError("changing a column to or from TIMESTAMP");
         }
-        if (isTemporal(change.column()) && mayBeText(table, change.name())) {
+        if (isTemporal(change.column()) && isText(table, change.name(), true)) {
           throw createError("converting text, which can have an offset, to a date or time");
         }
       }
@@ -118,8 +118,15 @@ final class DdlTimeZone {
     }
   }
 
+  private static void checkDefault(DdlStatement.ColumnSpec column, boolean fillsRows) {
+    checkDefault(isTimestamp(column), isTemporal(column), column.defaultValue(), fillsRows);
+  }
+
   private static void checkDefault(
-      boolean isTimestamp, DdlStatement.@Nullable ColumnDefault clause, boolean fillsRows) {
+      boolean isTimestamp,
+      boolean parsesText,
+      DdlStatement.@Nullable ColumnDefault clause,
+      boolean fillsRows) {
     if (clause == null || clause.value().equals(Literal.NULL)) {
       return;
     }
@@ -129,11 +136,11 @@ final class DdlTimeZone {
         clause.expressionText() != null
             ? fillsRows
             : isCurrentTime ? (fillsRows && !isTimestamp) : isTimestamp;
-    if (dependsOnZone
-        || (clause.value() instanceof Literal literal
+    boolean hasOffset =
+        clause.value() instanceof Literal literal
             && Literals.toValue(literal) instanceof String text
-            && Temporals.hasDatePart(text)
-            && SessionTimeZone.hasOffset(text))) {
+            && SessionTimeZone.hasOffset(text);
+    if (dependsOnZone || (parsesText && hasOffset)) {
       throw createError("this DEFAULT");
     }
   }
@@ -147,9 +154,13 @@ final class DdlTimeZone {
         .contains(column.type().name().toUpperCase(Locale.ROOT));
   }
 
-  private static boolean mayBeText(@Nullable TableDefinition table, String columnName) {
+  /** Returns {@code ifUnknown} for a column that the cached {@code table} lacks. */
+  private static boolean isText(
+      @Nullable TableDefinition table, String columnName, boolean ifUnknown) {
     int column = table == null ? -1 : table.findColumn(columnName);
-    return table == null || column < 0 || table.getColumnType(column).getFamily().isStringOrBytes();
+    return (table == null || column < 0)
+        ? ifUnknown
+        : table.getColumnType(column).getFamily().isStringOrBytes();
   }
 
   /** Returns {@code ifUnknown} for a column that the cached {@code table} lacks. */

@@ -64,6 +64,9 @@ public record JsonTableColumn(
       }
       return computeDefault(syntax.onEmpty());
     }
+    if (matches.size() == 1 && matches.getFirst().isNull()) {
+      return null;
+    }
     try {
       return convertNode(
           matches.size() == 1
@@ -85,11 +88,11 @@ public record JsonTableColumn(
   }
 
   private @Nullable Object convertNode(JsonNode node) {
-    if (node.isNull()) {
-      return null;
-    }
     if (type.kind() == TypeKind.JSON) {
       return JsonText.format(node);
+    }
+    if (node.isNull()) {
+      return null;
     }
     if (node.isContainerNode()) {
       throw SqlError.JSON_TABLE_VALUE_NOT_SCALAR.toException(
