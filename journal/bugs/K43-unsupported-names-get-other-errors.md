@@ -1,6 +1,6 @@
 # K43: Unsupported variables, collations and character sets get other errors than 1235
 
-Verdict: fixed. Tests: `VariablesTest`, `expressions.txt`, `ddl.txt`
+Verdict: fixed. Tests: `VariablesTest`, `CollationTest`, `expressions.txt`, `ddl.txt`
 
 Found by a model that compared the promises with the code. `SET div_precision_increment` was error 1193, `latin1_swedish_ci` 1273 and `latin1` 1115, which say that MySQL has no such name.
 

@@ -145,6 +145,21 @@ class LockingIT extends AbstractTransactionIT {
   }
 
   @Test
+  void limitOnOrderedViewWithInSubqueryLocksOnlyItsResult() throws Exception {
+    first.execute(
+        "CREATE TABLE u (id INT PRIMARY KEY)",
+        "INSERT INTO u SELECT k FROM t",
+        "CREATE VIEW ordered_t AS SELECT * FROM t ORDER BY id");
+    String query =
+        "SELECT id FROM ordered_t WHERE k IN (SELECT id FROM u) LIMIT 1 FOR UPDATE SKIP LOCKED";
+    first.execute("BEGIN");
+    assertThat(first.run(query)).isEqualTo("10");
+    second.execute("BEGIN");
+    assertThat(second.run(query)).isEqualTo("20");
+    assertThat(third.run(UNLOCKED_IDS)).isEqualTo("30,40,50,60,70,80,90,100,110,120");
+  }
+
+  @Test
   void nowaitAndSkipLockedSeeNoLocksOfAnAcknowledgedCommit() throws Exception {
     for (int round = 1; round <= 10; round++) {
       first.execute("UPDATE t SET v = " + round);

@@ -57,13 +57,26 @@ record JoinEqualities(BitSet leftSlots, BitSet rightSlots, SlotTable slots) {
         .toList();
   }
 
-  /** Removes the equalities between the two sides from {@code conjuncts}, and returns them. */
+  /**
+   * Removes the equalities between the two sides from {@code conjuncts}, and returns them. A
+   * computed operand can fail, so a {@code <=>} that has one stays a filter, unless it is the first
+   * conjunct and there is no other key.
+   */
   List<Call> takeEqualities(List<BoundExpression> conjuncts) {
     List<Call> equalities = new ArrayList<>();
     conjuncts.removeIf(conjunct -> {
       Call equality = orientEquality(conjunct);
-      return equality != null && equalities.add(equality);
+      return equality != null
+          && (equality.operator() == Operator.EQUAL || hasOnlyColumnOperands(equality))
+          && equalities.add(equality);
     });
+    if (equalities.isEmpty() && !conjuncts.isEmpty()) {
+      Call equality = orientEquality(conjuncts.getFirst());
+      if (equality != null) {
+        conjuncts.removeFirst();
+        equalities.add(equality);
+      }
+    }
     return equalities;
   }
 
@@ -72,7 +85,14 @@ record JoinEqualities(BitSet leftSlots, BitSet rightSlots, SlotTable slots) {
     for (BoundExpression conjunct : conjuncts) {
       List<List<BoundExpression>> disjuncts = Disjunctions.splitDisjunction(conjunct);
       List<Call> alternatives =
-          disjuncts.stream().flatMap(terms -> findUnguardedEqualities(terms).limit(1)).toList();
+          disjuncts.stream()
+              .flatMap(terms ->
+                  findUnguardedEqualities(
+                          terms,
+                          conjunct.equals(conjuncts.getFirst())
+                              && terms.equals(disjuncts.getFirst()))
+                      .limit(1))
+              .toList();
       if (!disjuncts.isEmpty() && alternatives.size() == disjuncts.size()) {
         return alternatives;
       }
@@ -80,13 +100,20 @@ record JoinEqualities(BitSet leftSlots, BitSet rightSlots, SlotTable slots) {
     return List.of();
   }
 
-  /** A key is computed for every row, so no earlier term may be what prevents its error. */
-  private Stream<Call> findUnguardedEqualities(List<BoundExpression> terms) {
+  /**
+   * A key is computed for every row, so no earlier term, disjunct or conjunct may be what prevents
+   * its error.
+   */
+  private Stream<Call> findUnguardedEqualities(
+      List<BoundExpression> terms, boolean isEvaluatedFirst) {
     return terms.stream()
         .filter(term ->
-            term.equals(terms.getFirst())
-                || term.getOperands().stream().allMatch(ColumnSlot.class::isInstance))
+            (isEvaluatedFirst && term.equals(terms.getFirst())) || hasOnlyColumnOperands(term))
         .flatMap(term -> Stream.ofNullable(orientEquality(term)));
+  }
+
+  private static boolean hasOnlyColumnOperands(BoundExpression condition) {
+    return condition.getOperands().stream().allMatch(ColumnSlot.class::isInstance);
   }
 
   private @Nullable Call orientEquality(BoundExpression condition) {

@@ -46,8 +46,12 @@ final class JoinInputs {
     joins.forEach(this::addShardJoin);
     BitSet readSlots = SlotSets.unite(requiredSlots, group.findReadSlots(slots));
     others.forEach(member -> addMember(member, readSlots));
+    // The sort by restoredOrder would lock every row before a LIMIT can stop the scan.
+    boolean allowsSemiJoins = !(group.hasOrderedRows() && slots.hasLocking());
     for (BoundExpression conjunct : List.copyOf(conjuncts)) {
-      if (inputs.size() < Long.SIZE - 1 && slots.findSlots(conjunct).intersects(group.getSlots())) {
+      if (allowsSemiJoins
+          && inputs.size() < Long.SIZE - 1
+          && slots.findSlots(conjunct).intersects(group.getSlots())) {
         addSemiJoin(conjunct);
       }
     }

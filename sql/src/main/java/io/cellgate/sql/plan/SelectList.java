@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class SelectList {
   private static final int MAX_ITEM_COUNT = 4096;
   private static final String FIELD_LIST = "field list";
+  private static final String ORDER_CLAUSE = "order clause";
 
   /** Each use of an alias repeats its expression, so a short statement can be a huge tree. */
   private static final int MAX_REPEATED_NODES = 100_000;
@@ -128,7 +129,7 @@ final class SelectList {
 
   /** A bare name in ORDER BY means a result column before it means a table's column. */
   SortKey bindOrderItem(Select.OrderItem item) {
-    String clause = "order clause";
+    String clause = ORDER_CLAUSE;
     BoundExpression output =
         item.expression() instanceof Column name
             ? findOutput(name, clause)
@@ -311,6 +312,12 @@ final class SelectList {
           }
           BoundExpression output = findOutput(name, clause);
           if (output != null && readsAggregateOrWindow(output)) {
+            // In ORDER BY, but not in HAVING, MySQL then reads the enclosing query's column.
+            if (clause.equals(ORDER_CLAUSE)
+                && context.outerScopes().stream()
+                    .anyMatch(outer -> outer.findColumn(name, clause) != null)) {
+              return null;
+            }
             throw SqlError.INVALID_AGGREGATE_USE.toException("Invalid use of group function");
           }
           if (output != null && VolatileFunctions.isVolatile(output)) {

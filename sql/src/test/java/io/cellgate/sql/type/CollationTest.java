@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.DatabaseException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -78,6 +79,14 @@ class CollationTest {
     assertThat(Collation.GENERAL_CI.compare("Straße", "STRASE ")).isZero();
     assertThat(Collation.UNICODE_CI.compare("Straße", "STRASSE ")).isZero();
     assertThat(Collation.UNICODE_CI.compare("😀", "😁")).isZero();
+  }
+
+  @Test
+  void unknownCharacterSetIsError1115() {
+    assertThatThrownBy(() -> Collation.forCharacterSet("latin9"))
+        .hasMessageContaining("Unknown character set: 'latin9'")
+        .isInstanceOfSatisfying(
+            DatabaseException.class, error -> assertThat(error.getCode()).isEqualTo(1115));
   }
 
   @Test

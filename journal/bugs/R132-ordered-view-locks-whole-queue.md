@@ -1,0 +1,11 @@
+# R132: A locking LIMIT on an ordered view with an IN subquery locks every row
+
+Verdict: fixed. Test: `LockingIT.limitOnOrderedViewWithInSubqueryLocksOnlyItsResult`
+
+Found by a model tester of queries. After one worker's `LIMIT 1 FOR UPDATE SKIP LOCKED`, a second worker got no row. The fix of R36 caused it; no release has it.
+
+**Cause.** The `IN` became a join, and the sort that restores the view's order read and locked all rows before the `LIMIT` applied.
+
+**Fix.** In a statement that locks rows, `JoinInputs` keeps such an `IN` as a filter, which preserves the order without a sort.
+
+**Left.** The tester saw surplus locks in the release too, with an outer `ORDER BY` or with `EXISTS` instead of `IN`. This fix does not address them.
