@@ -56,6 +56,20 @@ class UnknownEntryTest {
     assertRefused(new byte[] {2, 0}, "key 0200 of shard 0: unknown key format 2");
   }
 
+  /** A standby commits the build of an index and the drop of its table as one transaction. */
+  @Test
+  void skipsUnknownIndexesOfATableOnceItsDefinitionIsDeleted() {
+    RestoredCatalog catalog = new RestoredCatalog(2, 2, placement);
+    catalog.addEntry(0, createTableKey(1), null);
+    assertRefused(Keys.getIndexPrefix(2, 2), "no index 2 of table 2");
+
+    catalog.addEntry(0, createTableKey(2), null);
+
+    assertThat(routeKey(Keys.getIndexPrefix(2, 2))).isEmpty();
+    assertThat(routeKey(Keys.getIndexPrefix(2, -2))).isEmpty();
+    assertRefused(Keys.getIndexPrefix(3, 0), "no index 0 of table 3");
+  }
+
   @Test
   void refusesUnknownCatalogKeys() {
     RestoredCatalog catalog = new RestoredCatalog(2, 2, placement);
@@ -66,6 +80,13 @@ class UnknownEntryTest {
         .hasMessageContaining("unknown catalog key");
     assertThatThrownBy(() -> catalog.addEntry(0, new byte[] {0, 'o', '?'}, value))
         .hasMessageContaining("Unknown catalog key");
+  }
+
+  private static byte[] createTableKey(long tableId) {
+    return new ByteWriter()
+        .writeRaw(new byte[] {0, 'o', 't'}, 0, 3)
+        .writeLong(tableId)
+        .toByteArray();
   }
 
   private void assertRefused(byte[] key, String expectedMessage) {

@@ -128,6 +128,9 @@ public final class RestoredCatalog {
     } else if (sourceShard == 0) {
       if (value != null && CatalogKeys.OBJECT_RANGE.contains(key)) {
         addObject(key, value);
+      } else if (value == null && isObjectKey(key, CatalogKeys.TABLE)) {
+        placement.markTableDropped(
+            new ByteReader(key, key.length - Long.BYTES, Long.BYTES).readLong());
       }
       addUnpublished(key, value);
     }

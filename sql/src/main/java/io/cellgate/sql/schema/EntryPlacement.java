@@ -62,6 +62,14 @@ public final class EntryPlacement {
     }
   }
 
+  /**
+   * Makes the unknown indexes of {@code tableId} count as dropped. A standby commits many source
+   * transactions as one, which can have an index's entries but no definition that has the index.
+   */
+  public void markTableDropped(long tableId) {
+    nextIndexIds.replace(tableId, Integer.MAX_VALUE);
+  }
+
   private static Layout createLocalLayout(
       TableDefinition table, IndexDefinition index, List<SqlType> rowTypes) {
     List<SqlType> types = listTypesThroughShardKey(table, index);
