@@ -73,7 +73,10 @@ public record PendingDefinition(
 
   /** Returns a view of {@code row} of {@code table} with the columns of the target. */
   public Row convertRow(TableDefinition table, Row row) {
-    return convertRow(table, row, findSourceColumns(table), new ComputedValues());
+    // A job converts a row for each read of a staged column, and all reads share one ValueBudget.
+    ComputedValues computed =
+        row instanceof StoredRow stored ? stored.getComputedValues() : new ComputedValues();
+    return convertRow(table, row, findSourceColumns(table), computed);
   }
 
   /** Returns for each column of the target its index in {@code table}, or -1, in linear time. */

@@ -93,12 +93,17 @@ public final class StoredRow implements Row {
     writer.writeRaw(bytes, offsets[firstIndex], length);
   }
 
+  /** Returns the cache of this row's generated values, which {@link #reset} discards. */
+  ComputedValues getComputedValues() {
+    computedValues = computedValues == null ? new ComputedValues() : computedValues;
+    return computedValues;
+  }
+
   /** Returns the value of a column that was added or converted after the row was written. */
   private @Nullable Object computeMissingValue(ColumnDefinition column) {
     if (column.isGenerated()) {
-      computedValues = computedValues == null ? new ComputedValues() : computedValues;
-      return computedValues.getValue(
-          column, () -> GeneratedColumns.computeStrictly(columns, column, this));
+      return getComputedValues()
+          .getValue(column, () -> GeneratedColumns.computeStrictly(columns, column, this));
     }
     List<ColumnConversion> conversions = column.conversions();
     int first = conversions.size() - 1;

@@ -107,6 +107,19 @@ final class ProgramBoundsTest {
   }
 
   @Test
+  void uniqueKeyOnANewGeneratedColumnAcceptsALargeRow() {
+    database.run("CREATE TABLE document (id INT PRIMARY KEY, body LONGTEXT)");
+    database.run("INSERT INTO document VALUES (1, REPEAT('x', 7000000)), (2, 'y'), (3, 'z')");
+
+    database.run(
+        "ALTER TABLE document ADD digest CHAR(32) AS (MD5(LOWER(body))) STORED, ADD UNIQUE KEY (digest)");
+
+    assertThat(database.run("SELECT id FROM document WHERE digest = MD5('z')"))
+        .containsExactly("3");
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
   void indexOnACostlyExpressionIsComplete() {
     createSmallRows(200);
     database.run("ALTER TABLE t ADD digest CHAR(32) AS (MD5(REPEAT(id, 200000)))");
