@@ -3,6 +3,7 @@ package io.cellgate.backup.restore;
 import io.cellgate.backup.archive.Archive;
 import io.cellgate.backup.archive.BackupManifest;
 import io.cellgate.backup.archive.ChangeSegment;
+import io.cellgate.backup.archive.DamagedFileException;
 import io.cellgate.backup.archive.RestorableRange;
 import io.cellgate.backup.archive.StreamHead;
 import io.cellgate.backup.stream.ShardChange;
@@ -54,17 +55,25 @@ final class ChangeReader {
   private final RestorePoint point;
   private Progress progress;
   private @Nullable StreamHead head;
+  private @Nullable DamagedFileException headError;
 
   ChangeReader(Archive archive, RestorableRange range, RestorePoint point) {
     BackupManifest backup = range.backup();
     this.archive = archive;
     this.point = point;
     // A backup's own cut stays restorable if its stream is damaged.
-    this.head =
-        point.compareWithCut(backup.clusterId(), backup.position(), backup.time()) == 0
-                || backup.streamId().isEmpty()
-            ? null
-            : archive.readHead(backup.streamId());
+    try {
+      this.head =
+          point.compareWithCut(backup.clusterId(), backup.position(), backup.time()) == 0
+                  || backup.streamId().isEmpty()
+              ? null
+              : archive.readHead(backup.streamId());
+    } catch (DamagedFileException e) {
+      if (range.head() != null) {
+        throw e;
+      }
+      this.headError = e;
+    }
     this.progress =
         new Progress(
             backup.clusterId(),
@@ -84,6 +93,11 @@ final class ChangeReader {
   /** Returns the last head that was read, or null if the point needs no stream. */
   @Nullable StreamHead getHead() {
     return head;
+  }
+
+  /** Returns the damage that limits this reader to the backup's cut, or null if there is none. */
+  @Nullable DamagedFileException getHeadError() {
+    return headError;
   }
 
   /** Passes the archive's new segments to {@code sink}, and returns whether there were any. */

@@ -9,6 +9,7 @@ import io.cellgate.backup.TransferProgress;
 import io.cellgate.backup.archive.Archive;
 import io.cellgate.backup.archive.ArchiveContents;
 import io.cellgate.backup.archive.BackupManifest;
+import io.cellgate.backup.archive.DamagedFileException;
 import io.cellgate.backup.archive.RestorableRange;
 import io.cellgate.backup.archive.StreamHead;
 import io.cellgate.backup.restore.ChangeReader.Progress;
@@ -88,6 +89,12 @@ public final class Restore {
   }
 
   public void restoreOnce() throws InterruptedException {
+    DamagedFileException headError = reader.getHeadError();
+    if (headError != null) {
+      output.printf(
+          "Warning: the changes after backup %s are not restored, because %s.%n",
+          backup.id(), headError.getMessage());
+    }
     restorePoint();
     finishRestore();
   }
@@ -95,7 +102,10 @@ public final class Restore {
   /** Also applies new changes, through those that the archive has at {@code stopRequest}. */
   public void restoreUntilStopped(CountDownLatch stopRequest) throws InterruptedException {
     if (reader.getHead() == null) {
-      throw new BackupException("--follow needs an archive that 'backup --follow' writes");
+      DamagedFileException headError = reader.getHeadError();
+      throw headError != null
+          ? headError
+          : new BackupException("--follow needs an archive that 'backup --follow' writes");
     }
     restorePoint();
     long nextReportNanoTime = System.nanoTime();
