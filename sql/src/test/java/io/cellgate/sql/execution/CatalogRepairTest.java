@@ -281,6 +281,20 @@ class CatalogRepairTest {
     assertThat(database.run("SELECT COUNT(*) FROM t")).containsExactly("3000");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "R129: four later jobs replace the key change in the table's list of jobs",
+      withExceptions = AssertionError.class)
+  void keepsTheRowsOfALostKeyChangeAfterFourLaterJobs() {
+    database.run("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, code)");
+    IntStream.range(0, 4)
+        .forEach(index -> database.run("CREATE INDEX by_code_%d ON t (code)".formatted(index)));
+
+    recoverShardAndIndexes(1);
+
+    assertThat(database.run("SELECT COUNT(*) FROM t")).containsExactly("30");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"NULL", "5000000000"})
   void lostKeyChangeCopiesNoRowThatViolatesItsColumns(String value) {
