@@ -15,6 +15,8 @@ as they do for a running process. A replica that starts after an alarm is unveri
 **Failed attempts.** Sending the stored readings to peers made three reverted replicas unverified before an intact one had reported its conflict (`RevertedMajorityTest`), so they are only compared locally.
 Starting a later replica verified and paused failed `RevertedMachineTest.wallClockRevealsARevert`.
 
-**Changed test.** It now runs for 3 s before the crash. A process that ends within about 3 s of its cluster's creation has stored no sample, and still restarts unverified after a jump.
+**Changed test.** It now runs for 3 s before the crash. A process that ends within about 3 s of its cluster's creation was thought to have no stored sample, and to restart unverified after a jump.
+That does not show in the simulator: the replica restarted verified after each crash from 0.45 s, when all replicas are first verified, to 3.8 s. It was not tried on real processes.
+`replicaThatCrashedInItsFirstSecondStaysVerifiedAfterAJump` is the test as it was before the change, and passes.
 
 **Cost.** One more small write to shared memory each second. Release 7db1afcd ignores the file, so it needs no cluster version.

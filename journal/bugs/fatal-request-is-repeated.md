@@ -11,3 +11,6 @@ The count passes to the router's next attempt after 1213. A planned transfer clo
 
 **Limits.** This only reduces the damage of other bugs. A slow read is hedged to further replicas before any node fails, and a batch reaches all its shards at once. Each page of a read on replicas has its own count.
 Clients, DDL and schema jobs retry 9003, and each retry starts a new count.
+
+**Expected failures** in `FatalRequestScenarioTest`: `slowReadIsNotHedgedToAThirdReplica` (5 nodes crash), `readOfTwoShardsIsNotSentToAThirdReplica` (5) and `writeThatTheClientRetriesIsNotSentToAThirdPrimary` (3).
+The count for each page, and the retries of DDL and schema jobs, have no test.

@@ -33,10 +33,23 @@ final class PositionJumpDuringRestartTest {
     assertThat(crashed.isVerified()).as("the restarted replica is verified").isTrue();
   }
 
+  @Test
+  void replicaThatCrashedInItsFirstSecondStaysVerifiedAfterAJump() {
+    SimulatedReplica crashed = restartAfterJump(SECONDS.toNanos(6));
+
+    assertThat(crashed.isVerified()).as("the restarted replica is verified").isTrue();
+  }
+
   private void assertVerifiedAfterRestart(long jumpNanos) {
-    SimulatedReplica crashed = shard.getReplica(1);
     // The process samples its peers' clocks.
     shard.runFor(3000);
+    SimulatedReplica crashed = restartAfterJump(jumpNanos);
+
+    assertThat(crashed.isVerified()).as("the restarted replica is verified").isTrue();
+  }
+
+  private SimulatedReplica restartAfterJump(long jumpNanos) {
+    SimulatedReplica crashed = shard.getReplica(1);
     crashed.kill();
     shard.positionJumpNanos += jumpNanos;
     long position = shard.getReplica(0).clock.getPosition() + jumpNanos;
@@ -46,7 +59,6 @@ final class PositionJumpDuringRestartTest {
     shard.getReplicas(2, 3).forEach(SimulatedReplica::kill);
     crashed.start();
     shard.runFor(10_000);
-
-    assertThat(crashed.isVerified()).as("the restarted replica is verified").isTrue();
+    return crashed;
   }
 }

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request crashes each node that receives it. */
 @OneReplicaPerNode
@@ -66,6 +67,57 @@ final class FatalRequestScenarioTest extends Scenario {
 
     assertThat(lastError.getCode()).isEqualTo(ClusterError.NO_PRIMARY.getCode());
     assertThat(crashedMachines).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "fatal-request-is-repeated: a slow read is hedged before any node fails",
+      withExceptions = ExcessCrashException.class)
+  void slowReadIsNotHedgedToAThirdReplica() {
+    crashReceivers(CutRequest.Read.class::isInstance, 1100);
+
+    assertFailedWith(run("c", planRead(Mode.CUT, X)), ClusterError.NOT_FRESH);
+    requireAtMostTwoCrashes();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "fatal-request-is-repeated: a batch reaches all its shards at once",
+      withExceptions = ExcessCrashException.class)
+  void readOfTwoShardsIsNotSentToAThirdReplica() {
+    crashReceivers(CutRequest.Read.class::isInstance, 0);
+
+    assertFailedWith(run("c", planRead(Mode.CUT, X, Y)), ClusterError.NOT_FRESH);
+    requireAtMostTwoCrashes();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "fatal-request-is-repeated: each retry by a client starts a new failure count",
+      withExceptions = ExcessCrashException.class)
+  void writeThatTheClientRetriesIsNotSentToAThirdPrimary() {
+    crashReceivers(PrimaryRequest.Execute.class::isInstance, 1100);
+    assertFailedWith(run("c", planWrite(X)), ClusterError.NO_PRIMARY);
+    assertThat(crashedMachines).hasSize(2);
+
+    assertThat(run("c", planWrite(X)).getError()).isNotNull();
+    requireAtMostTwoCrashes();
+  }
+
+  private void requireAtMostTwoCrashes() {
+    // The scheduled crashes must precede the restart of the nodes.
+    runForMillis(1200);
+    if (crashedMachines.size() > 2) {
+      throw new ExcessCrashException(crashedMachines.size());
+    }
+  }
+
+  private static final class ExcessCrashException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    ExcessCrashException(int crashCount) {
+      super("the request crashed " + crashCount + " nodes, expected at most 2");
+    }
   }
 
   private void runWithRetries(Gateway gateway, RetryState retryState) {

@@ -16,8 +16,10 @@ import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All replicas of shard 0 start again while a router holds a cut. */
 @OneReplicaPerNode
@@ -128,6 +130,37 @@ final class RestoredShardScenarioTest extends Scenario {
     assertThat(beginTransaction().startAutocommit(Action.INCREMENT, 0, 1).await()).isEqualTo("1");
 
     assertThat(reader.run(Action.INCREMENT, 0, 1)).isEqualTo("error 1213");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "X-restore: each shard continues from the newest backup among its own nodes",
+      withExceptions = PartialTransactionException.class)
+  void backupsOfDifferentTimesRestoreNoPartialTransaction() {
+    List<DataDirectory> olderBackups = createBackups(cluster.getNodes(0));
+    incrementOnBothShards();
+    runForMillis(3000);
+    List<DataDirectory> newerBackups = createBackups(cluster.getNodes(1));
+    cluster.getPrimaryCheck(1).expireCommits();
+    restoreNodes(
+        Stream.concat(cluster.getNodes(0).stream(), cluster.getNodes(1).stream()).toList(),
+        Stream.concat(olderBackups.stream(), newerBackups.stream()).toList());
+
+    ScriptedTransaction reader = beginTransaction();
+    String sum = reader.run(Action.SUM, 0, 0, 1);
+    reader.close();
+    if (sum.equals("1")) {
+      throw new PartialTransactionException();
+    }
+    assertThat(sum).isIn("0", "2");
+  }
+
+  private static final class PartialTransactionException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    PartialTransactionException() {
+      super("only one of two shards has the increment of the transaction");
+    }
   }
 
   private void incrementOnBothShards() {
