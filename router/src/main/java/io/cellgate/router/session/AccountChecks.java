@@ -83,7 +83,12 @@ final class AccountChecks {
    * only fail.
    */
   boolean checkPassword(Statement statement) {
-    if (!hasPasswordChanged() || !ClientGate.startsWork(statement)) {
+    return !hasPasswordChanged() || !ClientGate.startsWork(statement) || checkPassword();
+  }
+
+  /** Closes the connection and returns false if another connection has changed the password. */
+  boolean checkPassword() {
+    if (!hasPasswordChanged()) {
       return true;
     }
     state.connection.closeWithError(

@@ -599,10 +599,14 @@ final class StatementDispatcher {
   /** An admin whose rights cannot be checked still reaches the connections of its own account. */
   private void runWithConnectionRights(Consumer<ConnectionRights> next) {
     Consumer<Boolean> run =
-        isFresh ->
+        isFresh -> {
+          // An account needs no rights for its own connections.
+          if (state.accountChecks.checkPassword()) {
             next.accept(
                 new ConnectionRights(
                     state.getPrincipal(), isFresh && state.hasAccess(AccessLevel.ADMIN)));
+          }
+        };
     if (state.hasAccess(AccessLevel.ADMIN) && !state.accountChecks.isExempt()) {
       state.accountChecks.tryAwaitAccounts(0, responder.continueUnlessAbandoned(run));
     } else {

@@ -129,6 +129,20 @@ class AccountRulesTest extends SessionFixture {
   }
 
   @Test
+  void oldPasswordNeitherListsNorKillsConnections() throws SQLException {
+    execute(connection, "GRANT ALL ON app.* TO ann");
+    Connection listing = connectAnn("app");
+    Connection killing = connectAnn("app");
+    Connection current = connectAnn("app");
+    String id = Sql.queryRow(current, "SELECT CONNECTION_ID()");
+    execute(current, "SET PASSWORD = 'second'");
+
+    assertFails(listing, "SHOW FULL PROCESSLIST", 1053);
+    assertFails(killing, "KILL " + id, 1053);
+    execute(current, INCREMENT);
+  }
+
+  @Test
   void preparedLockTablesKeepsItsDatabase() throws SQLException {
     execute(
         connection,
