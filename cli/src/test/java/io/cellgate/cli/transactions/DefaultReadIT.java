@@ -46,13 +46,15 @@ class DefaultReadIT extends AbstractTransactionIT {
   @ValueSource(
       strings = {
         "UPDATE parents SET code = 100 + id WHERE id = %d",
-        "INSERT INTO parents VALUES (%d, 0) ON DUPLICATE KEY UPDATE code = 100 + id"
+        "INSERT INTO parents VALUES (%d, 0, 0) ON DUPLICATE KEY UPDATE code = 100 + id",
+        "UPDATE parents SET code = 100 + id, n = n + 1 WHERE id = %d",
+        "INSERT INTO parents VALUES (%d, 0, 0) ON DUPLICATE KEY UPDATE code = 100 + id, n = n + 1"
       })
   void readIncludesCascadeOfUpdateThatItsRouterHasRepeated(String update) throws Exception {
     first.execute(
-        "CREATE TABLE parents (id INT PRIMARY KEY, code INT, UNIQUE KEY (code))",
+        "CREATE TABLE parents (id INT PRIMARY KEY, code INT, n INT, UNIQUE KEY (code))",
         "CREATE TABLE children (id INT PRIMARY KEY, code INT, FOREIGN KEY (code) REFERENCES parents (code) ON UPDATE CASCADE)",
-        "INSERT INTO parents SELECT k, k FROM t",
+        "INSERT INTO parents SELECT k, k, 0 FROM t",
         "INSERT INTO children SELECT id, k FROM t");
     try (Client reader = connect("b")) {
       reader.execute("SELECT * FROM children", "SET read_mode = 'replica'");

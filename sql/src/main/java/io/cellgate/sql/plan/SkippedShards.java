@@ -1,5 +1,9 @@
 package io.cellgate.sql.plan;
 
+import io.cellgate.sql.program.RowUpdate;
+import io.cellgate.sql.schema.TableDefinition;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A locking statement sends nothing to the shard of a row if it misses that row's global index
  * entry, parent or join partner. It has then learned of a commit on a shard that it did not read.
@@ -15,11 +19,28 @@ public final class SkippedShards {
     return plan.getAccess() != Plan.Access.READ
         && switch (plan.operation()) {
           case Operation.Insert insert ->
-              insert.routerTarget() != null && matchedRowCount > affectedRowCount;
+              insert.routerTarget() != null
+                  && (matchedRowCount > affectedRowCount
+                      || assignsReferencedColumn(
+                          insert.program().table().definition(),
+                          insert.program().update(),
+                          insert.routerTarget()));
           case Operation.ModifyInRouter modify ->
-              maySkipShards(modify.source().operation(), affectedRowCount, true);
+              maySkipShards(modify.source().operation(), affectedRowCount, true)
+                  || modify.tables().stream()
+                      .anyMatch(table ->
+                          assignsReferencedColumn(
+                              table.change().table(),
+                              table.change().update(),
+                              table.routerTarget()));
           default -> maySkipShards(plan.operation(), matchedRowCount, false);
         };
+  }
+
+  /** A row counts as changed even if only other columns change, which starts no cascade. */
+  private static boolean assignsReferencedColumn(
+      TableDefinition table, @Nullable RowUpdate update, Operation.RouterTarget target) {
+    return update != null && update.canChangeAny(target.foreignKeys().getReferencedColumns(table));
   }
 
   /** {@code hasDependents} is whether each row of {@code operation} leads to other shards. */
