@@ -78,6 +78,9 @@ final class Batch {
   private boolean awaitsReplies;
   private boolean isCancelled;
 
+  /** The start of the batch, while the pacer delays it. */
+  private @Nullable Runnable delayedStart;
+
   /** The error of the last attempt, if it must hold at the strong cut before it is reported. */
   private @Nullable DatabaseException deferredError;
 
@@ -107,6 +110,7 @@ final class Batch {
    */
   void startInTurn(long minPosition) {
     if (requests.size() < MIN_PACED_REQUESTS
+        || isCancelled
         || !snapshot.locksRows()
         || !snapshot.isFirstOfStatement(number)) {
       start(minPosition);
@@ -125,7 +129,16 @@ final class Batch {
     if (delayNanos == 0) {
       start(minPosition);
     } else {
-      client.getLoop().schedule(delayNanos, () -> start(minPosition));
+      delayedStart = () -> start(minPosition);
+      client.getLoop().schedule(delayNanos, this::runDelayedStart);
+    }
+  }
+
+  private void runDelayedStart() {
+    Runnable action = delayedStart;
+    delayedStart = null;
+    if (action != null) {
+      action.run();
     }
   }
 
@@ -154,6 +167,10 @@ final class Batch {
     if (ending != Ending.CONFIRM_LOCKS) {
       isCancelled = true;
       transaction.sendToAll(new PrimaryRequest.CancelBatch(transaction.id));
+      if (delayedStart != null) {
+        // No shard has the batch, so no reply would end it.
+        client.getLoop().schedule(0, this::runDelayedStart);
+      }
     }
   }
 

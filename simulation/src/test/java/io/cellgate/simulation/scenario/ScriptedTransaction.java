@@ -108,6 +108,10 @@ final class ScriptedTransaction {
     return startCommit().await();
   }
 
+  void cancelStatement() {
+    gateway.process().execute(() -> transaction.cancelStatement());
+  }
+
   void close() {
     gateway.process().execute(() -> transaction.close());
   }

@@ -37,6 +37,25 @@ final class WideBurstScenarioTest extends Scenario {
     burst.forEach(ScriptedTransaction::close);
   }
 
+  @Test
+  void cancelledStatementFailsBeforeItsTurnAndKeepsItsTransaction() {
+    int[] shards = IntStream.range(0, SHARD_COUNT).toArray();
+    List<ScriptedTransaction> burst =
+        IntStream.range(0, 60)
+            .mapToObj(_ -> beginTransaction().start(GET_FOR_SHARE, 0, shards))
+            .toList();
+    ScriptedTransaction cancelled = beginTransaction().start(GET_FOR_SHARE, 0, shards);
+    runForMillis(50);
+    cancelled.cancelStatement();
+    runForMillis(50);
+
+    assertThat(cancelled.findResult()).isEqualTo("error 1317");
+    assertThat(cancelled.run(INCREMENT, 2, 0)).isEqualTo("0");
+    assertThat(burst).map(ScriptedTransaction::await).containsOnly("0");
+    assertThat(cancelled.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
+    burst.forEach(ScriptedTransaction::close);
+  }
+
   private ScriptedTransaction beginTransaction() {
     return new ScriptedTransaction(simulation, getRouter("a").findGateway(), REPEATABLE_READ);
   }
