@@ -13,4 +13,4 @@ Locking the global entry after the row, in the statement that locks the parent, 
 
 **Cost.** A child of a global key takes one more round trip, and cannot use the direct commit; that was not timed. The parent's own shard joins its commit.
 A transaction that locks a parent without its global entry, and then changes it by id, deadlocks with a child that arrives in between; one of them gets 1213.
-The step `PARENT_VALUE` and a bit of `TableScan` need version 8. Until it is active, and in plans that were cached before, the old locks are taken.
+The step `PARENT_VALUE` and a bit of `TableScan` need version 8. Until it is active, the old locks are taken.

@@ -2,6 +2,7 @@ package io.cellgate.router.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.mysql.ResultColumns;
 import io.cellgate.mysql.StatementDescription;
 import io.cellgate.router.statistics.Digest;
@@ -45,11 +46,13 @@ final class StatementTemplate {
       Plan plan,
       ResultColumns columns,
       long catalogGeneration,
+      int clusterVersion,
       Collation connectionCollation,
       PlanOptions options,
       List<BoundExpression> parameters) {
     boolean isValidFor(Catalog catalog, SessionState state) {
       return catalogGeneration == catalog.getGeneration()
+          && clusterVersion == ClusterVersion.PROCESS.getActiveVersion()
           && !catalog.hasTemporaryTables()
           && connectionCollation == state.getStatementCollation()
           && options.equals(state.getSettings().planOptions);
@@ -314,12 +317,15 @@ final class StatementTemplate {
   private CompiledPlan createPlan(
       Catalog catalog, List<BoundExpression> parameters, Collation collation, SessionState state) {
     PlanContext context = createContext(catalog, parameters, collation, state);
+    // The version can rise during planning.
+    int clusterVersion = ClusterVersion.PROCESS.getActiveVersion();
     Plan plan = Planner.createPlan(rewriteStatement(catalog, state), context);
     state.server.counters.createdPlans.increment();
     return new CompiledPlan(
         plan,
         new ResultColumns(WireColumns.describeColumns(plan.getColumns())),
         catalog.getGeneration(),
+        clusterVersion,
         context.connectionCollation(),
         context.options(),
         parameters);
