@@ -1,6 +1,6 @@
 # K12: A named lock does not fence DDL
 
-Verdict: partly fixed. Test: `NamedLockTest.ddlOfPreviousHolderDoesNotCommit`, `killedHolderKeepsLockUntilItsSchemaJobEnds`; expected to fail: `takeoverLeavesNoKey`
+Verdict: partly fixed. Test: `NamedLockTest.ddlOfPreviousHolderDoesNotCommit`, `killedHolderKeepsLockUntilItsSchemaJobEnds`; expected to fail: `takeoverLeavesNoKey`, `ResumedJobFenceTest.resumedJobDoesNotCompleteUnderNextHolder`
 
 Found by a model that read the journal. In a unit test, a holder's `DROP TABLE` committed after another connection had taken its expired lock.
 

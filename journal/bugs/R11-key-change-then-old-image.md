@@ -1,6 +1,6 @@
 # R11: After a key change, a forced recovery from an older image loses rows of any age (K1)
 
-Verdict: partly fixed. Tests: `CatalogRepairTest.keepsTheRowsThatALostKeyChangeLeftOnTheirShard`; `keepsTheRowsThatALostKeyChangeMovedToTheShard` is expected to fail
+Verdict: partly fixed. Tests: `CatalogRepairTest.keepsTheRowsThatALostKeyChangeLeftOnTheirShard`; expected to fail: `keepsTheRowsThatALostKeyChangeMovedToTheShard`, `keepsTheRowsOfALostKeyChangeWithAPrefix`, `keepsTheRowsOfALostKeyChangeAfterFourLaterJobs`
 
 Found by reading, and shown on real processes by a model tester of consensus: 90 of 200 rows were left.
 

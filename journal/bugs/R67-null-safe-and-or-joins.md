@@ -1,6 +1,6 @@
 # R67: A join on <=> or OR compares every pair of rows
 
-Verdict: fixed. Tests: `JoinGrowthTest`, `reports.txt`
+Verdict: partly fixed. Tests: `JoinGrowthTest`, `reports.txt`; expected to fail: `JoinGrowthTest.orOperandWithoutEqualityMakesNoCrossJoin`
 
 Found by a model tester of queries. Neither join ended in 30 s with 50,000 rows on each side.
 

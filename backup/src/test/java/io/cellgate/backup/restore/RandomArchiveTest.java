@@ -25,8 +25,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Writes archives through stops, gaps, restored disks, delayed requests, damaged manifests and
@@ -85,6 +87,32 @@ class RandomArchiveTest {
     startStream();
     stopStream();
     assertListedPoints();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R31: a token names no history, and the archive has only the other one",
+      withExceptions = AssertionError.class)
+  void refusesTokenOfAHistoryWithoutBackup() {
+    random.setSeed(0);
+    addState(new State(Instant.EPOCH, 1, List.of()));
+    startStream();
+    State image = history.getLast();
+    List<Long> abandonedTransactions = new ArrayList<>(image.transactions);
+    abandonedTransactions.add(image.position + 1);
+    addState(
+        new State(
+            image.time.plusNanos(STEP_NANOS), image.position + STEP_NANOS, abandonedTransactions));
+    archiveChanges();
+    // The cluster restarts from the image, and no stream or backup follows.
+    State restored =
+        new State(
+            image.time.plusNanos(2 * STEP_NANOS),
+            image.position + STEP_NANOS / 2,
+            image.transactions);
+
+    assertThatThrownBy(() -> restorePoint(new RestorePoint.AtToken(restored.getToken()), null))
+        .isInstanceOf(BackupException.class);
   }
 
   private void addState(State state) {

@@ -295,6 +295,20 @@ class CatalogRepairTest {
     assertThat(database.run("SELECT COUNT(*) FROM t")).containsExactly("30");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "R11: the repair copies no row if the new key has a prefix",
+      withExceptions = AssertionError.class)
+  void keepsTheRowsOfALostKeyChangeWithAPrefix() {
+    database.run("ALTER TABLE t MODIFY code VARCHAR(9) NOT NULL");
+    savedEntries = IntStream.range(0, SHARD_COUNT).mapToObj(database.cluster::getEntries).toList();
+    database.run("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, code(5))");
+
+    recoverShardAndIndexes(1);
+
+    assertThat(database.run("SELECT COUNT(*) FROM t")).containsExactly("30");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"NULL", "5000000000"})
   void lostKeyChangeCopiesNoRowThatViolatesItsColumns(String value) {

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A join whose conditions have equalities does not compare every pair of rows. */
 class JoinGrowthTest {
@@ -45,9 +47,30 @@ class JoinGrowthTest {
     String sql = "SELECT COUNT(*) FROM " + source;
     TestStatement statement = database.create(sql, null);
     assertThat(database.finish(statement)).containsExactly(expectedCount);
+    assertThat(listOperators(statement)).doesNotContain("cross join");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R67: an OR with an operand that has no equality makes a cross join",
+      withExceptions = AssertionError.class)
+  void orOperandWithoutEqualityMakesNoCrossJoin() {
+    TestStatement statement =
+        database.create(
+            "SELECT COUNT(*) FROM t a JOIN t b ON b.parent = a.parent OR (a.parent IS NULL AND b.parent IS NULL)",
+            null);
+    List<String> rows = database.finish(statement);
+    if (!rows.equals(List.of("800"))) {
+      throw new IllegalStateException("COUNT(*) returned " + rows + " instead of 800");
+    }
+
+    assertThat(listOperators(statement)).doesNotContain("cross join");
+  }
+
+  private static List<String> listOperators(TestStatement statement) {
     List<String> operators = new ArrayList<>();
     TreeProfile.visitTree(
         (Operation.Tree) statement.plan.operation(), (node, _) -> operators.add(node.describe()));
-    assertThat(operators).doesNotContain("cross join");
+    return operators;
   }
 }
