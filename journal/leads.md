@@ -26,6 +26,7 @@ Model testers left these without a reproduction. They are from reading, unless a
 - Seen: a rolling upgrade under load had four outages of 33 to 93 s while three clusters shared three cores. A shorter run alone had none.
 - Seen: on saturated cores, a replica stayed behind for three minutes before R72's fix, and replica reads took 9 to 14 s. `ReplicaCall.checkProgress` has no timeout while a request is outstanding.
 - Seen: `NodeFailureCounter` counts closed connections, so a read on starved cores got 9001 with no fault.
+- Seen: after R137's fix, 3 of 140 paced statements got 1213 on a busy machine.
 - The pacing of R58 skips a statement whose first batch is narrow, and has no share per account.
 - R59: on 256 shards, about 35 slow statements on one loop make the last wait longer than the history.
 - After a forced recovery during an upgrade, moves need `finalize-upgrade`, which needs the dead nodes. No message names `replace-node`.

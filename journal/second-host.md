@@ -57,7 +57,7 @@ that was cut off a moment ago, which must answer for 5 s. No rule that stays wit
 | `CLOCK_BOOTTIME` | It gains only the sleep time that the guest's kernel sees. A hypervisor stops it too |
 
 The first of these was built and run in the simulator: every request waited for clock replies from two other hosts. `twoHostsThatResumeTogetherGiveNoStaleRow` then passed, but 13 other cases of 135 in seven scenario classes failed.
-With one slow or paused node in a site of two, every read of that site took 48 ms instead of under 5 ms, which breaks the promise that reads avoid a slow replica. By reading, a deployment with one host per site would serve nothing after a site loss. So it was not kept.
+With one slow or paused node in a site of two, every read of that site took 48 ms instead of under 5 ms, which breaks the promise that reads avoid a slow replica. By reading, a deployment with one host per site would serve nothing after a site loss. So it was not kept; [the patch](alternatives/two-other-hosts.patch) is.
 
 Accounts and named locks follow the rule too ([M604](bugs/M604-resumed-router-accepts-revoked-account.md)). A position jump that both hosts have missed is covered by the node ([M603](bugs/M603-position-jump-hides-suspension.md)). One narrower case remains:
 
