@@ -1,6 +1,6 @@
 # F137: force-recovery empties replicas and then reports only a timeout
 
-Verdict: fixed. Test: `ForcedRecoveryHistoryIT.logsOfDifferentHistoriesAreRefusedUntilOneIsRemoved`
+Verdict: partly fixed. Test: `ForcedRecoveryHistoryIT.logsOfDifferentHistoriesAreRefusedUntilOneIsRemoved`, `UndetectableFaultTest.replicaThatMissedAForcedRecoveryKeepsItsWrite` (expected to fail)
 
 Found by a model tester of the operator's commands, on 9fd846e0. It showed in 4 of 4 runs, and not in the control. It needs a node restored from the wrong backup, and `--accept-data-loss`.
 The other replicas discarded their acknowledged writes, and the command failed with "elected no primary". In the rebuilt case it reported success instead, and those writes were gone with no copy in `damaged`.

@@ -1,6 +1,6 @@
 # F146: A transaction that reads and then updates a frequently written row can fail in every retry
 
-Verdict: breaks no promise. Test: `HotRowRetryScenarioTest.retryCommitsAtRepeatableRead` (expected to fail)
+Verdict: open. Test: `HotRowRetryScenarioTest.retryCommitsAtRepeatableRead` (expected to fail)
 
 Found by a model tester of clients, on fa36eac2. The manual's retry loop ran `SELECT price` and `UPDATE ... SET stock = stock - 1` on one row, which eight other clients updated 75 to 123 times a second.
 On an overloaded host, 6 of 6 clients got 1213 in all 100 attempts. With `FOR UPDATE`, at `READ COMMITTED` and on MySQL, every first attempt committed.

@@ -1,6 +1,6 @@
 # F20: A forward step of all wall clocks refuses replica reads for 0.5 s
 
-Verdict: breaks no promise. Test: `RevertedMachineTest.wallClockStepOnAllMachinesKeepsThePrimaryEvenWhileASiteIsDown`, `WallClockStepScenarioTest.stepOfThirtySecondsRefusesNoRead` (expected to fail)
+Verdict: open. Test: `RevertedMachineTest.wallClockStepOnAllMachinesKeepsThePrimaryEvenWhileASiteIsDown`, `WallClockStepScenarioTest.stepOfThirtySecondsRefusesNoRead` (expected to fail)
 
 Found by a model tester of the core. After a step of 5 s or more, reads in all sites got 9001 for 0.51 to 0.56 s.
 

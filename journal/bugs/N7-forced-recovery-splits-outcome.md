@@ -1,6 +1,6 @@
 # N7: A forced recovery makes a healthy shard abort a transaction that another has committed
 
-Verdict: fixed. Test: `ForcedRecoveryScenarioTest.oldVoteDoesNotAbortWhatARouterHasCommittedElsewhere`
+Verdict: partly fixed. Test: `ForcedRecoveryScenarioTest.oldVoteDoesNotAbortWhatARouterHasCommittedElsewhere`, `ForcedRecoveryScenarioTest.recoveryKeepsAllOrNoneOfATransaction` (expected to fail)
 
 Found by reading (L4), and reproduced by a model tester of recovery. The variant with no router fault reproduced too
 (`oldVoteDoesNotAbortWhatAnotherShardHasCommittedOnVotes`).

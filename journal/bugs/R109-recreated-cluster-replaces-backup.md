@@ -1,6 +1,6 @@
 # R109: A cluster that is created again replaces the latest state of its archive
 
-Verdict: fixed. Test: `BackupFaultIT.neverReplacesTheLatestStateByAnIncompleteOrEmptyOne`
+Verdict: partly fixed. Test: `BackupFaultIT.neverReplacesTheLatestStateByAnIncompleteOrEmptyOne`
 
 Found by a model tester of the operator's tools, on real processes. After a disaster, the running `--follow` backed up the empty cluster, `restore` restored that, and prune deleted the only backup with data.
 

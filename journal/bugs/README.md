@@ -2,8 +2,9 @@
 
 Model testers found these in 8202c94 and in its fixes. N is a bug with a reproduction on 8202c94. L, W, S, C, B and T come from older notes: lost data, wrong answers, security, crashes,
 broken promises and suspect tests. F is a later find of a tester, X one that was made while fixing another, and M or P one from [the merge](../merge.md) or later.
+R is a bug that model testers found in 7db1afcd or in its fixes, and K one that its journal or manual recorded. [leads.md](../leads.md) has those testers' leads.
 
-Of 353 files, 288 are fixed, 22 are open, 4 were not reproduced, and 39 break no promise.
+Of 508 files, 423 are fixed, 21 partly fixed, 26 are open, 4 were not reproduced, and 34 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -13,7 +14,7 @@ Of 353 files, 288 are fixed, 22 are open, 4 were not reproduced, and 39 break no
 | [N4](N4-write-uses-replaced-table.md) | After TRUNCATE or RENAME has returned, an open transaction writes to the old table | fixed | `SchemaChangeScenarioTest` |
 | [N5](N5-forced-recovery-elects-empty-log.md) | A forced recovery elects an empty log although it listed an intact one | fixed | `ForcedRecoveryTest` |
 | [N6](N6-forced-shard-wipes-other-shards.md) | After one shard's forced recovery, returning nodes wipe all their replicas | fixed | `HistoryConflictIT` |
-| [N7](N7-forced-recovery-splits-outcome.md) | A forced recovery makes a healthy shard abort a transaction that another has committed | fixed | `ForcedRecoveryScenarioTest` |
+| [N7](N7-forced-recovery-splits-outcome.md) | A forced recovery makes a healthy shard abort a transaction that another has committed | partly fixed | `ForcedRecoveryScenarioTest` |
 | [N8](N8-two-replacements-of-one-node.md) | Two replacements of one node split its shard's quorum | fixed | `NodeIdentityIT` |
 | [N9](N9-outdated-file-revives-replaced-node.md) | A restart with an outdated file revives a replaced node | fixed | `PeerRegistryTest` |
 | [N10](N10-dump-exits-with-0-after-refusal.md) | After one refusal, a dump exits with 0 and is empty or inconsistent | fixed | `DumpSnapshotTest` |
@@ -46,7 +47,7 @@ Of 353 files, 288 are fixed, 22 are open, 4 were not reproduced, and 39 break no
 | [N37](N37-accounts-exceed-their-rights.md) | An account without rights takes long snapshots, and a demoted one reads primaries | fixed | `DumpSnapshotTest`, `SessionRulesTest` |
 | [N38](N38-idle-connections-fail-health-checks.md) | 64 idle sockets fail /health and /ready | fixed | `HttpEndpointTest` |
 | [N39](N39-deployment-checks.md) | A world-readable ca.key is accepted, as is one IPv6 host in two sites | fixed | `DeploymentChecksTest` |
-| [N40](N40-documented-session-limits.md) | Reads after REVOKE, a forged token, and a dump's LOCK TABLES | breaks no promise |  |
+| [N40](N40-documented-session-limits.md) | Reads after REVOKE, a forged token, and a dump's LOCK TABLES | fixed | `SessionTokenTest` |
 | [N41](N41-catch-up-out-of-memory.md) | A node that catches up runs out of memory at every start | fixed | `CatchUpMemoryScenarioTest` |
 | [N42](N42-wide-transaction-out-of-memory.md) | One wide UPDATE ends most nodes | fixed | `PrepareMemoryScenarioTest` |
 | [N43](N43-old-peer-halts-processes.md) | One process of an earlier release halts the upgraded ones | fixed | `MalformedMessageIT` |
@@ -90,7 +91,7 @@ Of 353 files, 288 are fixed, 22 are open, 4 were not reproduced, and 39 break no
 | [W1](W1-wall-clock-set-back-in-suspension.md) | A step back of the wall clock hides a suspension | open | `SuspendedHostScenarioTest` |
 | [W2](W2-resumed-before-clock-correction.md) | A resumed machine trusts its leases until its wall clock is corrected | open | `SuspendedHostScenarioTest` |
 | [W3](W3-read-misses-router-write-in-failover.md) | A read misses its router's write in a failover | fixed | `RouterWritesScenarioTest` |
-| [W6](W6-surplus-locks.md) | A LIMIT over several shards locks rows that it does not return | breaks no promise | `QueryFootprintTest` |
+| [W6](W6-surplus-locks.md) | A LIMIT over several shards locks rows that it does not return | partly fixed | `QueryFootprintTest`, `LockScopeScenarioTest` |
 | [W7](W7-documented-run-fails.md) | The documented run of 100,000 statements differs from MySQL | fixed | `DifferentialIT`, `ValuesIT` |
 | [W8](W8-more-differences.md) | Each new range of seeds finds more differences from MySQL | fixed | `DocumentedDifferenceIT` |
 | [W9](W9-mysql-contradicts-itself.md) | Results that differ from MySQL 8.4.2 are taken for its defects | fixed | `MySqlDefectIT` |
@@ -162,7 +163,7 @@ Of 353 files, 288 are fixed, 22 are open, 4 were not reproduced, and 39 break no
 | [F17](F17-resume-reports-deleted-export.md) | `export --resume` reports an export as complete although its files are gone | fixed | `ExportContinuationIT` |
 | [F18](F18-export-leaves-its-site.md) | `export --site` does not return to its site | fixed | `ExportContinuationIT` |
 | [F19](F19-small-value-differences.md) | Small differences from MySQL in variables, times and metadata | fixed | `ValuesIT` |
-| [F20](F20-forward-clock-step-refuses-reads.md) | A forward step of all wall clocks refuses replica reads for 0.5 s | breaks no promise | `RevertedMachineTest` |
+| [F20](F20-forward-clock-step-refuses-reads.md) | A forward step of all wall clocks refuses replica reads for 0.5 s | open | `RevertedMachineTest`, `WallClockStepScenarioTest` |
 | [F22](F22-abandoned-index-shares-name.md) | The cleanup of an abandoned build drops the live key of the same name | fixed | `IndexBuildTest` |
 | [F23](F23-added-timestamps-differ.md) | One ALTER TABLE fills two CURRENT_TIMESTAMP columns with different times | fixed | `IndexBuildTest` |
 | [F24](F24-paged-update-waits-for-other-rows.md) | At READ COMMITTED, an UPDATE of several pages waits for rows that do not match | open | `StatementCutIT` |
@@ -243,33 +244,33 @@ Of 353 files, 288 are fixed, 22 are open, 4 were not reproduced, and 39 break no
 | [F122](F122-full-router-raises-no-alert.md) | A router that refuses every login raises no alert | fixed | `RouterLimitsIT` |
 | [F123](F123-status-counts-stalled-primary.md) | The summary of `cluster status` misses a shard that full disks stop | fixed | `StatusAssemblerTest` |
 | [F124](F124-verified-replicas-block-forced-recovery.md) | Verified replicas that missed a forced recovery block the election, and `force-recovery` too | fixed | `AbandonedHistoryTest` |
-| [F125](F125-position-jump-makes-restarted-node-unverified.md) | A jump of positions while a node is down makes it restart unverified | open | `PositionJumpDuringRestartTest` |
+| [F125](F125-position-jump-makes-restarted-node-unverified.md) | A jump of positions while a node is down makes it restart unverified | fixed | `PositionJumpDuringRestartTest` |
 | [F126](F126-malformed-integer-with-competing-index.md) | Malformed text for an integer finds other rows than in MySQL when indexes compete | fixed | `ValuesIT` |
 | [F127](F127-slow-site-holds-reply-reservations.md) | Large replies from a slow site delay a router's local reads | fixed | `RequestBuffersTest` |
 | [F128](F128-large-sorts-get-9001.md) | Concurrent sorts of large rows get 9001 on a healthy cluster | open | `LargeRowsTest` |
 | [F129](F129-writes-after-failed-snapshot.md) | Writes commit after a failed START TRANSACTION WITH CONSISTENT SNAPSHOT | fixed | `QueuedStatementsTest`, `RollbackErrorTest` |
-| [F130](F130-failed-insert-releases-locked-ids.md) | A failed INSERT releases ids that it still locks | fixed | `IdCounterTest` |
+| [F130](F130-failed-insert-releases-locked-ids.md) | A failed INSERT releases ids that it still locks | partly fixed | `IdCounterTest` |
 | [F131](F131-router-start-with-ddl-in-doubt.md) | A router that starts while DDL is in doubt serves no shard | open | `DdlInDoubtScenarioTest` |
 | [F132](F132-one-row-join-rounds-quotients.md) | A grouped join of one row rounds quotients | fixed | `ValuesIT` |
-| [F133](F133-deadlock-with-waiting-holders.md) | A deadlock stays undetected if many shared holders also wait | fixed | `WaitingHoldersScenarioTest` |
+| [F133](F133-deadlock-with-waiting-holders.md) | A deadlock stays undetected if many shared holders also wait | fixed | `WaitingHoldersScenarioTest`, `WideWaitScenarioTest` |
 | [F134](F134-typeorm-failed-savepoint.md) | After a caught 1213, nested TypeORM transactions commit alone | fixed | `SavepointAfterRollbackTest`, `ConnectionMemoryTest` |
 | [F135](F135-write-follows-rollback.md) | A write that is not awaited commits after the ROLLBACK | fixed | `QueuedStatementsTest` |
 | [F136](F136-account-takes-all-connections.md) | One account can take all connections of a router | fixed | `AccountMemoryTest` |
-| [F137](F137-failed-forced-recovery-empties-replicas.md) | force-recovery empties replicas and then reports only a timeout | fixed | `ForcedRecoveryHistoryIT` |
+| [F137](F137-failed-forced-recovery-empties-replicas.md) | force-recovery empties replicas and then reports only a timeout | partly fixed | `ForcedRecoveryHistoryIT`, `UndetectableFaultTest` |
 | [F138](F138-cast-of-coalesced-date.md) | CAST of a coalesced DATE appends the digits of a time | fixed | `ValuesIT` |
 | [F139](F139-small-sql-differences.md) | Three small differences from MySQL | fixed | `ValuesIT` |
 | [F140](F140-earlier-recovery-outranks-later.md) | Nodes of an earlier forced recovery erase the three verified replicas of a later one | fixed | `AbandonedHistoryTest` |
 | [F141](F141-cut-spans-restore.md) | An open `READ ONLY` transaction reads two states across a restore of all nodes | fixed | `RestoredShardScenarioTest` |
 | [F142](F142-insert-hangs-on-exhausted-counter.md) | an INSERT never returns if another router has exhausted the AUTO_INCREMENT counter | fixed | `SharedCatalogTest` |
 | [F143](F143-backfill-transaction-per-locked-row.md) | CREATE INDEX beside a locking scan opens a transaction for each row | fixed | `IndexBuildTest` |
-| [F144](F144-waiting-groups-depose-primary.md) | Deadlock probes among large groups of waiting shared holders depose the primary | open | `WaitingGroupsScenarioTest` |
+| [F144](F144-waiting-groups-depose-primary.md) | Deadlock probes among large groups of waiting shared holders depose the primary | fixed | `WaitingGroupsScenarioTest` |
 | [F145](F145-driver-failover-drops-read-mode.md) | A JDBC driver's failover drops `read_mode = 'strong'` | breaks no promise |  |
-| [F146](F146-retries-fail-on-a-hot-row.md) | A transaction that reads and then updates a frequently written row can fail in every retry | breaks no promise |  |
+| [F146](F146-retries-fail-on-a-hot-row.md) | A transaction that reads and then updates a frequently written row can fail in every retry | open | `HotRowRetryScenarioTest` |
 | [F147](F147-disable-keys-aborts-transactions.md) | DISABLE KEYS and ENABLE KEYS abort other transactions | fixed | `SharedCatalogTest` |
 | [F148](F148-date-arithmetic-on-text-as-number.md) | Date arithmetic on a string, read as a number, gives the year | fixed | `ValuesIT` |
-| [F149](F149-refusals-of-statements-that-agreed.md) | The fixes of F126 and F138 refuse statements that agreed with MySQL | open | `OpenDifferenceIT` |
+| [F149](F149-refusals-of-statements-that-agreed.md) | The fixes of F126 and F138 refuse statements that agreed with MySQL | partly fixed | `OpenDifferenceIT` |
 | [F150](F150-upsert-generates-an-id-that-it-assigned.md) | An upsert generates an id that its earlier row has assigned | fixed | `InsertIdsTest` |
-| [F151](F151-failed-insert-exhausts-its-routers-ids.md) | A failed INSERT in a transaction exhausts its router's ids | open | `InsertIdsTest` |
+| [F151](F151-failed-insert-exhausts-its-routers-ids.md) | A failed INSERT in a transaction exhausts its router's ids | fixed | `InsertIdsTest` |
 | [F152](F152-rollback-reported-after-commit.md) | After a snapshot that failed with 9007, the next statement reports a rollback | fixed | `QueuedStatementsTest` |
 | [F153](F153-concurrent-nested-transaction.md) | A nested transaction that is not awaited commits after the ROLLBACK | fixed | `QueuedStatementsTest` |
 | [F154](F154-forced-recovery-refuses-converted-logs.md) | after an upgrade, force-recovery refuses intact logs of one history | fixed | `ConsensusTest` |
@@ -315,14 +316,14 @@ Of 353 files, 288 are fixed, 22 are open, 4 were not reproduced, and 39 break no
 | [X-recovery](X-recovery-unsynced-directories.md) | New directories are not synced into their parents | fixed | `EngineErrorsTest` |
 | [X-replication](X-replication-future-position.md) | A peer's position far in the future is trusted | breaks no promise | `FuturePositionTest` |
 | [X-replication](X-replication-running-follower-joins-histories.md) | A running follower joins two histories of a reverted primary | fixed | `ConsensusTest` |
-| [X-restore](X-restore-backups-of-different-times.md) | A whole cluster that is restored from backups of different times keeps half of a transaction | breaks no promise |  |
+| [X-restore](X-restore-backups-of-different-times.md) | A whole cluster that is restored from backups of different times keeps half of a transaction | open | `RestoredShardScenarioTest` |
 | [X-routers](X-routers-certificate-start-time.md) | A wall clock that is a day behind refuses all peers over TLS | fixed | `MutualTlsTest` |
 | [X-routers](X-routers-concurrent-fault-commands.md) | Concurrent `fault` commands remove each other's faults | fixed | `ConcurrentFaultsIT` |
 | [X-routers](X-routers-expired-certificates.md) | Certificates expire without a warning | breaks no promise |  |
 | [X-routers](X-routers-small-allocations.md) | Many connections end or block a router with small allocations | fixed | `ConnectionMemoryTest`, `ClientMemoryTest` |
 | [X-routers](X-routers-uncharged-allocations.md) | Computed values, small payloads and login data end a router | fixed | `RouterLimitsIT`, `ValueBudgetTest`, `RetainedPayloadTest`, `CatalogRefreshTest` |
 | [X-schema](X-schema-id-waiter-gets-outdated-error.md) | A waiter for an id range gets the 1412 of an outdated statement | fixed | `SharedCatalogTest` |
-| [X-schema](X-schema-large-drop-exceeds-prepare-budget.md) | DROP DATABASE with many tables gets 1197 | breaks no promise |  |
+| [X-schema](X-schema-large-drop-exceeds-prepare-budget.md) | DROP DATABASE with many tables gets 1197 | open | `LargeDropScenarioTest` |
 | [X-session](X-session-commit-after-unseen-rollback.md) | COMMIT succeeds after a rollback that the application never saw | fixed | `DiscardedRollbackTest` |
 | [X-session](X-session-duplicate-key-hides-rollback.md) | A later 1062 in a JDBC batch hides a rollback | fixed | `DriverRollbackTest` |
 | [X-session](X-session-kill-query-ignored-by-commands.md) | PREPARE, USE and SHOW CUT ignore KILL QUERY | fixed | `CatalogWaitKillTest` |
@@ -360,6 +361,161 @@ Of 353 files, 288 are fixed, 22 are open, 4 were not reproduced, and 39 break no
 | [P602](P602-snapshot-leaves-no-term-starts.md) | A replica that was rebuilt from a snapshot can miss its primary's list of terms | fixed | `RevertedMajorityTest` |
 | [P701](P701-order-of-referential-actions.md) | Referential actions change other rows than in MySQL, also in a `DELETE` with a join | fixed | `ConstraintTest`, `ScriptComparisonIT` |
 | [P702](P702-frameworks-omit-checks.md) | Frameworks silently omit CHECK constraints | fixed | `ShellIT` |
+| [K4](K4-diverged-history-is-overwritten.md) | The only holders of a diverged history are overwritten without a conflict | open | `RevertedMajorityTest` |
+| [K7](K7-two-names-of-one-machine.md) | Two names of one machine count as two hosts | fixed | `MachineNamesTest` |
+| [K12](K12-named-lock-does-not-fence-ddl.md) | A named lock does not fence DDL | partly fixed | `NamedLockTest`, `ResumedJobFenceTest` |
+| [K13](K13-time-after-cluster-restart.md) | `restore --to-time` is inexact for changes that were archived after a restart of the whole cluster | partly fixed | `BackupFaultIT`, `LogDecoderTest` |
+| [K16](K16-revoked-account-keeps-reading.md) | A revoked account keeps reading its long snapshot and cursors | partly fixed | `RevocationIT`, `AccountFreshnessTest`, `AccountRulesTest` |
+| [K17](K17-view-text-shows-hidden-tables.md) | A view's text shows a scoped account tables on which it has no right | fixed | `ScopedGrantTest` |
+| [K18](K18-views-report-definer.md) | Views report `SQL SECURITY DEFINER`, but act as `INVOKER` | fixed | `ScopedGrantTest` |
+| [K19](K19-deadlock-lasts-40-seconds.md) | Transactions on four shards wait for 42 to 50 s while deadlock probes circulate | partly fixed | `WideWaitScenarioTest`, `WaitForGraphTest` |
+| [K31](K31-damaged-index-stays-unused.md) | A non-unique index whose rebuild was interrupted stays write-only | fixed | `CatalogRepairTest` |
+| [K43](K43-unsupported-names-get-other-errors.md) | Unsupported variables, collations and character sets get other errors than 1235 | fixed | `VariablesTest`, `CollationTest`, `expressions.txt`, `ddl.txt` |
+| [R1](R1-integer-to-enum-shifts-values.md) | Converting an integer column to an ENUM of numbers changes every value | fixed | `IntegerToEnumTest`, `replaced_columns.txt`, `RandomAlterationIT` |
+| [R2](R2-django-block-rolled-back-silently.md) | Django's `atomic` returns normally after a rollback | fixed | `SavepointAfterRollbackTest` |
+| [R3](R3-follow-misses-restored-disks.md) | After restored disks, `backup --follow` archives nothing and exits with 0 | fixed | `BackupFaultIT`, `LogDecoderTest` |
+| [R4](R4-prune-deletes-kept-points.md) | `backup prune` deletes points inside `--keep-within` | fixed | `RandomArchiveTest` |
+| [R5](R5-backup-of-restoring-cluster.md) | An archive that was started during a restore cannot be restored | fixed | `BackupFaultIT` |
+| [R6](R6-restart-drops-stream-log.md) | A rolling restart while `backup --follow` is stopped leaves a gap in the archive | fixed | `LogRetentionTest` |
+| [R7](R7-late-put-reverts-head.md) | One delayed S3 request removes archived changes | fixed | `RandomArchiveTest` |
+| [R8](R8-cascade-follows-orphaned-entry.md) | ON DELETE CASCADE follows an orphaned index entry of 711bf83, and deletes another parent's child | fixed | `OrphanedEntryTest` |
+| [R9](R9-replaced-replica-with-conflict-is-deleted.md) | The controller deletes a replaced replica that has the only copy of acknowledged writes | fixed | `HistoryConflictIT` |
+| [R10](R10-emptied-replica-copies-nothing.md) | A write whose only remote replica is emptied stays in one site | partly fixed | `EmptiedReplicaTest` |
+| [R11](R11-key-change-then-old-image.md) | After a key change, a forced recovery from an older image loses rows of any age (K1) | partly fixed | `CatalogRepairTest` |
+| [R12](R12-recovery-overlooks-moved-voters.md) | A forced recovery with an outdated placement leaves three voters running | fixed | `RecoveryPlanTest` |
+| [R13](R13-removal-deletes-last-cut-copy.md) | `cluster repair` ends the removal of the node with the last copy of a named cut | partly fixed | `DeletionRulesTest`, `CutsDuringMovesIT` |
+| [R14](R14-locking-statement-sees-half.md) | At READ COMMITTED, a locking statement of several batches sees half of a transaction | fixed | `StatementCutScenarioTest` |
+| [R15](R15-upsert-subquery-loses-update.md) | At READ COMMITTED, an upsert with a subquery overwrites the commit for which it waited | partly fixed | `StatementCutScenarioTest`, `StatementCutIT` |
+| [R16](R16-serializable-limit-releases-shared-locks.md) | At SERIALIZABLE, LIMIT ... FOR UPDATE releases the locks of its subqueries | fixed | `QueryFootprintTest` |
+| [R17](R17-lock-holder-reads-stale-row.md) | The next holder of a named lock reads a stale row | fixed | `NamedLockTest`, `NamedLockIT` |
+| [R18](R18-cache-repeats-uuid.md) | The router's cache repeats `UUID()` and `RAND()` | fixed | `DefaultReadIT` |
+| [R19](R19-create-table-select-hides-commit.md) | `CREATE TABLE ... SELECT` hides its implicit commit | fixed | `ImplicitCommitErrorTest` |
+| [R20](R20-stopping-router-fails-committed-block.md) | A stopping router makes Django raise after its commit | fixed | `ClientGateTest` |
+| [R21](R21-distinct-loses-order.md) | DISTINCT loses the order of its input when it spills | fixed | `PlanIndependenceTest` |
+| [R22](R22-common-table-references-disagree.md) | Two references to one common table return different rows | fixed | `PlanIndependenceTest` |
+| [R23](R23-session-time-zone-shifts-results.md) | Outside UTC, RANGE frames and three conversions mix UTC and local time | fixed | `time_zones.txt`, `differences.txt`, `ZonedParameterIT` |
+| [R24](R24-json-table-utc-timestamp.md) | JSON_TABLE returns NULL for a timestamp that ends in Z | fixed | `time_zones.txt`, `differences.txt` |
+| [R25](R25-replaced-column-changes-generated-values.md) | Replacing a column overwrites the generated columns that read it | fixed | `replaced_columns.txt`, `RandomAlterationIT` |
+| [R26](R26-since-writes-corrupt-parquet.md) | After `MODIFY ... NOT NULL`, `export --since` writes corrupt Parquet files | fixed | `IncrementalExportIT` |
+| [R27](R27-since-accepts-moved-column.md) | `export --since` accepts moved and dropped columns | fixed | `IncrementalExportIT` |
+| [R28](R28-export-key-is-not-declared-key.md) | An export's `primary_key` is not the declared key | fixed | `IncrementalExportIT` |
+| [R29](R29-export-reads-half-loaded-table.md) | An export of a table that a dump is loading succeeds | fixed | `IncrementalExportIT` |
+| [R30](R30-isolated-site-serves-released-cut.md) | A site that is cut off serves an earlier cut under a reused name | fixed | `IncrementalExportIT` |
+| [R31](R31-token-restores-other-history.md) | `restore --to-token` restores another history | partly fixed | `RandomArchiveTest` |
+| [R32](R32-stalled-primary-moves-snapshot.md) | A stalled primary moves a REPEATABLE READ snapshot past later commits (also K6 and K60) | fixed | `LockingScenarioTest` |
+| [R33](R33-read-misses-repeated-global-write.md) | A default read misses a repeated write by a global key | fixed | `DefaultReadIT` |
+| [R34](R34-account-read-mode-dropped.md) | An account's `read_mode = 'primary'` becomes `'replica'` | fixed | `AccountRulesTest` |
+| [R35](R35-locked-parent-gets-children.md) | A locked parent still gets children | fixed | `LockScopeScenarioTest` |
+| [R36](R36-ordered-view-beside-in.md) | A view's ORDER BY is lost beside an IN subquery | fixed | `PlanIndependenceTest` |
+| [R37](R37-random-order-not-uniform.md) | ORDER BY RAND() LIMIT n is no uniform sample of a join or derived table | fixed | `VolatileFunctionTest` |
+| [R38](R38-expression-index-truncates.md) | An expression index truncates long values | fixed | `LongKeyExpressionTest` |
+| [R39](R39-read-cut-shows-current-counter.md) | Under `read_cut`, `AUTO_INCREMENT` is the current counter | fixed | `ReadCutTest` |
+| [R40](R40-killed-holder-commits-late.md) | A killed holder commits under the next holder | fixed | `NamedLockTest`, `NamedLockIT` |
+| [R41](R41-committed-insert-gets-9002.md) | An INSERT commits and then gets 9002 | fixed | `RouterWriteTest` |
+| [R42](R42-create-table-select-swaps-columns.md) | `CREATE TABLE ... SELECT *` beside DDL swaps columns | fixed | `TemporaryTableTest` |
+| [R43](R43-key-change-reports-false-duplicate.md) | A key change that a second router resumes fails with a false duplicate | fixed | `LockingScenarioTest` |
+| [R44](R44-restored-key-change-repeats-ids.md) | A key change that is restored into another shard count repeats ids (K8) | fixed | `StandbyIT` |
+| [R45](R45-upsert-meets-keys-in-another-order.md) | An upsert that meets two keys updates another row than in MySQL | fixed | `replaced_columns.txt` |
+| [R46](R46-aliases-ignore-case.md) | Table aliases ignore case | fixed | `reports.txt`, `differences.txt` |
+| [R47](R47-convert-makes-enum-members-equal.md) | CONVERT TO can make two ENUM members equal | fixed | `replaced_columns.txt`, `RandomAlterationIT` |
+| [R48](R48-replaced-column-loses-prefix.md) | DROP c, ADD c removes the prefix length from a unique key | fixed | `replaced_columns.txt`, `RandomAlterationIT` |
+| [R49](R49-rollup-enum-order.md) | ROLLUP sorts an ENUM by member index | fixed | `reports.txt` |
+| [R50](R50-account-locks-without-rights.md) | An account locks tables and rows without write rights | fixed | `AccountRulesTest` |
+| [R51](R51-key-change-ends-nodes.md) | An account with write rights ends nodes by altering its temporary table | fixed | `ProgramBoundsTest` |
+| [R52](R52-read-cut-copies-catalog.md) | Each `read_cut` connection holds its own catalog | fixed | `ReadCutTest` |
+| [R53](R53-account-rules.md) | Four account rules do not hold | fixed | `AccountRulesTest` |
+| [R54](R54-dropped-temporary-tables.md) | One connection uses up its router's temporary tables | fixed | `TemporaryTableTest` |
+| [R55](R55-move-after-forced-recovery-crashes.md) | A move after a forced recovery ends every router | fixed | `ForcedRecoveryIT` |
+| [R56](R56-no-move-after-forced-recovery.md) | After a forced recovery, no replica of the shard can be repaired or moved | fixed | `ForcedRecoveryIT` |
+| [R57](R57-replace-of-cold-rows-never-ends.md) | A REPLACE of a few uncached rows never ends | fixed | `RowLoaderTest` |
+| [R58](R58-waiting-scans-depose-primaries.md) | A few hundred concurrent UPDATE statements without an index depose the primaries of 256 shards | fixed | `WideWaitScenarioTest`, `WideBurstScenarioTest` |
+| [R59](R59-slow-joins-sustain-overload.md) | Slow joins keep the cluster overloaded | fixed | `SlowScanScenarioTest` |
+| [R60](R60-schema-job-stops-every-shard.md) | A schema job on costly rows stops every shard | fixed | `ProgramBoundsTest` |
+| [R61](R61-cold-large-rows-end-nodes.md) | Large uncached rows are in no budget | fixed | `RowLoaderTest`, `RouterWriteTest` |
+| [R62](R62-cascade-to-large-rows.md) | One DELETE that cascades to large rows closes a router's connection, or ends nodes | fixed | `RouterWriteTest` |
+| [R63](R63-random-key-update-never-ends.md) | A failing write that assigns UUID() to a unique key never ends | fixed | `RouterWriteTest` |
+| [R64](R64-many-waiters-get-no-lock.md) | With 150 waiters, `GET_LOCK` gives the lock to nobody | fixed | `NamedLockTest` |
+| [R65](R65-lock-wait-outlasts-client.md) | A wait in `GET_LOCK` outlasts its client and its timeout | fixed | `NamedLockTest` |
+| [R66](R66-left-join-then-cross-join.md) | A condition on the right side of a LEFT JOIN runs as a cross join | fixed | `JoinGrowthTest` |
+| [R67](R67-null-safe-and-or-joins.md) | A join on <=> or OR compares every pair of rows | partly fixed | `JoinGrowthTest`, `reports.txt` |
+| [R68](R68-stalled-upload-hangs-backup.md) | One stalled S3 upload blocks `backup` for good | fixed | `S3StoreTest` |
+| [R69](R69-noexec-breaks-backup.md) | Backups and Parquet exports crash if the temporary directory has `noexec` | fixed | `StandbyIT` |
+| [R69](R69-noexec-keeps-dead-clients.md) | With a `noexec` temporary directory, a dead client keeps its locks | fixed | `NativeTransportIT` |
+| [R71](R71-site-loss-during-rebuild.md) | A site loss while an emptied node rebuilds stops its shards until the site returns | open | `EmptiedReplicaTest` |
+| [R72](R72-follower-never-catches-up.md) | A follower that falls behind never catches up while its link's delay varies | fixed | `VaryingDelayTest` |
+| [R73](R73-stopped-trackers-stop-all-routers.md) | Stopping two of each site's three routers stops the third | fixed | `StoppedTrackerScenarioTest` |
+| [R74](R74-router-needs-router-of-another-site.md) | A router in a site with one node host serves nothing while the other sites have no router | fixed | `StoppedTrackerScenarioTest` |
+| [R75](R75-cut-off-router-keeps-clients.md) | A router that is cut off keeps its clients for 10 s instead of 5 s | fixed | `CutOffRouterScenarioTest` |
+| [R76](R76-stalled-learner-blocks-repair.md) | A learner on a slow disk blocks the repair of its shard | fixed | `MovePlannerTest` |
+| [R77](R77-drain-ignores-learners.md) | `drain` approves a node whose learners then become voters | fixed | `StatusAssemblerTest` |
+| [R78](R78-repair-and-removal-checks.md) | `cluster repair` exits with 0 without repairing, and `remove-node` leaves a site with one node | fixed | `SiteLossMaintenanceIT` |
+| [R79](R79-damaged-directory-blocks-rebuild.md) | After a corrupted log, a node whose disk is over half full never rebuilds | fixed | `QuarantineReclaimerTest` |
+| [R80](R80-hung-router-shrinks-pool.md) | One hung router limits a HikariCP pool to six connections | open | `ClientFailoverIT` |
+| [R81](R81-catalog-too-large-to-restore.md) | An archive cannot be restored after many `TRUNCATE`s, or with many tables (K30) | fixed | `StandbyIT`, `RestoreProgramsTest` |
+| [R82](R82-standby-multiplies-deletions.md) | `restore --follow` into more shards stops at an `INSERT` that the target accepts | fixed | `StandbyIT` |
+| [R83](R83-damaged-manifest-blocks-archive.md) | One corrupted manifest blocks older backups and new ones | fixed | `RandomArchiveTest` |
+| [R84](R84-lag-metric-without-backup.md) | The backup lag is 1 s while nothing can be restored | fixed | `BackupFaultIT` |
+| [R85](R85-sighup-promotes-standby.md) | Closing the terminal makes a standby writable | fixed | `StandbyIT` |
+| [R86](R86-two-clusters-share-archive.md) | Two clusters can write to one archive | fixed | `ArchiveTest` |
+| [R87](R87-standby-fails-schema-job.md) | A standby's router fails a restored schema job | fixed | `SchemaJobTest` |
+| [R88](R88-read-committed-join-rolls-back.md) | At READ COMMITTED, a plain join gets 1213, and INSERT ... SELECT starves | fixed | `StatementCutScenarioTest` |
+| [R89](R89-statements-lock-unrelated-rows.md) | With a global index, statements lock and wait for rows that they do not select | partly fixed | `LockScopeScenarioTest` |
+| [R90](R90-find-or-create-fails-in-a-race.md) | Sequelize's `findOrCreate` fails in a race | open | `FindOrCreateIT` |
+| [R91](R91-drain-fails-pre-ping.md) | A drain fails SQLAlchemy's requests despite `pool_pre_ping` | fixed | `ClientGateTest` |
+| [R92](R92-dumps-do-not-load.md) | Three kinds of dump do not load | fixed | `DumpIT`, `replaced_columns.txt` |
+| [R93](R93-dump-fails-for-scoped-account.md) | `mysqldump` 9 fails for an account with a grant on one database | fixed | `AccountRulesTest` |
+| [R94](R94-remove-node-reverts-topology-file.md) | A waiting `remove-node` erases a later `replace-node` from the topology file | fixed | `TopologyFileTest` |
+| [R95](R95-disk-restore-leaves-shards-without-writes.md) | The runbook's restore from disk snapshots leaves shards without writes | fixed | `PlacementFileTest` |
+| [R96](R96-restarted-retired-holder-ends-dump.md) | A replaced replica that is kept for a dump serves it no more after a restart | fixed | `CutsDuringMovesIT` |
+| [R97](R97-job-resumes-late.md) | A schema job resumes after up to 40 s instead of 20 s | fixed | `SchemaJobTest` |
+| [R98](R98-new-cut-charged-for-older-cuts.md) | A new named cut is charged for the key records of older cuts | fixed | `DifferenceReaderTest` |
+| [R99](R99-since-ignores-rate.md) | `export --since` ignores `--rate` for unchanged rows | fixed | `IncrementalExportIT` |
+| [R100](R100-guarded-subquery-fails.md) | A subquery behind CASE, IF or OR fails for rows that do not reach it | partly fixed | `reports.txt`, `OpenDifferenceIT` |
+| [R101](R101-conversions-get-other-errors.md) | Conversions of columns get other errors than in MySQL | fixed | `replaced_columns.txt`, `differences.txt` |
+| [R101](R101-temporary-namesake.md) | A temporary table and its permanent namesake fail a transaction | fixed | `TemporaryTableTest` |
+| [R101](R101-valid-reports-rejected.md) | Valid report queries get errors 1055, 1054 and 3586 | fixed | `reports.txt`, `values.txt`, `differences.txt` |
+| [R102](R102-serializable-autocommit-join-locks.md) | At SERIALIZABLE, an autocommit query of several batches takes locks | fixed | `StatementCutIT` |
+| [R103](R103-interrupted-history-reports-lost-writes.md) | `verify check` reports every guarded write of an interrupted history as lost | fixed | `GuardCheckerTest` |
+| [R104](R104-archive-has-newest-version.md) | An archive of an unfinalized cluster has the build's newest version | fixed | `ArchiveTest` |
+| [R105](R105-expired-snapshot-moves.md) | A REPEATABLE READ snapshot moves forward when a shard shortens its history | fixed | `LockingScenarioTest` |
+| [R106](R106-skip-locked-meets-reservation.md) | SKIP LOCKED and NOWAIT get an internal error beside a retried transaction | fixed | `RowReservationScenarioTest` |
+| [R107](R107-follow-exits-0-without-cluster.md) | `backup --follow` that reaches no node exits with 0 at SIGTERM | fixed | `BackupFaultIT` |
+| [R108](R108-latest-skips-ended-stream.md) | While a new stream has no backup, a restore of the latest state returns an older one | fixed | `ArchiveTest` |
+| [R109](R109-recreated-cluster-replaces-backup.md) | A cluster that is created again replaces the latest state of its archive | partly fixed | `BackupFaultIT` |
+| [R110](R110-two-followers-back-up-forever.md) | Two `backup --follow` that start together take full backups without end | fixed | `BackupFaultIT` |
+| [R111](R111-recovered-rows-violate-column-type.md) | After a forced recovery, rows that a completed MODIFY ruled out give wrong answers | fixed | `CatalogRepairTest` |
+| [R112](R112-ddl-converts-offset-text-in-utc.md) | Outside UTC, DDL converts text with an offset in UTC | fixed | `differences.txt` |
+| [R113](R113-small-sql-differences.md) | Four small differences from MySQL | fixed | `DumpHistogramTest`, `reports.txt`, `values.txt`, `differences.txt` |
+| [R114](R114-foreign-key-during-parent-job.md) | A foreign key that is added during its parent's job gets orphans | fixed | `SchemaJobTest` |
+| [R115](R115-cascade-rewrites-unchanged-column.md) | ON UPDATE CASCADE overwrites key columns that did not change | fixed | `RouterWriteTest` |
+| [R116](R116-healthy-shard-needs-shard-zero.md) | INSERT ... SELECT without a table needs shard 0 | fixed | `QueryFootprintTest` |
+| [R117](R117-full-disk-rebuild-exits-node.md) | A node with a full disk exits when one replica finds a corrupted table | fixed | `EngineOpenErrorIT` |
+| [R118](R118-pointer-version-bit-stops-node.md) | One flipped bit in a replica's ACTIVE file keeps its whole node from starting | fixed | `RocksEngineTest`, `EngineOpenErrorIT` |
+| [R119](R119-restore-resumes-over-recovered-shard.md) | A restore resumes over a shard that a forced recovery took to a state before it | fixed | `RestoreWriterTest` |
+| [R120](R120-reader-locks-stop-standby.md) | One reader's open transaction on a standby ends `restore --follow` | fixed | `StandbyIT` |
+| [R121](R121-force-recovery-discards-learner-log.md) | `force-recovery` continues from an empty log while a running learner has every write | fixed | `RecoveryPlanTest` |
+| [R122](R122-failed-read-does-not-fix-cut.md) | A READ ONLY transaction changes its cut after its first SELECT fails because of its rows | fixed | `StatementCutIT` |
+| [R123](R123-new-password-fails-committed-block.md) | A new password reports an error for a committed block | fixed | `AccountRulesTest` |
+| [R124](R124-commit-fence-moves-snapshot.md) | COMMIT gets 1213 if GET_LOCK follows the last write | fixed | `NamedLockIT` |
+| [R125](R125-missing-shard-rolls-back-healthy-reads.md) | While one shard has no primary, readers of healthy shards get 1213 | fixed | `MissingShardScenarioTest` |
+| [R126](R126-killed-holder-ddl-lands-late.md) | DDL of a killed lock holder commits under the next holder | fixed | `NamedLockTest` |
+| [R127](R127-repeated-update-cascade-read-stale.md) | A default read misses the cascade of a repeated UPDATE | fixed | `DefaultReadIT` |
+| [R128](R128-released-restore-end-deletes-all-rows.md) | Before `finalize-upgrade`, the released `restore --end` deletes every row | fixed | `RestoreProgramsTest` |
+| [R129](R129-lost-copy-misses-variants.md) | The repeated copy of a lost key change stores invalid rows, and skips some key changes | partly fixed | `CatalogRepairTest` |
+| [R130](R130-lease-check-ignores-hidden-suspension.md) | The log's lease check ignores a hidden suspension | breaks no promise | `HiddenSuspensionTest`, `SuspendedHostScenarioTest` |
+| [R131](R131-resumed-job-swaps-indexes.md) | An ALTER TABLE that is resumed across the upgrade exchanges two indexes | fixed | `SchemaJobTest` |
+| [R132](R132-ordered-view-locks-whole-queue.md) | A locking LIMIT on an ordered view with an IN subquery locks every row | fixed | `LockingIT` |
+| [R133](R133-join-key-fails-for-unmatched-row.md) | A join on <=> or OR fails for a row that never reaches the operand | fixed | `reports.txt` |
+| [R134](R134-alias-hides-outer-column-in-aggregate.md) | An aggregate in ORDER BY gets error 1111 if an alias has the name of an outer column | fixed | `reports.txt` |
+| [R135](R135-old-password-lists-and-kills-sessions.md) | A connection with the old password lists and kills the account's connections | fixed | `AccountRulesTest` |
+| [R136](R136-repeated-cascade-with-other-column-read-stale.md) | A default read misses the cascade of a repeated write that also sets another column | fixed | `DefaultReadIT` |
+| [R137](R137-paced-statement-ignores-timeout.md) | A paced statement ignores its timeout, and loses its transaction | fixed | `WideBurstScenarioTest` |
+| [R138](R138-cached-plan-outlives-finalize.md) | Cached plans keep the locks of version 7 after finalize-upgrade | fixed | `PlanVersionTest` |
+| [R139](R139-standby-archive-is-unrestorable.md) | The archive of a standby cannot be restored after an index build and the end of its table | fixed | `UnknownEntryTest` |
+| [R140](R140-unique-key-job-recomputes-values.md) | Adding a generated column with a unique key gets 3170 for a row far below the limit | fixed | `ProgramBoundsTest` |
+| [R141](R141-backup-option-fails-with-damaged-head.md) | With a damaged stream head, `restore` advises `--backup ID`, and that fails too | fixed | `ChangeReaderTest` |
+| [R142](R142-small-regressions.md) | Four small regressions of the fixes | partly fixed | `time_zones.txt`, `ConstraintTest` |
+| [fatal](fatal-request-is-repeated.md) | A request that stops a node is sent to one node after another | partly fixed | `FatalRequestScenarioTest`, `NodeFailureCounterTest` |
 
 ## Entries in another's file
 

@@ -1,6 +1,6 @@
 # X-restore: A whole cluster that is restored from backups of different times keeps half of a transaction
 
-Verdict: breaks no promise. Test: `RestoredShardScenarioTest.backupsOfDifferentTimesRestoreNoPartialTransaction` (expected to fail)
+Verdict: open. Test: `RestoredShardScenarioTest.backupsOfDifferentTimesRestoreNoPartialTransaction` (expected to fail)
 
 A model tester's lead; reproduced on real processes. Each of the six nodes of four shards was paused and copied in turn. Before each copy, one `UPDATE` changed all 24 rows, and a table was created.
 After all copies were restored, `cluster status` exited with 0, and 13 rows had the last `UPDATE` and 11 the one before (2 of 2). With copies taken after all nodes had stopped, all 24 had the last (1 run).

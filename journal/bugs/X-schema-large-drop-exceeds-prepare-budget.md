@@ -1,6 +1,6 @@
 # X-schema: DROP DATABASE with many tables gets 1197
 
-Verdict: breaks no promise. Expected to fail: `LargeDropScenarioTest.dropsDatabaseWithManyTables` (16 tables on 18 shards, with a scaled-down limit)
+Verdict: open. Expected to fail: `LargeDropScenarioTest.dropsDatabaseWithManyTables` (16 tables on 18 shards, with a scaled-down limit)
 
 A model tester's lead, by reading. It is real: a DDL statement is one cross-shard transaction, and deletes five keys per table on every shard.
 On b66c7a11 with 64 shards, six nodes and heaps of 256 MiB, `DROP DATABASE` got 1197 with 1,100, 1,000 and 900 tables, and changed nothing. It succeeded with 800, after
