@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Frameworks discard the errors of savepoint statements, so these acknowledge no rollback. */
 class SavepointAfterRollbackTest extends SessionFixture {
@@ -91,6 +93,19 @@ class SavepointAfterRollbackTest extends SessionFixture {
     execute(connection, "ROLLBACK", INCREMENT, "COMMIT");
     assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
     assertFails(connection, "ROLLBACK TO SAVEPOINT nested", 1305);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R143: BEGIN succeeds after ROLLBACK TO a savepoint that was lost",
+      withExceptions = AssertionFailedError.class)
+  void beginReportsRollbackAfterReadAndRollbackTo() throws SQLException {
+    execute(connection, "SET autocommit = 0", INCREMENT, "SAVEPOINT nested");
+    cluster.failures.add(ClusterError.CONFLICT);
+    assertThat(startStatement(connection, INCREMENT).join()).isNotZero();
+    execute(connection, TOTAL, "ROLLBACK TO SAVEPOINT nested");
+
+    assertThat(startStatement(connection, "BEGIN").join()).isEqualTo(1213);
   }
 
   private void rollBackAndKillQuery(String begin) throws SQLException {

@@ -85,6 +85,21 @@ class CatalogRepairTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "R144: the repair ignores a column that the recovered shard lacks",
+      withExceptions = AssertionError.class)
+  void findsNullInAColumnWhoseAdditionAndRestrictionWereLost() {
+    database.run("ALTER TABLE t ADD extra BIGINT");
+    database.run("UPDATE t SET extra = id");
+    database.run("ALTER TABLE t MODIFY extra BIGINT NOT NULL");
+    revertShard(1);
+
+    repairCatalog();
+
+    assertThat(database.run("SELECT id FROM t WHERE extra IS NULL")).isNotEmpty();
+  }
+
+  @Test
   void repeatsLostTruncate() {
     database.run("TRUNCATE t");
     revertShard(1);
