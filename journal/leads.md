@@ -41,6 +41,6 @@ Model testers left these without a reproduction. They are from reading, unless a
 ## Fixes that no second tester has run on real processes
 
 Most were read. R3, R6, R7, R12, R13, R20, R29 to R31, R34, R39, R41, R43, R44, R47, R52, R57, R59, R63, R64, R68, R72 to R77, R79, R81, R84 to R87, R91, R93 to R99, R102, R106 to R110, R116 to R120, R125, R126, R128, R129,
-R135, R137 to R139, R141, K7 and F125. The only load for R14 was too weak to fail on 7db1afcd.
+R135, R137 to R139, R141, R146, K7 and F125. The only load for R14 was too weak to fail on 7db1afcd.
 
 Most new fault tests ran one to three times, not ten, and several new integration tests never ran without their fix. 

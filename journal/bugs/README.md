@@ -4,7 +4,7 @@ Model testers found these in 8202c94 and in its fixes. N is a bug with a reprodu
 broken promises and suspect tests. F is a later find of a tester, X one that was made while fixing another, and M or P one from [the merge](../merge.md) or later.
 R is a bug that model testers found in 7db1afcd or in its fixes, and K one that its journal or manual recorded. [leads.md](../leads.md) has those testers' leads.
 
-Of 511 files, 423 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced, and 34 break no promise.
+Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced, and 34 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -519,6 +519,7 @@ Of 511 files, 423 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [R143](R143-begin-hides-rollback-after-savepoint.md) | BEGIN succeeds after ROLLBACK TO a savepoint that was lost | open | `SavepointAfterRollbackTest` |
 | [R144](R144-recovered-rows-violate-added-column.md) | After a forced recovery, a column that was added and then restricted gives wrong answers | open | `CatalogRepairTest` |
 | [R145](R145-read-misses-repeated-replace.md) | A default read returns a child that a repeated REPLACE has deleted | open |  |
+| [R146](R146-transfer-rolls-back-reader.md) | A reader gets 1213 if it takes its snapshot during a planned transfer | fixed | `LockingScenarioTest` |
 
 ## Entries in another's file
 

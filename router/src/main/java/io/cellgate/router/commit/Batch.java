@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,12 @@ final class Batch {
 
   /** The PREPAREs of one commit usually reach their shards within this time of each other. */
   private static final long PREPARE_SKEW_NANOS = MILLISECONDS.toNanos(30);
+
+  /**
+   * A snapshot waits this long for a planned transfer, since a shard that it misses can fail later
+   * reads.
+   */
+  private static final long TRANSFER_WAIT_NANOS = MILLISECONDS.toNanos(400);
 
   private static final int MIN_PACED_REQUESTS = 64;
 
@@ -242,14 +249,21 @@ final class Batch {
    * above the cut. A second round raises the cut above its other PREPAREs while that is harmless.
    */
   private void repeatRound(StrongCut first) {
+    boolean hasLostPrimary =
+        IntStream.range(0, client.getShardCount())
+            .anyMatch(shard -> client.getLinks(shard).hasLostPrimary());
     client
         .getStrongCuts()
-        .startRound(second -> {
-          long position = Math.max(first.position(), second.position());
-          finishRound(
-              second.isComplete() ? second : new StrongCut(position, false, first.limitByShard()),
-              second);
-        });
+        .repeatRound(
+            hasLostPrimary ? 0 : TRANSFER_WAIT_NANOS,
+            second -> {
+              long position = Math.max(first.position(), second.position());
+              finishRound(
+                  second.isComplete()
+                      ? second
+                      : new StrongCut(position, false, first.limitByShard()),
+                  second);
+            });
   }
 
   private void finishRound(StrongCut strongCut, StrongCut lastRound) {

@@ -313,6 +313,24 @@ final class LockingScenarioTest extends Scenario {
     assertThat(reader.run(SUM, 0, 0)).isEqualTo(CONFLICT);
   }
 
+  @Test
+  void snapshotWaitsForAShardWhosePrimaryIsBeingTransferred() {
+    cluster.findPrimary(0).execute(replica -> replica.transferPrimary(3));
+    List<ScriptedTransaction> readers = new ArrayList<>();
+    for (int step = 0; step < 20; step++) {
+      readers.add(begin("a", REPEATABLE_READ).start(SUM, 0, 1));
+      runForMillis(5);
+    }
+    ScriptedTransaction writer = begin("b", REPEATABLE_READ);
+    assertThat(writer.run(INCREMENT, 0, 0)).doesNotContain("error");
+    assertThat(writer.commit()).isEqualTo(COMMITTED);
+
+    for (ScriptedTransaction reader : readers) {
+      assertThat(reader.await()).isEqualTo("0");
+      assertThat(reader.run(SUM, 0, 0)).doesNotContain("error");
+    }
+  }
+
   /** Returns a transaction that took its snapshot without shard 0, and has read no row. */
   private ScriptedTransaction beginAfterIncompleteRound() {
     Machine router = getRouter("c").getMachine();
