@@ -85,12 +85,18 @@ public final class Temporals {
         && DATE_BEFORE_TIME.matcher(toText(value)).lookingAt();
   }
 
-  /** Returns {@code text} without what follows its date and time after a letter or a space. */
+  /**
+   * Returns {@code text} without what follows its date and time after a letter or a space. MySQL
+   * accepts no space after a time without seconds.
+   */
   public static String removeSuffix(String text) {
     Matcher matcher = DELIMITED_DATETIME.matcher(text);
-    return matcher.lookingAt()
-            && matcher.end() < text.length()
-            && (Character.isLetter(text.charAt(matcher.end())) || text.charAt(matcher.end()) == ' ')
+    if (!matcher.lookingAt() || matcher.end() == text.length()) {
+      return text;
+    }
+    char separator = text.charAt(matcher.end());
+    boolean lacksSeconds = matcher.group(4) != null && matcher.group(6) == null;
+    return Character.isLetter(separator) || (separator == ' ' && !lacksSeconds)
         ? matcher.group()
         : text;
   }
