@@ -99,6 +99,90 @@ class CatalogRepairTest {
     assertThat(database.run("SELECT id FROM t WHERE extra IS NULL")).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ADD extra BIGINT DEFAULT 5000000000",
+        "ADD extra INT DEFAULT -1",
+        "ADD extra VARCHAR(20) DEFAULT '5000000000'; ALTER TABLE t MODIFY extra BIGINT"
+      })
+  @ExpectedToFail(value = "R144: the initial value is not checked", withExceptions = AssertionError.class)
+  void refusesTheInitialValueOfALostColumnThatViolatesItsType(String clauses) {
+    Stream.of(("ALTER TABLE t " + clauses).split("; ")).forEach(database::run);
+    database.run("UPDATE t SET extra = id");
+    database.run("ALTER TABLE t MODIFY extra INT UNSIGNED");
+    String recoveredIds = String.join(",", listIdsOnShard(1));
+    revertShard(1);
+
+    repairCatalog();
+
+    database.assertFails("SELECT extra FROM t", 1264);
+    database.run("UPDATE t SET extra = id WHERE id IN (%s)".formatted(recoveredIds));
+    assertThat(database.run("SELECT COUNT(*) FROM t WHERE extra = id")).containsExactly("30");
+  }
+
+  @Test
+  @ExpectedToFail(value = "R144: a conversion hides a later restriction", withExceptions = AssertionError.class)
+  void undoesARestrictionThatFollowsALostConversion() {
+    database.run("CREATE TABLE u (id INT PRIMARY KEY, big VARCHAR(20))");
+    database.run("INSERT INTO u SELECT id, '5000000000' FROM t");
+    savedEntries = IntStream.range(0, SHARD_COUNT).mapToObj(database.cluster::getEntries).toList();
+    database.run("ALTER TABLE u MODIFY big BIGINT");
+    database.run("UPDATE u SET big = 1");
+    database.run("ALTER TABLE u MODIFY big INT");
+    revertShard(1);
+
+    repairCatalog();
+
+    assertThat(database.run("SHOW CREATE TABLE u").getFirst()).contains("`big` bigint");
+  }
+
+  @Test
+  @ExpectedToFail(value = "R11: no row is copied", withExceptions = AssertionError.class)
+  void keepsTheRowsOfALostKeyChangeWithANewerKeyColumn() {
+    database.run("ALTER TABLE t ADD extra INT NOT NULL DEFAULT 2");
+    database.run("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, extra)");
+
+    recoverShardAndIndexes(1);
+
+    assertThat(database.run("SELECT SUM(extra) FROM t")).containsExactly("60");
+    database.assertStorageIsConsistent();
+  }
+
+  @Test
+  @ExpectedToFail(value = "R11: such rows are not copied", withExceptions = AssertionError.class)
+  void lostKeyChangeKeepsRowsThatViolateColumnsOutsideTheKey() {
+    database.run("ALTER TABLE t ADD big BIGINT DEFAULT 5000000000");
+    savedEntries = IntStream.range(0, SHARD_COUNT).mapToObj(database.cluster::getEntries).toList();
+    List<String> recoveredIds = listIdsOnShard(1);
+    database.run("ALTER TABLE t ADD extra INT");
+    database.run("UPDATE t SET big = 1, extra = 1");
+    database.run("ALTER TABLE t MODIFY big INT, MODIFY extra INT NOT NULL");
+    database.run("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, code)");
+
+    recoverShardAndIndexes(1);
+
+    assertThat(database.run("SELECT id FROM t WHERE big = 5000000000 AND extra IS NULL"))
+        .hasSameElementsAs(recoveredIds);
+    database.assertStorageIsConsistent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP PRIMARY KEY", "DROP PRIMARY KEY, ADD PRIMARY KEY (id, extra)"})
+  @ExpectedToFail(value = "R144: the copy ignores a newer column", withExceptions = AssertionError.class)
+  void lostKeyChangeStoresNoNullInANewerNotNullColumn(String clauses) {
+    database.run("ALTER TABLE t ADD extra INT");
+    database.run("UPDATE t SET extra = 1");
+    database.run("ALTER TABLE t MODIFY extra INT NOT NULL");
+    database.run("ALTER TABLE t " + clauses);
+
+    recoverShardAndIndexes(1);
+
+    assertThat(database.run("SELECT extra FROM t"))
+        .filteredOn(value -> !value.equals("1"))
+        .hasSameSizeAs(database.run("SELECT id FROM t WHERE extra IS NULL"));
+  }
+
   @Test
   void repeatsLostTruncate() {
     database.run("TRUNCATE t");
