@@ -16,8 +16,10 @@ import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -186,19 +188,26 @@ final class CatalogRepair {
       TableBuilder builder = new TableBuilder(table);
       // A running job would not notice that its work on a shard was lost.
       table.getRunningJobs().forEach(job -> builder.endJob(job, createDataLossError()));
-      listOlderVersions(table).forEach(builder::admitRowsOf);
-      boolean hasLostCopy =
-          lostCopies.stream().anyMatch(copy -> copy.target().id() == table.definition().id());
+      listOlderVersions(table).forEach(older -> builder.admitRowsOf(older, Set.of()));
+      List<LostCopy> copies =
+          lostCopies.stream()
+              .filter(copy -> copy.target().id() == table.definition().id())
+              .toList();
+      copies.forEach(copy -> builder.admitRowsOf(copy.source(), copy.findKeyColumns()));
       builder.resetIndexes(index ->
           index.damaged()
-              || (hasLostCopy && !index.isPrimary())
+              || (!copies.isEmpty() && !index.isPrimary())
               || lacksEntries(table, index)
               || (!shardsWithDataLoss.isEmpty() && index.isGlobal(table.definition())));
       editor.putTable(builder);
       List<IndexDefinition> reset = builder.build(editor.getGeneration()).findIndexesAddedTo(table);
-      if (!reset.isEmpty()) {
-        jobs.add(SchemaJob.ofIndexes(table.definition().id(), reset));
-      }
+      // A duplicate fails its whole job, so each unique index has its own.
+      reset.stream()
+          .collect(
+              Collectors.groupingBy(
+                  index -> index.unique() ? index.id() : -1, TreeMap::new, Collectors.toList()))
+          .values()
+          .forEach(indexes -> jobs.add(SchemaJob.ofIndexes(table.definition().id(), indexes)));
     }
     List<ShardRequest> requests = new ArrayList<>();
     catalogsByGeneration.forEach((generation, catalog) ->
@@ -242,9 +251,9 @@ final class CatalogRepair {
     return copies;
   }
 
-  /** Returns the definitions that the shards have of {@code table}. */
+  /** Returns the definitions that the shards have of {@code table}, newest first. */
   private Stream<TableDefinition> listOlderVersions(CatalogTable table) {
-    return catalogsByGeneration.values().stream()
+    return catalogsByGeneration.reversed().values().stream()
         .flatMap(catalog -> Stream.ofNullable(findTableOrCopy(catalog, table.definition().id())));
   }
 

@@ -260,18 +260,33 @@ final class ColumnBuilder {
    */
   ColumnBuilder admitValuesOf(ColumnDefinition older, IntSupplier allocateStorageIndex) {
     nullable |= older.nullable();
-    if (storageIndex != older.storageIndex()
-        || ColumnConversion.acceptsAllValues(older.type(), type)) {
+    SqlType olderType =
+        storageIndex == older.storageIndex() ? older.type() : conversions.getLast().targetType();
+    if (ColumnConversion.acceptsAllValues(olderType, type)) {
       return this;
     }
-    if (ColumnConversion.acceptsAllValues(type, older.type())
-        && type.collation() == older.type().collation()) {
-      type = older.type();
+    if (ColumnConversion.acceptsAllValues(type, olderType)
+        && type.collation() == olderType.collation()) {
+      type = olderType;
     } else {
       // Only a DECIMAL can be parsed from both signed and unsigned integers.
       appendConversion(
-          isInteger(type) ? SqlType.ofDecimal(0) : older.type(), type, allocateStorageIndex);
+          isInteger(type) ? SqlType.ofDecimal(0) : olderType, type, allocateStorageIndex);
     }
+    return this;
+  }
+
+  /**
+   * Like {@link #admitValuesOf}, for rows that precede the column and so read its absent value. If
+   * that does not fit, a job has proved that only such rows read it, so NULL can replace it.
+   */
+  ColumnBuilder admitAbsentValue() {
+    try {
+      build().checkAbsentValue();
+    } catch (DatabaseException _) {
+      absentValue = null;
+    }
+    nullable |= absentValue == null;
     return this;
   }
 

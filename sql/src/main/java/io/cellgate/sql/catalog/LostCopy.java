@@ -9,6 +9,8 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.program.PageBudget;
 import io.cellgate.sql.program.PageLimits;
+import io.cellgate.sql.schema.ColumnConversion;
+import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import io.cellgate.sql.schema.PendingDefinition;
@@ -20,6 +22,9 @@ import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,25 +44,46 @@ record LostCopy(
   static List<LostCopy> listLostCopies(int shard, Catalog stored, CatalogTable table) {
     List<SchemaJob> jobs =
         table.jobs().stream()
-            .filter(recorded -> recorded.state() == StatementJob.State.COMPLETED)
+            .filter(StatementJob::isCompletedKeyChange)
             .map(StatementJob::job)
-            .filter(SchemaJob::copiesRows)
             .toList();
     TableDefinition target = table.definition();
     List<LostCopy> copies = new ArrayList<>();
     for (SchemaJob job : jobs) {
       TableDefinition source = CatalogRepair.findTableOrCopy(stored, job.tableId());
-      // Without the values of the new key, a row could be the duplicate of one on another shard.
+      // Without the value of its shard key, a row could be the duplicate of one on another shard.
       if (source != null
-          && target.getPrimaryKey().columns().stream()
+          && streamWithSources(target, target.shardKeyColumn())
               .map(target.columns()::get)
               .allMatch(column ->
                   source.findColumnById(column.getId()) >= 0
+                      || column.isGenerated()
                       || (column.isRowId() && job.equals(jobs.getLast())))) {
         copies.add(new LostCopy(shard, stored.getGeneration(), job, source, target));
       }
     }
     return copies;
+  }
+
+  /** Returns {@code column} of {@code table}, and all columns from which it is generated. */
+  private static Stream<Integer> streamWithSources(TableDefinition table, int column) {
+    ColumnDefinition definition = table.columns().get(column);
+    List<Integer> sources =
+        definition.isGenerated()
+            ? definition.getGeneration().findSourceColumns(table.columns())
+            : List.of();
+    return Stream.concat(
+        Stream.of(column), sources.stream().flatMap(source -> streamWithSources(table, source)));
+  }
+
+  /**
+   * Returns the columns of {@code target} on which a row's key depends. Every copied row fits them,
+   * and the repair adapts the others to the rows.
+   */
+  Set<Integer> findKeyColumns() {
+    return target.getPrimaryKey().columns().stream()
+        .flatMap(column -> streamWithSources(target, column))
+        .collect(Collectors.toSet());
   }
 
   /** Returns a request that copies the next page. Its output is whether that was the last. */
@@ -98,6 +124,7 @@ record LostCopy(
             : JobCheckpoint.readFrom(CatalogKeys.openValue(value));
     byte[] endKey =
         KeyRange.ofPrefix(Keys.getIndexPrefix(job.tableId(), IndexDefinition.PRIMARY_ID)).end();
+    Set<Integer> keyColumns = findKeyColumns();
     try (Cursor cursor = view.scan(new KeyRange(checkpoint.key(), endKey), false)) {
       cursor.stopAtTombstones();
       for (PageBudget budget = new PageBudget(PageLimits.ON_PRIMARIES); cursor.advance(); ) {
@@ -110,7 +137,7 @@ record LostCopy(
         } else {
           budget.chargeKeys(1);
           budget.chargeValue(cursor.getValue());
-          copyRow(view, cursor.getKey(), cursor.getValue(), shardCount);
+          copyRow(view, cursor.getKey(), cursor.getValue(), keyColumns, shardCount);
         }
       }
     }
@@ -118,23 +145,43 @@ record LostCopy(
   }
 
   /** The repair builds all other indexes again. */
-  private void copyRow(ShardView view, byte[] sourceKey, byte[] rowBytes, int shardCount) {
+  private void copyRow(
+      ShardView view, byte[] sourceKey, byte[] rowBytes, Set<Integer> keyColumns, int shardCount) {
+    ColumnDefinition firstColumn = target.columns().getFirst();
+    boolean needsRowId = firstColumn.isRowId() && source.findColumnById(firstColumn.getId()) < 0;
+    StoredRow sourceRow = new StoredRow(source).reset(rowBytes);
+    StoredRow stored = new StoredRow(target).reset(rowBytes);
+    Row row = stored;
     byte[] key;
-    byte[] value;
+    byte[] value = rowBytes;
     try {
-      new PendingDefinition(job.id(), List.of(), target, List.of())
-          .checkRow(source, new StoredRow(source).reset(rowBytes));
-      @Nullable Object[] values = new StoredRow(target).reset(rowBytes).getValues();
-      RowCopy.assignRowId(target, values, RowCopy.getMarkerKey(job.tableId(), job.id(), sourceKey));
-      Row row = Row.of(values);
+      for (int index = 0; index < target.columns().size(); index++) {
+        ColumnDefinition column = target.columns().get(index);
+        if ((needsRowId || keyColumns.contains(index)) && !column.isGenerated()) {
+          PendingDefinition.checkType(source, sourceRow, column);
+        }
+      }
+      if (needsRowId) {
+        @Nullable Object[] values = stored.getValues();
+        RowCopy.assignRowId(
+            target, values, RowCopy.getMarkerKey(job.tableId(), job.id(), sourceKey));
+        row = Row.of(values);
+        value = RowFormat.encode(target, values);
+      }
+      for (int column : keyColumns) {
+        if (!target.columns().get(column).nullable() && row.getValue(column) == null) {
+          return; // A lost write had changed or deleted the row.
+        }
+      }
       if (ShardHash.getShard(ShardHash.computeHash(target, row), shardCount) != shard) {
         return;
       }
       key = Keys.encodeKey(target, target.getPrimaryKey(), row);
-      value = RowFormat.encode(target, values);
-    } catch (DatabaseException _) {
-      // The row does not fit the new definition, so a lost write had changed or deleted it.
-      return;
+    } catch (DatabaseException error) {
+      if (!ColumnConversion.isValueError(error)) {
+        throw error;
+      }
+      return; // The same holds for a value that does not fit.
     }
     if (view.getForUpdate(key) == null) {
       view.put(key, value);

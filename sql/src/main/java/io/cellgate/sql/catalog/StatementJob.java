@@ -50,6 +50,10 @@ record StatementJob(
     return state == State.RUNNING;
   }
 
+  boolean isCompletedKeyChange() {
+    return state == State.COMPLETED && job.copiesRows();
+  }
+
   /** Returns false if the statement had bytes that are not UTF-8, which {@code text} has lost. */
   boolean isResumable() {
     return text.indexOf('\uFFFD') < 0;

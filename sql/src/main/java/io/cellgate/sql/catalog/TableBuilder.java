@@ -32,6 +32,9 @@ final class TableBuilder {
   /** A router that another has replaced in a job reads the outcome from these. */
   private static final int MAX_ENDED_JOBS = 4;
 
+  /** {@link LostCopy} finds the table's former ids in these, so other jobs do not displace them. */
+  private static final int MAX_COMPLETED_KEY_CHANGES = 32;
+
   private final long id;
   private final @Nullable CatalogTable original;
   private final TableDefinition template;
@@ -294,11 +297,13 @@ final class TableBuilder {
         jobs.add(recorded.withOutcome(error));
       }
     }
-    jobs.removeAll(
-        jobs.reversed().stream()
-            .filter(recorded -> !recorded.isRunning())
-            .skip(MAX_ENDED_JOBS)
-            .toList());
+    removeOldJobs(StatementJob::isCompletedKeyChange, MAX_COMPLETED_KEY_CHANGES);
+    removeOldJobs(
+        recorded -> !recorded.isRunning() && !recorded.isCompletedKeyChange(), MAX_ENDED_JOBS);
+  }
+
+  private void removeOldJobs(Predicate<StatementJob> selector, int keptCount) {
+    jobs.removeAll(jobs.reversed().stream().filter(selector).skip(keptCount).toList());
   }
 
   private void failJobsOfRemovedIndexes() {
@@ -397,18 +402,22 @@ final class TableBuilder {
 
   /**
    * Makes the columns fit the rows of a shard on which the table still had the definition {@code
-   * older}.
+   * older}. Those rows are known to fit the columns with {@code checkedIndexes}.
    */
-  void admitRowsOf(TableDefinition older) {
+  void admitRowsOf(TableDefinition older, Set<Integer> checkedIndexes) {
     for (int index = 0; index < columns.size(); index++) {
-      int source = older.findColumnById(columns.get(index).getId());
-      if (source >= 0 && !columns.get(index).isGenerated() && !columns.get(index).isRowId()) {
-        columns.set(
-            index,
-            new ColumnBuilder(columns.get(index))
-                .admitValuesOf(older.columns().get(source), this::allocateStorageIndex)
-                .build());
+      ColumnDefinition column = columns.get(index);
+      if (column.isGenerated() || column.isRowId() || checkedIndexes.contains(index)) {
+        continue;
       }
+      int source = older.findColumnById(column.getId());
+      ColumnBuilder builder = new ColumnBuilder(column);
+      if (source < 0) {
+        builder.admitAbsentValue();
+      } else {
+        builder.admitValuesOf(older.columns().get(source), this::allocateStorageIndex);
+      }
+      columns.set(index, builder.build());
     }
     keyParts.followNullability(createDefinition());
     checksSizes = false;

@@ -130,6 +130,26 @@ public record ColumnDefinition(
         && ColumnConversion.acceptsAllValues(source.type, type);
   }
 
+  /** Throws unless {@code absentValue} is null, or fits {@code type} after all conversions. */
+  public void checkAbsentValue() {
+    Object value = applyConversions(absentValue, 0);
+    if (value != null) {
+      var _ = ColumnConversion.convertValue(type, type, value, name);
+    }
+  }
+
+  /** Applies the conversions from the index {@code first} on. */
+  @Nullable Object applyConversions(@Nullable Object value, int first) {
+    Object converted = value;
+    for (int next = first; converted != null && next < conversions.size(); next++) {
+      ColumnConversion conversion = conversions.get(next);
+      converted =
+          ColumnConversion.convertValue(
+              conversion.sourceType(), conversion.targetType(), converted, name);
+    }
+    return converted;
+  }
+
   public ColumnDefinition withStorage(int newStorageIndex, List<ColumnConversion> newConversions) {
     return new ColumnDefinition(
         name,

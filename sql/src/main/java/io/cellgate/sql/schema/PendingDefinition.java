@@ -60,6 +60,21 @@ public record PendingDefinition(
     }
   }
 
+  /** Throws unless {@code column} of the target is NULL or fits its type in {@code row}. */
+  public static void checkType(TableDefinition table, Row row, ColumnDefinition column) {
+    int source = table.findColumnById(column.getId());
+    if (source < 0) {
+      column.checkAbsentValue();
+      return;
+    }
+    Object value = row.getValue(source);
+    if (value != null) {
+      Object converted = convertValue(table.columns().get(source), column, value);
+      // A later change of type can have kept the stored form, and so added no conversion.
+      var _ = ColumnConversion.convertValue(column.type(), column.type(), converted, column.name());
+    }
+  }
+
   /**
    * Returns whether only an empty table can gain {@code column}, as MySQL would store zero dates or
    * generate ids.

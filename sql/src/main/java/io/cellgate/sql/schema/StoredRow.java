@@ -115,13 +115,7 @@ public final class StoredRow implements Row {
             ? column.absentValue()
             : readValue(conversions.get(first).sourceIndex(), conversions.get(first).sourceType());
     // The schema job has checked each row, but a forced recovery can restore an older version.
-    for (int next = Math.max(first, 0); value != null && next < conversions.size(); next++) {
-      ColumnConversion conversion = conversions.get(next);
-      value =
-          ColumnConversion.convertValue(
-              conversion.sourceType(), conversion.targetType(), value, column.name());
-    }
-    return value;
+    return column.applyConversions(value, Math.max(first, 0));
   }
 
   /** Returns false if the row ends before {@code storageIndex}. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.sql.catalog.Catalog;
@@ -85,9 +86,6 @@ class CatalogRepairTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R144: the repair ignores a column that the recovered shard lacks",
-      withExceptions = AssertionError.class)
   void findsNullInAColumnWhoseAdditionAndRestrictionWereLost() {
     database.run("ALTER TABLE t ADD extra BIGINT");
     database.run("UPDATE t SET extra = id");
@@ -106,23 +104,22 @@ class CatalogRepairTest {
         "ADD extra INT DEFAULT -1",
         "ADD extra VARCHAR(20) DEFAULT '5000000000'; ALTER TABLE t MODIFY extra BIGINT"
       })
-  @ExpectedToFail(value = "R144: the initial value is not checked", withExceptions = AssertionError.class)
-  void refusesTheInitialValueOfALostColumnThatViolatesItsType(String clauses) {
+  void readsNullIfTheInitialValueOfALostColumnViolatesItsType(String clauses) {
     Stream.of(("ALTER TABLE t " + clauses).split("; ")).forEach(database::run);
     database.run("UPDATE t SET extra = id");
     database.run("ALTER TABLE t MODIFY extra INT UNSIGNED");
-    String recoveredIds = String.join(",", listIdsOnShard(1));
+    List<String> recoveredIds = listIdsOnShard(1);
     revertShard(1);
 
     repairCatalog();
 
-    database.assertFails("SELECT extra FROM t", 1264);
-    database.run("UPDATE t SET extra = id WHERE id IN (%s)".formatted(recoveredIds));
+    assertThat(database.run("SELECT id FROM t WHERE extra IS NULL"))
+        .hasSameElementsAs(recoveredIds);
+    database.run("UPDATE t SET extra = id WHERE extra IS NULL");
     assertThat(database.run("SELECT COUNT(*) FROM t WHERE extra = id")).containsExactly("30");
   }
 
   @Test
-  @ExpectedToFail(value = "R144: a conversion hides a later restriction", withExceptions = AssertionError.class)
   void undoesARestrictionThatFollowsALostConversion() {
     database.run("CREATE TABLE u (id INT PRIMARY KEY, big VARCHAR(20))");
     database.run("INSERT INTO u SELECT id, '5000000000' FROM t");
@@ -138,7 +135,6 @@ class CatalogRepairTest {
   }
 
   @Test
-  @ExpectedToFail(value = "R11: no row is copied", withExceptions = AssertionError.class)
   void keepsTheRowsOfALostKeyChangeWithANewerKeyColumn() {
     database.run("ALTER TABLE t ADD extra INT NOT NULL DEFAULT 2");
     database.run("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, extra)");
@@ -150,7 +146,6 @@ class CatalogRepairTest {
   }
 
   @Test
-  @ExpectedToFail(value = "R11: such rows are not copied", withExceptions = AssertionError.class)
   void lostKeyChangeKeepsRowsThatViolateColumnsOutsideTheKey() {
     database.run("ALTER TABLE t ADD big BIGINT DEFAULT 5000000000");
     savedEntries = IntStream.range(0, SHARD_COUNT).mapToObj(database.cluster::getEntries).toList();
@@ -169,7 +164,6 @@ class CatalogRepairTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"DROP PRIMARY KEY", "DROP PRIMARY KEY, ADD PRIMARY KEY (id, extra)"})
-  @ExpectedToFail(value = "R144: the copy ignores a newer column", withExceptions = AssertionError.class)
   void lostKeyChangeStoresNoNullInANewerNotNullColumn(String clauses) {
     database.run("ALTER TABLE t ADD extra INT");
     database.run("UPDATE t SET extra = 1");
@@ -181,6 +175,55 @@ class CatalogRepairTest {
     assertThat(database.run("SELECT extra FROM t"))
         .filteredOn(value -> !value.equals("1"))
         .hasSameSizeAs(database.run("SELECT id FROM t WHERE extra IS NULL"));
+  }
+
+  @Test
+  void rowThatFailsItsConversionCanBeDeleted() {
+    recoverRowsThatFailTheirConversion("code INT");
+
+    database.run("DELETE FROM u WHERE id < 29");
+
+    assertThat(database.run("SELECT id FROM u")).containsExactly("29");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K44: these writes read every column of the old row",
+      withExceptions = DatabaseException.class)
+  void rowThatFailsItsConversionCanBeCorrected() {
+    recoverRowsThatFailTheirConversion("code INT UNIQUE");
+
+    database.run("DELETE FROM u WHERE id >= 15");
+    database.run("UPDATE u SET amount = 1");
+
+    assertThat(database.run("SELECT SUM(amount) FROM u")).containsExactly("15");
+  }
+
+  private void recoverRowsThatFailTheirConversion(String column) {
+    database.run("CREATE TABLE u (id INT PRIMARY KEY, amount VARCHAR(9), " + column + ")");
+    database.run("INSERT INTO u SELECT id, 'none', id FROM t");
+    savedEntries = IntStream.range(0, SHARD_COUNT).mapToObj(database.cluster::getEntries).toList();
+    database.run("UPDATE u SET amount = '1'");
+    database.run("ALTER TABLE u MODIFY amount INT");
+    revertShard(1);
+    repairCatalog();
+    database.assertFails("SELECT amount FROM u", 1366);
+  }
+
+  @Test
+  void duplicateInAUniqueIndexDoesNotFailTheRebuildOfOthers() {
+    database.run("DELETE FROM t");
+    database.run("ALTER TABLE t ADD UNIQUE by_unique_code (code), ADD KEY by_code (code, id)");
+    revertShard(1);
+
+    repairCatalog();
+    runRebuilder(
+        new DamagedIndexRebuilder(database.cluster, database.loop, database.catalogCache), 20);
+
+    assertThat(database.catalogCache.getCatalog().findTable("app", "t").indexes())
+        .filteredOn(IndexDefinition::readable)
+        .extracting(IndexDefinition::name)
+        .containsExactly("PRIMARY", "by_code");
   }
 
   @Test
@@ -381,9 +424,6 @@ class CatalogRepairTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R129: four later jobs replace the key change in the table's list of jobs",
-      withExceptions = AssertionError.class)
   void keepsTheRowsOfALostKeyChangeAfterFourLaterJobs() {
     database.run("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, code)");
     IntStream.range(0, 4)
@@ -395,9 +435,6 @@ class CatalogRepairTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R11: the repair copies no row if the new key has a prefix",
-      withExceptions = AssertionError.class)
   void keepsTheRowsOfALostKeyChangeWithAPrefix() {
     database.run("ALTER TABLE t MODIFY code VARCHAR(9) NOT NULL");
     savedEntries = IntStream.range(0, SHARD_COUNT).mapToObj(database.cluster::getEntries).toList();
