@@ -46,7 +46,7 @@ A model that had not written the code ran the release archive and `NextRelease` 
 | After finalizing, `version.json` is old, corrupted or missing | The new release restores it from its first handshake |
 | The same, and the **old** release is started | It opens the directory, although no peer accepts it. So each stored format must also refuse a version that it does not know. Refusing to start instead would let one bad sector stop a node |
 
-From reading, not run: `cluster create` on an empty host of an unfinalized cluster starts that node at its build's newest version, which then spreads like a finalization. The manual already forbids that command after the creation.
+From reading, not run: `cluster create` on an empty host of an unfinalized cluster starts that node at its build's newest version, which then spreads like a finalization. The command now refuses that ([K32](bugs/K32-create-finalizes-upgrade.md)), and a second file refuses the old release ([K33](bugs/K33-old-release-opens-finalized-directory.md)).
 
 Router restarts of 13 to 20 s in `RollingUpgradeIT` have two causes, and neither is in the upgrade:
 

@@ -11,3 +11,6 @@ Found by a model, by reading; it was not run with a suspended machine. A router 
 The kernel's boot id would also identify containers with addresses of their own, but needs a new message, and would stop every trial deployment on one machine. Give such containers the machine's network.
 
 **Cost.** One lookup for each host and router every 10 s.
+
+**A second case.** A model tester of this fix noted that Debian resolves a machine's own name to 127.0.1.1, which counted as another machine than the router's if that was listed by address.
+A host with only loopback addresses is now the router's machine, unless the router's own host has only such addresses too.

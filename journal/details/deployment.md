@@ -60,9 +60,9 @@ with other replicas are refused. `cluster status` shows the present placement. T
 
 | Connection | Protection |
 |---|---|
-| Admin command | The same, with the operator's certificate, so only `cluster create`, `start` and `down` run on a host. A host's certificate cannot drain, replace or force recovery. It can relay placement changes and propose moves, and a removed host can still connect |
+| Admin command | The same, with the operator's certificate, so only `cluster create`, `start` and `down` run on a host. A host's certificate cannot drain, replace or force recovery. It can relay placement changes and propose moves, since the controller runs on a node. A removed host can only read the placement |
 
-Certificates last 825 days, by the wall clock of whoever checks them, and nothing warns before they expire. After that, open connections continue but new ones fail, including those of
+Certificates last 825 days, by the wall clock of whoever checks them, and an alert warns 30 days before they expire. After that, open connections continue but new ones fail, including those of
 `status` and `drain`; renew, and run `cluster down` and `cluster start` on every host. To renew in time, run `cellgate certificates --renew`, copy the new files and do a rolling restart. There is
 no revocation: after a key leaks, delete `ca.crt`, issue everything again and restart all processes. To use your own authority,
 supply PEM files of the same names. A host's certificate needs its `host` value as common name and as subject alternative name,

@@ -61,7 +61,9 @@ final class LifecycleCommands {
 
     @Override
     void execute(ClusterConfig config, PrintWriter output) {
-      ClusterCreation.markNodes(config, selector.selectLocalIds(config));
+      List<String> ids = selector.selectLocalIds(config);
+      ClusterCreation.requireNoOlderCluster(config, ids);
+      ClusterCreation.markNodes(config, ids);
       output.println(
           "The nodes are prepared. Each shard forms when all five of its replicas have started.");
     }

@@ -1,6 +1,11 @@
 package io.cellgate.cli.local;
 
+import io.cellgate.core.version.ClusterVersion;
+import io.cellgate.core.version.VersionState;
 import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.PlacementExchange;
+import io.cellgate.server.admin.PlacementView;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
@@ -15,6 +20,32 @@ import java.util.List;
 public final class ClusterCreation {
 
   private ClusterCreation() {}
+
+  /**
+   * Refuses if running processes form a cluster of an older version. A new node would spread its
+   * own version, which ends the rollback and cuts off the older release.
+   */
+  public static void requireNoOlderCluster(ClusterConfig config, Collection<String> ids) {
+    String localId =
+        ids.stream().filter(id -> !config.getProcess(id).isRouter()).findFirst().orElse(null);
+    if (localId == null) {
+      return;
+    }
+    try (ClusterAdmin admin =
+        new ClusterAdmin(new PlacementView(config), config.createCredentials(localId))) {
+      admin
+          .getProcessStatuses(PlacementExchange.selectWitnessIds(config))
+          .forEach((id, status) -> {
+            VersionState versions = status.versions();
+            if (versions.active() != VersionState.UNKNOWN
+                && versions.active() < ClusterVersion.PROCESS.getState().newest()) {
+              throw new CommandException(
+                  "%s already runs this cluster at version %d; a cluster is created only once, and 'cluster start' rebuilds an empty node"
+                      .formatted(id, versions.active()));
+            }
+          });
+    }
+  }
 
   /** Lets the nodes among {@code ids} form new shards at their next start. */
   public static void markNodes(ClusterConfig config, Collection<String> ids) {

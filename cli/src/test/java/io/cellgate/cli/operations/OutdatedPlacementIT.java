@@ -8,9 +8,11 @@ import io.cellgate.cli.harness.Waiting;
 import io.cellgate.cli.local.ProcessLauncher;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
+import io.cellgate.server.admin.PlacementView;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
+import io.cellgate.server.config.PlacementMap;
 import io.cellgate.server.config.ProcessConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Nodes with empty or restored disks start replicas that have left their shard. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -61,6 +65,51 @@ class OutdatedPlacementIT {
     // No replica is verified, so the quorum is all five.
     Notes.assertServing(() -> cluster.connect("a"));
     assertThat(retiredEngine).doesNotExist();
+  }
+
+  @Test
+  void removedNodeCanOnlyReadThePlacement() {
+    runClusterCommand("add-node", "--site=a");
+    ClusterConfig config = cluster.getConfig();
+    runClusterCommand("remove-node", "--id=node-a-2");
+
+    try (ClusterAdmin removed =
+        new ClusterAdmin(new PlacementView(config), config.createCredentials("node-a-2"))) {
+      Waiting.waitUntil(
+          "node-b-0 knows of the removal",
+          () -> removed.getProcessStatuses(List.of("node-b-0")).isEmpty());
+      removed
+          .getView()
+          .merge(
+              PlacementMap.create(
+                  List.of(config.getProcess("node-b-1")), PlacementMap.State.LEAVING));
+      removed.getExchange().exchange(List.of("node-b-0"));
+      assertThat(removed.getConfig().getState("node-a-2")).isEqualTo(PlacementMap.State.REMOVED);
+    }
+
+    try (ClusterAdmin admin = new ClusterAdmin(config)) {
+      assertThat(admin.refreshConfig().getState("node-b-1")).isEqualTo(PlacementMap.State.ACTIVE);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K15: a process accepts the changes that any host relays",
+      withExceptions = AssertionFailedError.class)
+  void hostCannotStartTheRemovalOfAnother() {
+    try (ClusterAdmin host =
+            new ClusterAdmin(
+                new PlacementView(initialConfig), initialConfig.createCredentials("router-a-0"));
+        ClusterAdmin operator = new ClusterAdmin(initialConfig)) {
+      host.getView()
+          .merge(
+              PlacementMap.create(
+                  List.of(initialConfig.getProcess("node-c-0")), PlacementMap.State.LEAVING));
+      host.getExchange().exchange(initialNodeIds);
+
+      assertThat(operator.refreshConfig().getState("node-c-0"))
+          .isEqualTo(PlacementMap.State.ACTIVE);
+    }
   }
 
   @Test

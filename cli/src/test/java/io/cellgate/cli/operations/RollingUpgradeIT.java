@@ -62,6 +62,8 @@ class RollingUpgradeIT {
       }
       createAccount("upgraded");
       assertThat(isStoredInNewFormat("upgraded")).isFalse();
+      assertThat(runCommand(nextHome, "create", "--id", "node-a-0").requireFailure())
+          .contains("already runs this cluster at version");
 
       assertThat(runCommand(nextHome, "finalize-upgrade").requireSuccess())
           .contains("is at version " + NextRelease.VERSION);

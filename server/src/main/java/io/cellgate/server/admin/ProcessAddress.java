@@ -15,7 +15,8 @@ public record ProcessAddress(String id, String host, int port, int generation) {
 
   /** Returns {@code peer} with this address and generation. */
   public Peer applyTo(Peer peer) {
-    return new Peer(peer.id(), peer.site(), host, port, peer.isNode(), generation);
+    return new Peer(
+        peer.id(), peer.site(), host, port, peer.isNode(), generation, peer.isRemoved());
   }
 
   /** Returns whether a process that has bound the id to this address refuses {@code proposed}. */

@@ -19,6 +19,9 @@ public record ChecksummedFile<T>(Path path, Class<T> type) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChecksummedFile.class);
   private static final int FORMAT_VERSION = 2;
 
+  /** The same layout, which releases before cluster version 8 refuse. */
+  private static final int FINALIZED_FORMAT_VERSION = 3;
+
   /** Returns null if the file is missing or corrupted. */
   public @Nullable T read() {
     JsonNode content = Json.readFileUnlessCorrupted(path, JsonNode.class);
@@ -31,7 +34,19 @@ public record ChecksummedFile<T>(Path path, Class<T> type) {
 
   /** Leaves an equal file alone, so that a restart needs no free disk space. */
   public void writeIfChanged(T value) {
-    ObjectNode fields = Json.MAPPER.createObjectNode().put("version", FORMAT_VERSION);
+    JsonNode stored = Json.readFileUnlessCorrupted(path, JsonNode.class);
+    boolean isFinalized =
+        stored != null && stored.path("version").asInt() == FINALIZED_FORMAT_VERSION;
+    writeIfChanged(value, isFinalized ? FINALIZED_FORMAT_VERSION : FORMAT_VERSION);
+  }
+
+  /** Like {@link #writeIfChanged}, in a format that releases before cluster version 8 refuse. */
+  void writeFinalized(T value) {
+    writeIfChanged(value, FINALIZED_FORMAT_VERSION);
+  }
+
+  private void writeIfChanged(T value, int formatVersion) {
+    ObjectNode fields = Json.MAPPER.createObjectNode().put("version", formatVersion);
     fields.setAll(Json.MAPPER.<ObjectNode>valueToTree(value));
     String text = Json.formatIndented(fields.put("checksum", computeChecksum(fields)));
     JsonNode stored = Json.readFileUnlessCorrupted(path, JsonNode.class);
@@ -46,9 +61,9 @@ public record ChecksummedFile<T>(Path path, Class<T> type) {
     if (checksum == null ? version != 1 : checksum.asLong(-1) != computeChecksum(fields)) {
       return null;
     }
-    if (version > FORMAT_VERSION) {
+    if (version > FINALIZED_FORMAT_VERSION) {
       throw new CommandException(
-          path + " has version " + version + ", expected at most " + FORMAT_VERSION);
+          path + " has version " + version + ", expected at most " + FINALIZED_FORMAT_VERSION);
     }
     try {
       return Json.MAPPER

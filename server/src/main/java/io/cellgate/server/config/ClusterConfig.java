@@ -457,7 +457,8 @@ public final class ClusterConfig {
                         process.host(),
                         process.port(),
                         !process.isRouter(),
-                        process.generation())));
+                        process.generation(),
+                        getState(process.id()) == PlacementMap.State.REMOVED)));
   }
 
   private static void validateLinkRoundTrip(ClusterSettings settings) {

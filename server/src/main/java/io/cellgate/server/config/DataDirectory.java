@@ -99,12 +99,7 @@ public final class DataDirectory {
     channel.write(UTF_8.encode("%-19d\n".formatted(ProcessHandle.current().pid())));
     // Until byte 0 is locked, the file may have the pid of an earlier process.
     var _ = channel.lock(0, 1, false);
-    Identity expected =
-        new Identity(
-            config.getSettings().formatClusterId(),
-            config.computePlacementChecksum(),
-            process.id(),
-            process.generation());
+    Identity expected = createIdentity();
     Identity stored = getIdentityFile().read();
     if (stored == null) {
       // The log names its own cluster and shard. It may be another replica's, like an old disk.
@@ -120,6 +115,21 @@ public final class DataDirectory {
               + expected);
     }
     getIdentityFile().writeIfChanged(expected);
+  }
+
+  /**
+   * Makes releases before cluster version 8 refuse this directory, also without its version file.
+   */
+  public void markFinalized() {
+    getIdentityFile().writeFinalized(createIdentity());
+  }
+
+  private Identity createIdentity() {
+    return new Identity(
+        config.getSettings().formatClusterId(),
+        config.computePlacementChecksum(),
+        process.id(),
+        process.generation());
   }
 
   /** Refuses root if another user runs this process: that user could not open root's new files. */

@@ -98,15 +98,21 @@ final class MachineNames {
     }
   }
 
-  /** Loopback addresses tell nothing, and machines of different sites are always different. */
+  /**
+   * Loopback addresses tell nothing if the router has no other, and machines of different sites are
+   * always different.
+   */
   private String findMachineName(ProcessConfig node) throws IOException {
     if (node.host().equals(router.host())) {
       return router.id();
     }
-    List<InetAddress> addresses =
-        resolver.resolveHost(node.host()).stream()
-            .filter(address -> !address.isLoopbackAddress())
-            .toList();
+    List<InetAddress> addresses = resolveExternalAddresses(node.host());
+    // Debian resolves the machine's own name to 127.0.1.1.
+    if (addresses.isEmpty()
+        && node.site().equals(router.site())
+        && !resolveExternalAddresses(router.host()).isEmpty()) {
+      return router.id();
+    }
     for (InetAddress address : addresses) {
       if (node.site().equals(router.site()) && resolver.isOwnAddress(address)) {
         return router.id();
@@ -120,5 +126,11 @@ final class MachineNames {
             .sorted()
             .findFirst()
             .orElse(node.host());
+  }
+
+  private List<InetAddress> resolveExternalAddresses(String host) throws IOException {
+    return resolver.resolveHost(host).stream()
+        .filter(address -> !address.isLoopbackAddress())
+        .toList();
   }
 }

@@ -5,6 +5,7 @@ import io.cellgate.server.admin.ProcessAddress;
 import io.cellgate.server.config.ChecksummedFile;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.PlacementMap;
 import io.cellgate.transport.netty.Peer;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -88,6 +89,15 @@ final class PeerRegistry {
             .toList();
     if (!newPeers.isEmpty()) {
       storePeers(newPeers);
+    }
+    List<Peer> removedPeers =
+        peers.values().stream()
+            .filter(peer ->
+                !peer.isRemoved() && config.getState(peer.id()) == PlacementMap.State.REMOVED)
+            .toList();
+    if (!removedPeers.isEmpty()) {
+      removedPeers.forEach(peer -> peers.put(peer.id(), peer.markRemoved()));
+      changeListener.run();
     }
   }
 

@@ -51,9 +51,7 @@ record ProcessContext(
     DataDirectory directory = new DataDirectory(config, id);
     directory.acquire();
     VersionFile.attachVersion(
-        ClusterVersion.PROCESS,
-        directory.getPath(),
-        CheckedFiles.isPresent(directory.getCreationMarker()));
+        ClusterVersion.PROCESS, directory, CheckedFiles.isPresent(directory.getCreationMarker()));
     PlacementStore placement = new PlacementStore(config, id);
     PeerRegistry addresses = new PeerRegistry(config, id);
     placement.getView().addListener(addresses::addPeers);

@@ -99,6 +99,9 @@ final class ProcessController {
   }
 
   AdminReply executeRequest(String peerId, AdminRequest request) {
+    if (context.getCurrentConfig().getState(peerId) == PlacementMap.State.REMOVED) {
+      return answerRemovedPeer(peerId, request);
+    }
     if (!(request instanceof AdminRequest.FromAnyMember)) {
       if (!peerId.equals(Credentials.OPERATOR_ID)) {
         throw new CommandException("only the operator may change a process");
@@ -166,6 +169,15 @@ final class ProcessController {
               executeOnReplicas(Set.of(shard), replica -> replica.acceptDataLoss(last, minEpoch)));
     }
     return new AdminReply(getStatus(), "", context.placement().getView().getDigest(), null);
+  }
+
+  /** A removed process can only read the placement, from which it learns that it must stop. */
+  private AdminReply answerRemovedPeer(String peerId, AdminRequest request) {
+    if (request instanceof AdminRequest.SyncPlacement sync) {
+      return createPlacementReply(
+          syncPlacement(new AdminRequest.SyncPlacement(PlacementMap.EMPTY, sync.digest())));
+    }
+    throw new CommandException("'" + peerId + "' was removed from the cluster");
   }
 
   private AdminReply createPlacementReply(@Nullable PlacementReport report) {

@@ -5,6 +5,7 @@ import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.core.version.VersionState;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ChecksummedFile;
+import io.cellgate.server.config.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
@@ -16,21 +17,25 @@ final class VersionFile implements ClusterVersion.Store {
 
   private record Versions(int required, int active) {}
 
+  private final DataDirectory directory;
   private final ChecksummedFile<Versions> file;
 
-  private VersionFile(Path directory) {
-    file = new ChecksummedFile<>(directory.resolve("version.json"), Versions.class);
+  private VersionFile(DataDirectory directory) {
+    this.directory = directory;
+    file = new ChecksummedFile<>(directory.getPath().resolve("version.json"), Versions.class);
   }
 
   /**
-   * Loads {@code version} from {@code directory}, and stores its later changes there.
+   * Loads {@code version} from {@code dataDirectory}, and stores its later changes there.
    *
    * @param isNewCluster whether this is a node's first start after the creation of its cluster
-   * @throws CommandException if this build must not open {@code directory}
+   * @throws CommandException if this build must not open {@code dataDirectory}
    */
-  static void attachVersion(ClusterVersion version, Path directory, boolean isNewCluster)
+  static void attachVersion(
+      ClusterVersion version, DataDirectory dataDirectory, boolean isNewCluster)
       throws IOException {
-    VersionFile store = new VersionFile(directory);
+    Path directory = dataDirectory.getPath();
+    VersionFile store = new VersionFile(dataDirectory);
     VersionState build = version.getState();
     Versions stored = store.file.read();
     if (stored == null) {
@@ -60,6 +65,9 @@ final class VersionFile implements ClusterVersion.Store {
   public void writeState(VersionState state) throws IOException {
     try {
       file.writeIfChanged(new Versions(state.required(), state.active()));
+      if (state.required() >= ClusterVersion.VERSION_8) {
+        directory.markFinalized();
+      }
     } catch (CommandException e) {
       if (state.required() > state.oldest()) {
         throw new IOException(e.getMessage(), e);

@@ -65,6 +65,13 @@ class MachineNamesTest {
   }
 
   @Test
+  void nameOfALoopbackAddressIsTheMachineOfARouterWithAnExternalOne() {
+    addressesByHost.putAll(Map.of("a1.example", OWN_ADDRESS, "a2.example", "127.0.1.1"));
+    names.refreshNames(config);
+    assertThat(countMachines("router-a-0", "node-a-1")).isOne();
+  }
+
+  @Test
   void unresolvedHostsOfASiteAreOneMachine() {
     names.refreshNames(config);
     assertThat(countMachines("router-a-0", "node-a-0", "node-a-1")).isOne();

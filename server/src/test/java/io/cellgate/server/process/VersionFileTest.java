@@ -5,14 +5,37 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.core.version.VersionState;
+import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.TestConfigs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class VersionFileTest {
-  @TempDir Path directory;
+  private DataDirectory dataDirectory;
+  private Path directory;
+
+  @BeforeEach
+  void createDirectory(@TempDir Path root) throws IOException {
+    dataDirectory = new DataDirectory(TestConfigs.createConfig(root, 1), "node-a-0");
+    directory = Files.createDirectories(dataDirectory.getPath());
+  }
+
+  /** 7db1afcd refuses a file of a version above 2. */
+  @Test
+  void requiredVersionIsAlsoInTheIdentityFile() throws IOException {
+    dataDirectory.acquire();
+    ClusterVersion version = startBuild(7, 8, false);
+    assertThat(directory.resolve("identity.json")).content().contains("\"version\" : 2");
+
+    version.raiseVersions(8, VersionState.UNKNOWN);
+
+    assertThat(directory.resolve("identity.json")).content().contains("\"version\" : 3");
+    dataDirectory.requireSameCluster();
+  }
 
   @Test
   void newClusterStartsAtTheNewestVersion() throws IOException {
@@ -66,7 +89,7 @@ class VersionFileTest {
   private ClusterVersion startBuild(int oldest, int newest, boolean isNewCluster)
       throws IOException {
     ClusterVersion version = new ClusterVersion(oldest, newest);
-    VersionFile.attachVersion(version, directory, isNewCluster);
+    VersionFile.attachVersion(version, dataDirectory, isNewCluster);
     return version;
   }
 }

@@ -1,6 +1,7 @@
 package io.cellgate.transport.netty;
 
 import io.cellgate.core.version.ClusterVersion;
+import io.cellgate.transport.Service;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -61,6 +62,12 @@ public record Credentials(
     return localId.equals(OPERATOR_ID)
         || peerId.equals(OPERATOR_ID)
         || generation.get().acceptsPeer(peerState);
+  }
+
+  /** Returns whether {@code peerId} is refused for {@code service} because it was removed. */
+  boolean isRemovedFrom(String peerId, Service service) {
+    Peer peer = findPeer(peerId);
+    return peer != null && peer.isRemoved() && service != Service.ADMIN;
   }
 
   @Nullable Peer findPeer(String id) {

@@ -57,6 +57,7 @@ final class Handshake {
   private final InstanceExchange instances;
   private final ByteWriter transcript = new ByteWriter();
   private @Nullable String peerId;
+  private @Nullable Service peerService;
   private @Nullable BindingExchange bindings;
   private @Nullable GenerationState peerGeneration;
   private @Nullable VersionState peerVersions;
@@ -73,6 +74,7 @@ final class Handshake {
         .writeString(credentials.localId())
         .writeString(serverId);
     recordBindings(serverId).writeDigests(transcript);
+    peerService = service;
     transcript.writeEnum(service);
     credentials.generation().get().writeTo(transcript);
     instances.selectNodes(serverId, service);
@@ -97,6 +99,10 @@ final class Handshake {
     }
     recordBindings(clientId).verifyDigests(hello);
     Service service = hello.readEnum(Service.values());
+    peerService = service;
+    if (isPeerRemoved()) {
+      throw new RefusedException("the client was removed from the cluster");
+    }
     readPeerGeneration(hello);
     instances.selectNodes(clientId, service);
     instances.readNumbers(hello);
@@ -180,10 +186,11 @@ final class Handshake {
 
   /**
    * Returns whether a node that concerns the peer was added or replaced since the hello, or the
-   * peer has been fenced.
+   * peer has been fenced or removed.
    */
   boolean isOutdated() {
     return isPeerFenced()
+        || isPeerRemoved()
         || isPeerIncompatible()
         || instances.isOutdated()
         || (bindings != null && bindings.isOutdated());
@@ -214,6 +221,10 @@ final class Handshake {
     return peerId != null
         && peerGeneration != null
         && !credentials.acceptsGeneration(peerId, peerGeneration);
+  }
+
+  private boolean isPeerRemoved() {
+    return peerId != null && peerService != null && credentials.isRemovedFrom(peerId, peerService);
   }
 
   private BindingExchange recordBindings(String newPeerId) {

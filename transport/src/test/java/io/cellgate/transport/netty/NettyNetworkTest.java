@@ -45,10 +45,11 @@ class NettyNetworkTest {
   private final InjectedLinks links = InjectedLinks.create(Duration.ofMillis(40));
   private final EventLoops loops = new EventLoops("test", 1, fatalErrors::add);
   private final NettyEventLoop loop = loops.getLoops().getFirst();
+  private final NettyNetwork server = createNetwork(1, "server", SECRET);
 
   @BeforeEach
   void startEchoServer() throws IOException {
-    NettyNetwork server = createNetwork(1, "server", SECRET);
+
     server.listen(
         Service.SHARD,
         connection ->
@@ -154,6 +155,19 @@ class NettyNetworkTest {
     assertRefused(createNetwork(1, "local", "other".getBytes(UTF_8)), "different cluster secrets");
     assertRefused(createNetwork(2, "local", SECRET), "different cluster ids");
     assertRefused(createNetwork(1, "unknown", SECRET), "not in the server's topology");
+  }
+
+  @Test
+  void closesAndRefusesConnectionsOfARemovedProcess() throws Exception {
+    NettyNetwork client = createNetwork(1, "local", SECRET);
+    openConnection(client, "member");
+    assertThat(clientEvents.take()).isEqualTo("member");
+
+    peers.put("local", peers.get("local").markRemoved());
+    loop.execute(server::closeOutdatedConnections);
+
+    assertThat(clientEvents.take()).isEqualTo(CLOSED);
+    assertRefused(client, "was removed from the cluster");
   }
 
   @Test
