@@ -51,6 +51,22 @@ class ValuesIT {
   }
 
   @Test
+  void jsonParameterBesideAColumnIsNormalized() throws Exception {
+    try (ProtocolClient client = connectToNewDatabase()) {
+      client.requireSuccess("CREATE TABLE t (id INT PRIMARY KEY, document JSON)");
+      client.requireSuccess("INSERT INTO t VALUES (1, '[]')");
+      assertThat(
+              runStatement(
+                  client,
+                  "SELECT JSON_EXTRACT(COALESCE(?, document), '$[0]') FROM t with STRING:[1.10]"))
+          .isEqualTo("1.1");
+      assertThat(
+              runStatement(client, "UPDATE t SET document = IFNULL(?, document) with STRING:abc"))
+          .isEqualTo("error 3141");
+    }
+  }
+
+  @Test
   void parameterTypesDoNotDependOnAnotherConnection() throws Exception {
     TestCluster cluster = TestCluster.getShared();
     try (ProtocolClient first = new ProtocolClient(cluster.getPort("a"), cluster.getPassword());

@@ -67,7 +67,7 @@ final class TableBuilder {
   TableBuilder(CatalogTable table) {
     this(table.definition().id(), table, table.definition());
     nextIndexId = table.nextIndexId();
-    autoIncrementStart = table.autoIncrementStart();
+    autoIncrementStart = getEffectiveStart(table.definition(), table.autoIncrementStart());
     jobs.addAll(table.jobs());
   }
 
@@ -482,7 +482,17 @@ final class TableBuilder {
             && !needsNewVersion;
     return unchanged
         ? requireNonNull(original)
-        : new CatalogTable(definition, version, nextIndexId, autoIncrementStart, List.copyOf(jobs));
+        : new CatalogTable(
+            definition,
+            version,
+            nextIndexId,
+            getEffectiveStart(definition, autoIncrementStart),
+            List.copyOf(jobs));
+  }
+
+  /** As in MySQL, the AUTO_INCREMENT option needs such a column. A row id is none. */
+  private static long getEffectiveStart(TableDefinition table, long start) {
+    return table.findAutoIncrementColumn() >= RowIdColumn.getFirstVisibleColumn(table) ? start : 1;
   }
 
   /** Rows are then spread by the row id. */

@@ -109,7 +109,7 @@ public final class Binder {
     BoundExpression value = bindWithActualType(node, columnType);
     SqlType type = value.type();
     TypeFamily columnFamily = columnType.getFamily();
-    if (columnType.kind() == TypeKind.JSON && JsonFunctions.canHaveDecimals(value)) {
+    if (columnType.kind() == TypeKind.JSON && JsonDecimals.canHaveDecimals(value)) {
       return Call.of(Operator.JSON_DOCUMENT, type, value);
     }
     if (columnFamily == TypeFamily.BYTES && MalformedText.isMalformed(value)) {

@@ -27,7 +27,7 @@ final class Casts {
       return castToInteger(call, values[0]);
     }
     if (target.kind() == TypeKind.JSON) {
-      return JsonFunctions.canHaveDecimals(call)
+      return JsonDecimals.canHaveDecimals(call)
           ? values[0]
           : JsonFunctions.normalizeArgument((String) values[0]);
     }

@@ -30,12 +30,18 @@ public final class ConstantFolding {
     List<BoundExpression> operands =
         call.operands().stream().map(operand -> fold(operand, parameters)).toList();
     Call folded = new Call(call.operator(), call.type(), operands);
-    if (areConstants(operands) && call.operator() != Operator.JSON_DOCUMENT) {
-      return evaluateConstant(folded, parameters);
+    return JsonDecimals.preserveDecimals(call, simplifyCall(folded, parameters));
+  }
+
+  private static BoundExpression simplifyCall(Call call, @Nullable Object[] parameters) {
+    List<BoundExpression> operands = call.operands();
+    if (operands.stream().map(JsonDecimals::removeMarker).allMatch(Constant.class::isInstance)
+        && call.operator() != Operator.JSON_DOCUMENT) {
+      return evaluateConstant(call, parameters);
     }
     return call.operator() == Operator.IN && areConstants(operands.subList(1, operands.size()))
-        ? sortCandidates(folded)
-        : CandidateIndex.indexTerms(folded);
+        ? sortCandidates(call)
+        : CandidateIndex.indexTerms(call);
   }
 
   /** Returns whether {@code expression} has an IN list that is too long to search linearly. */

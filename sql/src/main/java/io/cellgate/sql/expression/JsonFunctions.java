@@ -10,7 +10,6 @@ import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.JsonText;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.TypeFamily;
-import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.ValueBudget;
 import io.cellgate.sql.type.Values;
 import java.util.Arrays;
@@ -93,14 +92,6 @@ final class JsonFunctions {
     return Numbers.toDecimal(prefix);
   }
 
-  /** Returns whether {@code value} can be a document in which a function has put a DECIMAL. */
-  static boolean canHaveDecimals(BoundExpression value) {
-    return value.type().kind() == TypeKind.JSON
-        && (value instanceof ColumnSlot
-            || (value instanceof Call call && call.operator() == Operator.TO_JSON)
-            || value.getOperands().stream().anyMatch(JsonFunctions::canHaveDecimals));
-  }
-
   /** An array contains an array if it contains each element, and else what an element contains. */
   private static boolean containsNode(JsonNode target, JsonNode candidate) {
     if (target.isArray()) {
@@ -148,7 +139,7 @@ final class JsonFunctions {
 
   /** Parses {@code value}, which is operand {@code index} of {@code call}, in its normal form. */
   static JsonNode parseOperand(Call call, int index, Object value) {
-    boolean isNormal = canHaveDecimals(call.operands().get(index));
+    boolean isNormal = JsonDecimals.canHaveDecimals(call.operands().get(index));
     return readArgument(
         (String) value, text -> JsonText.parse(isNormal ? text : JsonText.normalize(text)));
   }

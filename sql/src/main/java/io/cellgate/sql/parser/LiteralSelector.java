@@ -27,6 +27,7 @@ final class LiteralSelector {
     "JSON_EXTRACT",
     "JSON_TABLE",
     "STR_TO_DATE",
+    "CONVERT_TZ",
     "UNIX_TIMESTAMP",
     "NOW",
     "SYSDATE",

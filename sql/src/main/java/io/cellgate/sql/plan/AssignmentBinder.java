@@ -101,7 +101,7 @@ final class AssignmentBinder {
       case CURRENT_TIMESTAMP -> bindCurrentTimestamp(column);
       case EXPRESSION ->
           binder
-              .createBinder(_ -> null)
+              .createDefaultBinder()
               .bindAssignment(
                   Parser.parseExpression((String) requireNonNull(definition.defaultValue())),
                   definition.type());

@@ -3,6 +3,7 @@ package io.cellgate.sql.plan;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.JsonDecimals;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.program.TableScan;
 import java.util.ArrayList;
@@ -87,7 +88,8 @@ final class ShardFragment {
       if (!arguments.contains(column)) {
         arguments.add(column);
       }
-      return new ParameterSlot(firstArgument + arguments.indexOf(column), column.type());
+      return JsonDecimals.preserveDecimals(
+          column, new ParameterSlot(firstArgument + arguments.indexOf(column), column.type()));
     });
   }
 

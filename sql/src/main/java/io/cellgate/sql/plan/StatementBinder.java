@@ -260,6 +260,15 @@ final class StatementBinder {
   }
 
   Binder createBinder(NameResolver resolver) {
+    return createBinder(resolver, () -> literalCollation);
+  }
+
+  /** The literals of a column's DEFAULT do not take the collation of the inserting connection. */
+  Binder createDefaultBinder() {
+    return createBinder(_ -> null, () -> Collation.DEFAULT);
+  }
+
+  private Binder createBinder(NameResolver resolver, Supplier<Collation> collation) {
     return new Binder(
         new Scope() {
           @Override
@@ -284,7 +293,7 @@ final class StatementBinder {
 
           @Override
           public Collation getConnectionCollation() {
-            return literalCollation;
+            return collation.get();
           }
 
           @Override
