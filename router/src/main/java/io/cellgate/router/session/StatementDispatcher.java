@@ -22,6 +22,7 @@ import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.sql.catalog.DdlChecks;
 import io.cellgate.sql.catalog.DdlResult;
+import io.cellgate.sql.catalog.DdlTimeZone;
 import io.cellgate.sql.catalog.Names;
 import io.cellgate.sql.expression.MalformedText;
 import io.cellgate.sql.expression.SessionValue;
@@ -410,12 +411,10 @@ final class StatementDispatcher {
 
   /** Uses the newest accounts, so that an account that was just dropped cannot restore itself. */
   private void authorizeDdl(StatementTemplate template, DdlStatement statement, Runnable next) {
-    String database = template.getDatabase();
     Runnable checkAndRun =
         () -> {
           if (!state.getSettings().planOptions.timeZone().isUtc()) {
-            DdlTimeZone.checkStatement(
-                statement, database, state.temporaryTables.extendCatalog(state.getCatalog()));
+            DdlTimeZone.checkCreation(statement);
           }
           next.run();
         };
@@ -471,7 +470,9 @@ final class StatementDispatcher {
     // A dump file turns the key checks off, and can have the larger tables of an earlier release.
     DdlChecks checks =
         new DdlChecks(
-            !state.getSettings().hasKeyChecksOff(), state.getSettings().checksForeignKeys);
+            !state.getSettings().hasKeyChecksOff(),
+            state.getSettings().checksForeignKeys,
+            !state.getSettings().planOptions.timeZone().isUtc());
     runningDdl =
         state.namedLocks.executeDdl(resolved, database, checks, responder.continueWith(respond));
   }

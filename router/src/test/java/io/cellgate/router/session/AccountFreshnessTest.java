@@ -51,6 +51,13 @@ class AccountFreshnessTest extends SessionFixture {
     client = server.connect("mysql", server.getFirstPort(), path, "ann", "secret");
   }
 
+  @Test
+  void ddlOfRootChecksItsTimeZoneAgainstThePresentColumns() throws SQLException {
+    execute(connection, "CREATE TABLE visits (at DATETIME)", "SET time_zone = '+03:00'");
+    execute(otherRouter, "ALTER TABLE visits MODIFY at TIMESTAMP NULL");
+    assertFails(connection, "ALTER TABLE visits MODIFY at DATETIME(3)", 1235);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {TOTAL, INCREMENT, "SHOW TABLES", "START TRANSACTION WITH CONSISTENT SNAPSHOT"})

@@ -261,6 +261,9 @@ final class StatementEditor {
       return Optional.empty();
     }
     CatalogTable table = JobPlanner.removeRepeatedJob(alter, getTable(alter.table()));
+    if (checks.timeZone()) {
+      DdlTimeZone.checkAlteration(alter, table.definition());
+    }
     TableBuilder builder = applyClauses(alter, table);
     if (alter.alterations().stream().anyMatch(StatementEditor::invalidatesStatements)) {
       builder.requireNewVersion();

@@ -1,11 +1,10 @@
-package io.cellgate.router.session;
+package io.cellgate.sql.catalog;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Literal;
-import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.TableDefinition;
@@ -22,49 +21,48 @@ import org.jspecify.annotations.Nullable;
 /**
  * DDL computes times in UTC, so it refuses the clauses whose result would depend on the session.
  */
-final class DdlTimeZone {
+public final class DdlTimeZone {
   private DdlTimeZone() {}
 
-  /** Is for a session whose {@code time_zone} is not UTC. */
-  static void checkStatement(DdlStatement statement, @Nullable String database, Catalog catalog) {
+  /**
+   * Checks a table that {@code statement} creates, for a session whose {@code time_zone} is not
+   * UTC.
+   */
+  public static void checkCreation(DdlStatement statement) {
     if (statement instanceof DdlStatement.Temporary temporary) {
-      checkStatement(temporary.statement(), database, catalog);
+      checkCreation(temporary.statement());
     } else if (statement instanceof DdlStatement.CreateTableSelect select) {
-      checkStatement(select.definition(), database, catalog);
+      checkCreation(select.definition());
     } else if (statement instanceof DdlStatement.CreateTable create) {
       create.columns().forEach(column -> checkDefault(column, false));
-    } else if (statement instanceof DdlStatement.AlterTable alter) {
-      TableDefinition table =
-          catalog.findTable(
-              Catalog.resolveDatabaseName(alter.table().database(), database),
-              alter.table().name());
-      alter.alterations().forEach(clause -> checkClause(clause, table));
-      checkExpressions(alter, table);
     }
+  }
+
+  /** {@code table} is the definition that the statement's transaction has locked. */
+  static void checkAlteration(DdlStatement.AlterTable alter, TableDefinition table) {
+    alter.alterations().forEach(clause -> checkClause(clause, table));
+    checkExpressions(alter, table);
   }
 
   /**
    * Refuses a check or generated column that {@code alter} could evaluate for existing rows in the
    * wrong zone.
    */
-  private static void checkExpressions(
-      DdlStatement.AlterTable alter, @Nullable TableDefinition table) {
+  private static void checkExpressions(DdlStatement.AlterTable alter, TableDefinition table) {
     List<String> expressions = new ArrayList<>();
     List<String> zonedNames = new ArrayList<>(List.of("UNIX_TIMESTAMP", "FROM_UNIXTIME"));
     List<DdlStatement.ColumnSpec> columns = new ArrayList<>();
     alter
         .getClauses(DdlStatement.ChangeColumn.class)
         .forEach(change -> columns.add(change.column()));
-    if (table != null) {
+    table.columns().stream()
+        .filter(column -> column.type().kind() == TypeKind.TIMESTAMP)
+        .forEach(column -> zonedNames.add(column.name()));
+    if (!columns.isEmpty() || !alter.getClauses(DdlStatement.SetCheckEnforced.class).isEmpty()) {
       table.columns().stream()
-          .filter(column -> column.type().kind() == TypeKind.TIMESTAMP)
-          .forEach(column -> zonedNames.add(column.name()));
-      if (!columns.isEmpty() || !alter.getClauses(DdlStatement.SetCheckEnforced.class).isEmpty()) {
-        table.columns().stream()
-            .filter(ColumnDefinition::isGenerated)
-            .forEach(column -> expressions.add(column.getGeneration().getText()));
-        table.constraints().checks().forEach(check -> expressions.add(check.condition().getText()));
-      }
+          .filter(ColumnDefinition::isGenerated)
+          .forEach(column -> expressions.add(column.getGeneration().getText()));
+      table.constraints().checks().forEach(check -> expressions.add(check.condition().getText()));
     }
     alter.getClauses(DdlStatement.AddColumn.class).forEach(add -> columns.add(add.column()));
     alter.getClauses(DdlStatement.AddCheck.class).forEach(check -> expressions.add(check.text()));
@@ -89,13 +87,13 @@ final class DdlTimeZone {
                 .collect(Collectors.joining("|", "(?<!\\w)(", ")(?!\\w)")),
             Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
     for (String expression : expressions) {
-      if (table == null || zonedName.matcher(expression).find()) {
+      if (zonedName.matcher(expression).find()) {
         throw createError("evaluating " + expression);
       }
     }
   }
 
-  private static void checkClause(DdlStatement.Alteration clause, @Nullable TableDefinition table) {
+  private static void checkClause(DdlStatement.Alteration clause, TableDefinition table) {
     switch (clause) {
       case DdlStatement.AddColumn add -> checkDefault(add.column(), true);
       case DdlStatement.SetColumnDefault set ->
@@ -154,22 +152,17 @@ final class DdlTimeZone {
         .contains(column.type().name().toUpperCase(Locale.ROOT));
   }
 
-  /** Returns {@code ifUnknown} for a column that the cached {@code table} lacks. */
-  private static boolean isText(
-      @Nullable TableDefinition table, String columnName, boolean ifUnknown) {
-    int column = table == null ? -1 : table.findColumn(columnName);
-    return (table == null || column < 0)
-        ? ifUnknown
-        : table.getColumnType(column).getFamily().isStringOrBytes();
+  /** Returns {@code ifUnknown} for a column that {@code table} lacks. */
+  private static boolean isText(TableDefinition table, String columnName, boolean ifUnknown) {
+    int column = table.findColumn(columnName);
+    return column < 0 ? ifUnknown : table.getColumnType(column).getFamily().isStringOrBytes();
   }
 
-  /** Returns {@code ifUnknown} for a column that the cached {@code table} lacks. */
+  /** Returns {@code ifUnknown} for a column that {@code table} lacks. */
   private static boolean mayBeTimestamp(
-      @Nullable TableDefinition table, String columnName, boolean ifUnknown) {
-    int column = table == null ? -1 : table.findColumn(columnName);
-    return (table == null || column < 0)
-        ? ifUnknown
-        : table.getColumnType(column).kind() == TypeKind.TIMESTAMP;
+      TableDefinition table, String columnName, boolean ifUnknown) {
+    int column = table.findColumn(columnName);
+    return column < 0 ? ifUnknown : table.getColumnType(column).kind() == TypeKind.TIMESTAMP;
   }
 
   private static DatabaseException createError(String feature) {
