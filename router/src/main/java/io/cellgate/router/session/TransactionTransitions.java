@@ -127,6 +127,11 @@ final class TransactionTransitions {
       case Step.WRITE -> new Active(active.mode(), true, active.earlierRollback());
       case Step.REQUEST_COMMIT_FOR_BEGIN ->
           active.hasWrites() ? active : new Active(active.mode(), false, null);
+      // The client now takes the writes before its savepoint for uncommitted, not for lost.
+      case Step.ROLLBACK_TO_SAVEPOINT ->
+          active.earlierRollback() == null
+              ? active
+              : new Failed(Stage.RESUMED, active.earlierRollback(), 0);
       case Step.FINISH_COMMIT -> active.hasWrites() ? new Committed() : Idle.INSTANCE;
       case Step.ABANDON_COMMIT, Step.ROLLBACK, Step.RESET -> Idle.INSTANCE;
       case SessionLoss(DatabaseException cause) ->

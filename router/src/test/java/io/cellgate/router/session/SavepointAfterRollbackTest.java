@@ -96,9 +96,6 @@ class SavepointAfterRollbackTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R143: BEGIN succeeds after ROLLBACK TO a savepoint that was lost",
-      withExceptions = AssertionFailedError.class)
   void beginReportsRollbackAfterReadAndRollbackTo() throws SQLException {
     execute(connection, "SET autocommit = 0", INCREMENT, "SAVEPOINT nested");
     cluster.failures.add(ClusterError.CONFLICT);
@@ -106,6 +103,8 @@ class SavepointAfterRollbackTest extends SessionFixture {
     execute(connection, TOTAL, "ROLLBACK TO SAVEPOINT nested");
 
     assertThat(startStatement(connection, "BEGIN").join()).isEqualTo(1213);
+    execute(connection, "BEGIN", INCREMENT, "COMMIT");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
   }
 
   private void rollBackAndKillQuery(String begin) throws SQLException {
