@@ -44,6 +44,9 @@ public final class VariableAssignment {
   private TransactionCharacteristics characteristics;
   private long tokenPosition;
 
+  /** Whether an assignment turns autocommit on, which commits even if a later one turns it off. */
+  private boolean enablesAutocommit;
+
   public VariableAssignment(SessionState state, Responder responder) {
     this.state = state;
     this.transaction = state.transaction;
@@ -130,6 +133,9 @@ public final class VariableAssignment {
       return;
     }
     Object converted = convertValue(name, value);
+    if (name.equals(SystemVariables.AUTOCOMMIT) && Values.isTrue(converted)) {
+      enablesAutocommit |= !state.getSettings().withValues(systemValues).isAutocommit;
+    }
     systemValues.put(getDefinition(name).name(), converted);
     assignedNames.add(getDefinition(name).name());
     if (name.equals(SystemVariables.COLLATION_CONNECTION)) {
@@ -180,12 +186,18 @@ public final class VariableAssignment {
     if (assignsCut && !changed.readCut.isEmpty()) {
       AccessControl.checkAccess(AccessLevel.READ_ONLY, state);
       transaction.readCut.findBinding(
-          changed.readCut, responder.continueWith(binding -> storeValues(changed, binding)));
-    } else if (changed.isAutocommit && !current.isAutocommit) {
-      transaction.commitKeepingCharacteristics(
-          responder.continueWith(_ -> storeValues(changed, null)));
+          changed.readCut, responder.continueWith(binding -> commitAndStoreValues(changed, binding)));
     } else {
-      storeValues(changed, null);
+      commitAndStoreValues(changed, null);
+    }
+  }
+
+  private void commitAndStoreValues(SessionSettings settings, ReadCut.@Nullable Binding binding) {
+    if (enablesAutocommit) {
+      transaction.commitKeepingCharacteristics(
+          responder.continueWith(_ -> storeValues(settings, binding)));
+    } else {
+      storeValues(settings, binding);
     }
   }
 

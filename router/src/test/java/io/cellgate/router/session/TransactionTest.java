@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.cellgate.core.shard.IsolationLevel.READ_COMMITTED;
 import static io.cellgate.core.shard.IsolationLevel.REPEATABLE_READ;
 import static io.cellgate.core.shard.IsolationLevel.SERIALIZABLE;
@@ -166,6 +167,19 @@ class TransactionTest extends SessionFixture {
     execute(connection, "BEGIN", INCREMENT, "CREATE TABLE t (id INT PRIMARY KEY)", "ROLLBACK");
     execute(connection, "SET autocommit = 0", INCREMENT, "SET autocommit = 1", "ROLLBACK");
     assertThat(queryRow(connection, TOTAL)).isEqualTo("63");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SET autocommit = 0, 'SET autocommit = 1, autocommit = 0', 61",
+    "BEGIN, 'SET autocommit = 0, autocommit = 1', 61",
+    "BEGIN, 'SET autocommit = 1, autocommit = 0', 60",
+    "SET autocommit = 0, 'SET autocommit = 0, autocommit = 0', 60"
+  })
+  void eachAssignmentThatEnablesAutocommitCommits(String begin, String set, String expectedTotal)
+      throws SQLException {
+    execute(connection, begin, INCREMENT, set, "ROLLBACK");
+    assertThat(queryRow(connection, TOTAL)).isEqualTo(expectedTotal);
   }
 
   @Test
