@@ -443,6 +443,9 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     CompiledPlan compiled = bound.compiled();
     plan = compiled.plan();
     ScopedAccess.checkPlan(template, plan, catalog, state);
+    if (state.isPrepared()) {
+      state.planListener.accept(plan);
+    }
     if (writeCheck != null) {
       writeCheck.accept(plan);
     }

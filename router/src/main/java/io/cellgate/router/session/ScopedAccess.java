@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import java.util.List;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
@@ -61,12 +62,24 @@ final class ScopedAccess {
                 : AccessLevel.READ_WRITE)) {
       return;
     }
-    boolean locksViews = locksViews(template, plan, catalog);
-    for (var table : plan.tables()) {
-      GrantScope scope = new GrantScope(table.definition().database(), table.definition().name());
-      AccessLevel level = locksViews ? AccessLevel.READ_WRITE : AccessLevel.READ_ONLY;
+    checkTables(
+        listTables(plan),
+        locksViews(template, plan, catalog) ? AccessLevel.READ_WRITE : AccessLevel.READ_ONLY,
+        state);
+  }
+
+  /** Returns the tables of {@code plan}, including those behind views. */
+  static List<GrantScope> listTables(Plan plan) {
+    return plan.tables().stream()
+        .map(table -> new GrantScope(table.definition().database(), table.definition().name()))
+        .toList();
+  }
+
+  static void checkTables(List<GrantScope> tables, AccessLevel level, SessionState state) {
+    for (GrantScope scope : tables) {
       // Only the connection that creates a table can name it by its private database.
-      if (!grants.allowsAccess(scope, level) && !Catalog.isPrivateDatabase(scope.database())) {
+      if (!state.getGrants().allowsAccess(scope, level)
+          && !Catalog.isPrivateDatabase(scope.database())) {
         throw createTableError(scope, level, state);
       }
     }

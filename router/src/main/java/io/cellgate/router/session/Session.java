@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.plan.Plan;
+import io.cellgate.sql.ast.GrantScope;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -471,6 +473,12 @@ final class Session implements CommandHandler {
     /** The rights with which the rows of the last execution may be read. */
     private @Nullable Grants checkedGrants;
 
+    /** The tables that the last execution has read. A view can name others by now. */
+    private List<GrantScope> executedTables = List.of();
+
+    private final Consumer<Plan> planListener =
+        plan -> executedTables = ScopedAccess.listTables(plan);
+
     Prepared(byte[] text, ParseCost cost, StatementTemplate template) {
       this.text = text;
       this.cost = cost;
@@ -510,14 +518,8 @@ final class Session implements CommandHandler {
     private void checkGrantsAndFetch(Runnable fetch) {
       Grants grants = state.getGrants();
       if (!grants.equals(checkedGrants)) {
-        StatementTemplate template = getTemplate();
-        AccessControl.checkStatement(template, state);
-        if (template.getStatement() instanceof Select
-            && grants.getGlobalLevel() == AccessLevel.NONE) {
-          Catalog catalog = transaction.getCatalog();
-          ScopedAccess.checkPlan(
-              template, template.planWithoutValues(catalog, state).plan(), catalog, state);
-        }
+        AccessControl.checkStatement(getTemplate(), state);
+        ScopedAccess.checkTables(executedTables, AccessLevel.READ_ONLY, state);
         checkedGrants = grants;
       }
       fetch.run();
@@ -535,6 +537,8 @@ final class Session implements CommandHandler {
                     || Arrays.stream(parameters).anyMatch(Session::exceedsUtf8mb3));
         state.setPreparedCollation(collation);
         state.parameterHistory = parameterHistory;
+        state.planListener = planListener;
+        executedTables = List.of();
         checkedGrants = state.getGrants();
         StatementTemplate template = getTemplate();
         if (!admitCommand(template)) {

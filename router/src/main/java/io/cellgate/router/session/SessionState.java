@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.plan.Plan;
+import java.util.function.Consumer;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.position.PositionToken;
@@ -99,6 +101,9 @@ public final class SessionState implements StatementEnvironment, VariableReader 
 
   /** That of the running statement, if it {@link #isPrepared}. */
   ParameterHistory parameterHistory = new ParameterHistory();
+
+  /** Receives each plan with which the running statement executes, if it {@link #isPrepared}. */
+  Consumer<Plan> planListener = _ -> {};
 
   /** By variable name, or by "" for the database; null while there are none. */
   private @Nullable Map<String, StateChange> unreportedChanges;

@@ -117,6 +117,25 @@ class AccountRulesTest extends SessionFixture {
   }
 
   @Test
+  void cursorOnReplacedViewEndsWithTheRightsOnItsOldTable() throws SQLException {
+    execute(
+        connection,
+        "CREATE DATABASE own",
+        "GRANT ALL ON own.* TO ann",
+        "CREATE VIEW own.quantities AS SELECT quantity FROM app.stock");
+    PreparedStatement statement =
+        connectAnn("own?useCursorFetch=true").prepareStatement("SELECT * FROM quantities");
+    statement.setFetchSize(1);
+    ResultSet rows = statement.executeQuery();
+    assertThat(rows.next()).isTrue();
+    execute(connection, "CREATE OR REPLACE VIEW own.quantities AS SELECT 1 AS quantity");
+
+    execute(connection, "REVOKE SELECT ON app.* FROM ann");
+
+    assertFails(rows::next, 1142);
+  }
+
+  @Test
   void newPasswordSparesCommitAndTheStatementsThatFollowIt() throws SQLException {
     execute(connection, "GRANT ALL ON app.* TO ann");
     Connection ann = connectAnn("app");
