@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.core.error.ClusterError;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
@@ -165,6 +166,11 @@ final class InsertExecution extends WriteExecution {
       ids.reportRefusal();
     } else if (ids != null && rowCount == 1 && InsertResult.isRowError(error)) {
       ids.releaseUnusedIds(new InsertOutcome(1, new InsertResult.Failure(1, error)));
+    } else if (ids != null
+        && context.commit()
+        && (error.hasCode(ClusterError.SCHEMA_CHANGED) || error.hasCode(ClusterError.CONFLICT))) {
+      // The router repeats the statement, and its client sees no reason for a gap.
+      getStatementIds().release(0);
     }
   }
 

@@ -54,6 +54,20 @@ class IdCounterTest {
   }
 
   @Test
+  void attemptWithOutdatedPlanUsesUpNoId() {
+    database.run("INSERT INTO t VALUES (1, 7, 0)");
+    TestStatement outdated = database.create("INSERT INTO t (buyer) VALUES (2)", null);
+    database.run("ALTER TABLE t AUTO_INCREMENT = 1");
+    assertThatThrownBy(() -> database.finish(outdated))
+        .isInstanceOfSatisfying(
+            DatabaseException.class, error -> assertThat(error.getCode()).isEqualTo(1412));
+
+    database.run("INSERT INTO t (buyer) VALUES (2)");
+
+    assertThat(database.run("SELECT id FROM t WHERE buyer = 2")).containsExactly("8");
+  }
+
+  @Test
   void secondResetContinuesAboveExistingRows() {
     database.run("INSERT INTO t (buyer) VALUES (1), (2), (3)");
     database.run("ALTER TABLE t AUTO_INCREMENT = 5000000");
