@@ -156,7 +156,8 @@ final class ModifyPlanner {
                         || scan.filters().isEmpty()
                         || scan.path().selectsAtMostOneRow()
                     ? null
-                    : createModifyByKeys(update, lock))
+                    : createModifyByKeys(update, lock),
+                SkippedShards.changesPrimaryKey(table.getDefinition(), update))
             : createModifyByKeys(update, lock);
     return binder.createPlan(List.of(), Plan.Access.WRITE, operation);
   }
@@ -256,7 +257,8 @@ final class ModifyPlanner {
     return new Operation.ModifyByKeys(
         new SelectPlanner(createSelect(keySelect.items(), keySelect.orderBy(), lock), binder)
             .createQuery(),
-        encodeProgram(scan, update));
+        encodeProgram(scan, update),
+        SkippedShards.changesPrimaryKey(table.getDefinition(), update));
   }
 
   /** Refuses what has a meaning only in the ORDER BY of a SELECT: positions and aggregates. */
