@@ -2,20 +2,73 @@ package io.cellgate.cli.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The statements of an ORM's findOrCreate, when another request creates the row first. */
 class FindOrCreateIT extends AbstractTransactionIT {
-  @Test
-  @ExpectedToFail(
-      value = "R90: the INSERT gets 1213, where InnoDB gives 1062",
-      withExceptions = AssertionError.class)
-  void insertOfKeyThatWasReadAsAbsentIsADuplicate() throws Exception {
+  private static final String FIND = "SELECT id FROM users WHERE code = 5";
+
+  @BeforeEach
+  void createUsers() throws SQLException {
+    first.execute(
+        "CREATE TABLE users (id INT PRIMARY KEY, code INT, parent INT, UNIQUE KEY (code), FOREIGN KEY (parent) REFERENCES t (id))");
     first.begin(REPEATABLE_READ);
+  }
+
+  @Test
+  void insertOfKeyThatWasReadAsAbsentIsADuplicate() throws Exception {
     first.execute("SELECT * FROM t WHERE id = 1");
     second.execute("INSERT INTO t VALUES (1, 0, 0)");
 
     assertThat(first.run("INSERT INTO t VALUES (1, 0, 0)")).isEqualTo("error 1062");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(2, 5, NULL)", "(2, 2, 10), (3, 3, 20), (4, 5, 30), (5, 6, 40)"})
+  void duplicateKeepsTheSnapshotAndTheEarlierWrites(String rows) throws Exception {
+    first.execute(FIND, "UPDATE t SET v = 1 WHERE id = 120");
+    second.execute("BEGIN", "INSERT INTO users VALUES (1, 5, NULL)");
+    var insert = first.startBlocked("INSERT INTO users VALUES " + rows);
+    second.execute("COMMIT");
+
+    assertThat(Client.await(insert)).isEqualTo("error 1062");
+    try (Client reader = connect("a")) {
+      assertThat(reader.run("SET read_mode = 'replica'", FIND)).isEqualTo("1");
+    }
+    assertThat(first.run("SELECT COUNT(*) FROM users")).isEqualTo("0");
+    first.execute("COMMIT", "SET read_mode = 'replica'");
+    assertThat(first.run("SELECT id FROM users")).isEqualTo("1");
+    assertThat(third.run("SELECT v FROM t WHERE id = 120")).isEqualTo("1");
+  }
+
+  @Test
+  void updateOfTheDuplicateIsAConflict() throws Exception {
+    first.execute(FIND);
+    second.execute("INSERT INTO users VALUES (1, 5, NULL)");
+    assertThat(first.run("INSERT INTO users VALUES (1, 5, NULL)")).isEqualTo("error 1062");
+
+    assertThat(first.run("UPDATE users SET parent = 10 WHERE id = 1")).isEqualTo("error 1213");
+  }
+
+  @Test
+  void insertOfKeyThatWasReadAndThenDeletedIsAConflict() throws Exception {
+    first.execute("SELECT * FROM t WHERE id = 10");
+    second.execute("DELETE FROM t WHERE id = 10");
+
+    assertThat(first.run("INSERT INTO t VALUES (10, 0, 0)")).isEqualTo("error 1213");
+  }
+
+  @Test
+  void successfulInsertMovesTheSnapshot() throws Exception {
+    first.execute("SELECT * FROM t WHERE id = 120");
+    second.execute("DELETE FROM t WHERE id IN (10, 20)");
+
+    first.execute("INSERT INTO t VALUES (10, 2, 7)");
+
+    assertThat(first.run("SELECT v FROM t FORCE INDEX (k) WHERE k <= 2")).isEqualTo("7");
   }
 }

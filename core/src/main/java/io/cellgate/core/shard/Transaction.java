@@ -17,6 +17,23 @@ public interface Transaction extends ShardSession {
   /** Declares, before its first batch, that the statement is the transaction's only one. */
   default void declareSingleStatement() {}
 
+  /**
+   * Declares that the statement's remaining batches only check and write locked keys, and return no
+   * row. They leave an earlier statement's snapshot where it is, even if those keys have changed
+   * since. Unless the statement fails, it must then call {@link #moveSnapshot}.
+   */
+  default void deferSnapshotMove() {}
+
+  /** Returns the position above the snapshot that the statement has observed, or 0. */
+  default long getDeferredPosition() {
+    return 0;
+  }
+
+  /** Moves the snapshot to {@link #getDeferredPosition}, or rolls back if a read has changed. */
+  default void moveSnapshot(Callback<Long> callback) {
+    callback.onSuccess(getPosition());
+  }
+
   /** Replaces the timeout of {@link TransactionOptions} for all later batches. */
   default void setLockWaitTimeout(long timeoutNanos) {}
 

@@ -413,8 +413,7 @@ final class BatchRun {
             transaction.hasWrites(),
             listGuards(),
             new Reply.CurrentReads(
-                Math.min(snapshot, term.getCommits().getReleasePosition()),
-                transaction.unreportedKeys.removeAll()));
+                findCurrentPosition(views), transaction.unreportedKeys.removeAll()));
     if (ends) {
       term.close(transaction);
     } else if (lockWaitCount > 0) {
@@ -428,6 +427,17 @@ final class BatchRun {
             () -> reply,
             new Reply.Unavailable(false),
             () -> createRefusal(ClusterError.NO_PRIMARY, NO_QUORUM_CAUSE));
+  }
+
+  /** The result is above the snapshot only if the statement defers the snapshot's move. */
+  private long findCurrentPosition(List<TransactionView> views) {
+    long position = Math.min(snapshot, term.getCommits().getReleasePosition());
+    for (TransactionView view : views) {
+      if (view.getCurrentPosition() > snapshot) {
+        position = Math.max(position, view.getCurrentPosition());
+      }
+    }
+    return position;
   }
 
   /** A row that an earlier part has passed without a lock can have changed since that part ran. */

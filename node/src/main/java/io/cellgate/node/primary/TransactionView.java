@@ -60,13 +60,21 @@ final class TransactionView implements ShardView {
    * result is void. The run still continues to its end, to take all its locks in one pass.
    */
   long getRequiredSnapshot() {
-    long required = Math.max(requiredSnapshot, current.getRequiredSnapshot());
+    long required =
+        transaction.statement.defersMove() && reads.isEmpty()
+            ? requiredSnapshot
+            : Math.max(requiredSnapshot, current.getRequiredSnapshot());
     // As in InnoDB, a statement that locks and reads takes its snapshot after it has the locks.
     boolean usesSnapshot =
         !reads.isEmpty() || transaction.statement.isolation() == IsolationLevel.REPEATABLE_READ;
     return transaction.takesSnapshot && usesSnapshot
         ? Math.max(required, transaction.previousHolderPosition)
         : required;
+  }
+
+  /** Returns the position of the newest current row that was read. */
+  long getCurrentPosition() {
+    return current.getRequiredSnapshot();
   }
 
   /** Returns whether a later cut can change the result although the transaction keeps its locks. */

@@ -371,6 +371,7 @@ final class Batch {
       participant.update(executed, snapshot.getFirstValidatedBatch());
       transaction.addGuards(executed.guards());
       snapshot.raiseCut(executed.snapshot());
+      snapshot.recordCurrentPosition(executed.currentReads().position());
       transaction.currentReads.recordReads(participant.shard, executed.currentReads());
       DatabaseException error =
           executed.error() != null ? executed.error() : meterPages(participant, executed.pages());

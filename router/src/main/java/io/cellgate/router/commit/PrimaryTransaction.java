@@ -133,6 +133,22 @@ public final class PrimaryTransaction implements Transaction {
   }
 
   @Override
+  public void deferSnapshotMove() {
+    snapshot.deferMove();
+  }
+
+  @Override
+  public long getDeferredPosition() {
+    return snapshot.getDeferredPosition();
+  }
+
+  @Override
+  public void moveSnapshot(Callback<Long> callback) {
+    snapshot.raiseCut(snapshot.getDeferredPosition());
+    execute(List.of(), Callback.of(_ -> callback.onSuccess(position), callback::onFailure));
+  }
+
+  @Override
   public void setLockWaitTimeout(long timeoutNanos) {
     lockWaitTimeoutNanos = timeoutNanos;
   }
@@ -322,7 +338,9 @@ public final class PrimaryTransaction implements Transaction {
 
   @Override
   public void whenLocksReleased(Runnable action) {
-    lockRelease.whenComplete(active ? action : () -> currentReads.runWhenRecorded(action));
+    // The snapshot lacks a deferred position's row, so the client reads it on another connection.
+    lockRelease.whenComplete(
+        active && getDeferredPosition() == 0 ? action : () -> currentReads.runWhenRecorded(action));
   }
 
   @Override

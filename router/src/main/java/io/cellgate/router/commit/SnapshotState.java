@@ -26,6 +26,10 @@ final class SnapshotState {
   private Map<Integer, Long> lateLimitByShard = Map.of();
 
   private boolean isPaged;
+  private boolean defersMove;
+
+  /** The position of the newest current row that the statement has read. */
+  private long currentPosition;
 
   SnapshotState(IsolationLevel isolation) {
     this.isolation = isolation;
@@ -35,6 +39,8 @@ final class SnapshotState {
     statementBatch = firstBatch;
     isStatementDeclared = true;
     isPaged = false;
+    defersMove = false;
+    currentPosition = 0;
     locksRows = footprint.locks();
     readsWithoutLocks = !locksRows;
     hasLaterReads = footprint.scope() == Footprint.Scope.CLUSTER;
@@ -60,6 +66,21 @@ final class SnapshotState {
 
   void requireSnapshot() {
     readsWithoutLocks = true;
+  }
+
+  void deferMove() {
+    defersMove =
+        isRepeatable()
+            && snapshotBatch < statementBatch
+            && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
+  }
+
+  void recordCurrentPosition(long position) {
+    currentPosition = Math.max(currentPosition, position);
+  }
+
+  long getDeferredPosition() {
+    return currentPosition > cut ? currentPosition : 0;
   }
 
   /** One snapshot is serializable by itself, so an autocommit query needs no locks. */
@@ -174,6 +195,7 @@ final class SnapshotState {
         snapshotBatch,
         getUncertaintyLimit(shard),
         repeatsSnapshot(),
-        locksRanges);
+        locksRanges,
+        defersMove);
   }
 }

@@ -451,6 +451,9 @@ public final class TransactionState {
 
   private void endStatement() {
     state.raisePosition(getSnapshotPosition());
+    if (transaction != null) {
+      catalogChecks.deferPosition(transaction.getDeferredPosition());
+    }
     if (session != null) {
       session.endStatement();
     }

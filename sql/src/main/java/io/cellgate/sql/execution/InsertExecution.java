@@ -75,6 +75,10 @@ final class InsertExecution extends WriteExecution {
         // No stored value depends on a later read, so the source need not hold at a later cut.
         context.getTransaction().beginStatement(Footprint.LOCK);
       }
+      if (source == null && program.isPlain()) {
+        // As in InnoDB, a key that the snapshot lacks is a duplicate, and no reason to roll back.
+        context.getTransaction().deferSnapshotMove();
+      }
       rowCount = insert.hasQuery() ? sourceRows.size() : insert.rows().size();
       inserted = InsertedRows.evaluate(insert, context, sourceRows, memory);
       if (table.findAutoIncrementColumn() >= 0) {
@@ -137,6 +141,11 @@ final class InsertExecution extends WriteExecution {
     context.getTransaction().rollbackTo(savepoint);
     warnings.copyFrom(requireNonNull(evaluationWarnings));
     return true;
+  }
+
+  @Override
+  boolean hasFailedRow() {
+    return outcome.getFailure() != null;
   }
 
   @Override

@@ -77,6 +77,11 @@ abstract class WriteExecution extends StepwiseExecution {
     return false;
   }
 
+  /** Returns whether a row has failed the statement, which {@link #finishStatement} reports. */
+  boolean hasFailedRow() {
+    return false;
+  }
+
   /** Called once, after all requests have returned. It can throw only before the commit. */
   StatementResult finishStatement() {
     return StatementResult.ofModification(changedRows, matchedRows);
@@ -178,6 +183,8 @@ abstract class WriteExecution extends StepwiseExecution {
     } else if (rollBackForRepetition()) {
       prepared = false;
       isCommitDeferred = false;
+    } else if (!hasFailedRow() && context.getTransaction().getDeferredPosition() > 0) {
+      context.getTransaction().moveSnapshot(awaitResult(_ -> {}));
     } else {
       complete(finishStatement());
     }
