@@ -322,6 +322,14 @@ final class LockTable {
     }
   }
 
+  /** Ends the {@link RowReservation} that holds {@code key}, if it is that of {@code id}. */
+  void cancelOwnReservation(byte[] key, TransactionId id) {
+    LockOwner holder = exclusiveHolders.get(key);
+    if (holder != null && holder.isReservation && holder.id.equals(id)) {
+      releaseAll(holder);
+    }
+  }
+
   /** Releases the key locks of {@code owner} on {@code keys}, which are among its most recent. */
   void releaseKeys(LockOwner owner, Set<ByteKey> keys) {
     int startIndex = owner.keys.size();

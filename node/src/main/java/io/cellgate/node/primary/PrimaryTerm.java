@@ -113,6 +113,8 @@ public final class PrimaryTerm {
       }
       case PrimaryRequest.ReserveRow reserve ->
           new RowReservation(context.loop(), locks, call, reserve).start();
+      case PrimaryRequest.CancelReservation(TransactionId owner, byte[] key) ->
+          locks.cancelOwnReservation(key, owner);
       case PrimaryRequest.UnlockRanges unlock -> {
         OpenTransaction transaction = findTransaction(call, unlock.owner());
         if (transaction != null) {

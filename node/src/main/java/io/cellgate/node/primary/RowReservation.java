@@ -26,6 +26,7 @@ final class RowReservation {
   private final Call call;
   private final byte[] key;
   private final LockOwner owner;
+  private final int durationFactor;
   private Cancellable timer = Cancellable.NONE;
 
   RowReservation(EventLoop loop, LockTable locks, Call call, PrimaryRequest.ReserveRow request) {
@@ -34,6 +35,7 @@ final class RowReservation {
     this.call = call;
     this.key = request.key();
     this.owner = new LockOwner(request.owner(), null);
+    this.durationFactor = request.durationFactor();
     owner.isReservation = true;
   }
 
@@ -47,7 +49,7 @@ final class RowReservation {
     Cancellable wait = locks.enqueue(request, owner, this::onGranted);
     timer =
         loop.schedule(
-            WAIT_TIMEOUT_NANOS,
+            WAIT_TIMEOUT_NANOS * durationFactor,
             () -> {
               wait.cancel();
               call.reply(new Reply.Unavailable(false));
@@ -57,7 +59,7 @@ final class RowReservation {
   /** The reply carries this node's clock, so the snapshot will cover the row's last write. */
   private void onGranted() {
     timer.cancel();
-    loop.schedule(HOLD_NANOS, () -> locks.releaseAll(owner));
+    loop.schedule(HOLD_NANOS * durationFactor, () -> locks.releaseAll(owner));
     loop.execute(() -> call.reply(new Reply.Reserved()));
   }
 }

@@ -1,5 +1,7 @@
 package io.cellgate.router.commit;
 
+import io.cellgate.core.version.ClusterVersion;
+import io.cellgate.core.runtime.Cancellable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -43,6 +45,9 @@ public final class PrimaryTransaction implements Transaction {
   /** After a single conflict, a pool may have given the connection to unrelated work. */
   private static final int MIN_CONFLICTS_FOR_RESERVATION = 2;
 
+  /** Each further conflict doubles a reservation's duration, up to 6.4 s. */
+  private static final int MAX_RESERVATION_DOUBLINGS = 4;
+
   final TransactionId id;
   final SnapshotState snapshot;
   final CurrentReadRecorder currentReads;
@@ -58,6 +63,9 @@ public final class PrimaryTransaction implements Transaction {
   private final LockRelease lockRelease;
   private final @Nullable RetryState previousAttempt;
   private RetryState.@Nullable ChangedRow changedRow;
+
+  /** Ends a reservation that would delay other writers for long after the transaction. */
+  private Cancellable reservation = Cancellable.NONE;
 
   /** Those of the running statement. The first statement continues the previous attempt's. */
   private NodeFailureCounter nodeFailures;
@@ -370,6 +378,7 @@ public final class PrimaryTransaction implements Transaction {
     active = false;
     abortCause = cause;
     openTransactions.remove(this);
+    reservation.cancel();
     for (Participant participant : participants.values()) {
       if (participant.link != null && (participant.hasLocks || running != null)) {
         lockRelease.sendRequest(participant.link, new PrimaryRequest.Rollback(id));
@@ -410,10 +419,27 @@ public final class PrimaryTransaction implements Transaction {
       return false;
     }
     NodeLink primary = client.getLinks(shard).findPrimary();
-    if (primary != null) {
-      primary.call(new PrimaryRequest.ReserveRow(id, key), _ -> next.run());
+    if (primary == null) {
+      return false;
     }
-    return primary != null;
+    int doublingCount =
+        ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)
+            ? Math.min(
+                previousAttempt.attemptCount() - MIN_CONFLICTS_FOR_RESERVATION,
+                MAX_RESERVATION_DOUBLINGS)
+            : 0;
+    primary.call(
+        new PrimaryRequest.ReserveRow(id, key, 1 << doublingCount),
+        _ -> {
+          if (doublingCount > 0) {
+            reservation = () -> primary.send(new PrimaryRequest.CancelReservation(id, key));
+          }
+          if (!active) {
+            reservation.cancel();
+          }
+          next.run();
+        });
+    return true;
   }
 
   /**

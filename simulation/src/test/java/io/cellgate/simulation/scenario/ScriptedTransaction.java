@@ -33,10 +33,21 @@ final class ScriptedTransaction {
 
   ScriptedTransaction(
       Simulation simulation, Gateway gateway, IsolationLevel level, long lockWaitTimeoutNanos) {
+    this(simulation, gateway, new TransactionOptions(0, lockWaitTimeoutNanos, level));
+  }
+
+  private ScriptedTransaction(Simulation simulation, Gateway gateway, TransactionOptions options) {
     this.simulation = simulation;
     this.gateway = gateway;
-    TransactionOptions options = new TransactionOptions(0, lockWaitTimeoutNanos, level);
     gateway.process().execute(() -> transaction = gateway.cluster().beginTransaction(options));
+  }
+
+  /** Begins the same connection's next transaction, after this one has ended. */
+  ScriptedTransaction beginRetry(IsolationLevel level) {
+    return new ScriptedTransaction(
+        simulation,
+        gateway,
+        new TransactionOptions(0, SECONDS.toNanos(2), level, transaction.getRetryState()));
   }
 
   ScriptedTransaction start(Action action, int counter, int... shards) {

@@ -141,9 +141,31 @@ public sealed interface PrimaryRequest extends Request {
   /**
    * Holds other transactions off a row for a moment, so that {@code owner} can read and then write
    * it. Answered by {@link Reply.Reserved}, or by {@link Reply.Unavailable} after a timeout.
+   *
+   * @param durationFactor multiplies that timeout and the reservation's duration. Above 1 it needs
+   *     cluster version 8.
    */
-  record ReserveRow(TransactionId owner, byte[] key) implements PrimaryRequest {
+  record ReserveRow(TransactionId owner, byte[] key, int durationFactor) implements PrimaryRequest {
     static final int TAG = 15;
+    static final int TAG_WITH_FACTOR = 17;
+
+    public ReserveRow(TransactionId owner, byte[] key) {
+      this(owner, key, 1);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      owner.writeTo(writer.writeByte(durationFactor == 1 ? TAG : TAG_WITH_FACTOR));
+      writer.writeBytes(key);
+      if (durationFactor != 1) {
+        writer.writeVarInt(durationFactor);
+      }
+    }
+  }
+
+  /** Ends a {@link ReserveRow} before it expires. Not answered. It needs cluster version 8. */
+  record CancelReservation(TransactionId owner, byte[] key) implements PrimaryRequest {
+    static final int TAG = 18;
 
     @Override
     public void writeTo(ByteWriter writer) {

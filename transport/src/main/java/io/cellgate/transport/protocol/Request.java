@@ -101,6 +101,10 @@ public sealed interface Request extends Message
               reader.readList(ShardRequest::readFrom));
       case CancelBatch.TAG -> new CancelBatch(TransactionId.readFrom(reader));
       case ReserveRow.TAG -> new ReserveRow(TransactionId.readFrom(reader), reader.readBytes());
+      case ReserveRow.TAG_WITH_FACTOR ->
+          new ReserveRow(TransactionId.readFrom(reader), reader.readBytes(), reader.readVarInt());
+      case PrimaryRequest.CancelReservation.TAG ->
+          new PrimaryRequest.CancelReservation(TransactionId.readFrom(reader), reader.readBytes());
       case UnlockRanges.TAG -> new UnlockRanges(TransactionId.readFrom(reader));
       case RetainHistory.TAG -> new RetainHistory(reader.readLong());
       case Rollback.TAG -> new Rollback(TransactionId.readFrom(reader));
