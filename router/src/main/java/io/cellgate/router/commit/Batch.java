@@ -411,11 +411,9 @@ final class Batch {
             : transaction.getAbortCause());
   }
 
-  /** Only a read of current rows may move the snapshot that an earlier statement has taken. */
+  /** Only a locking statement may move the snapshot that an earlier statement has taken. */
   private boolean movesRepeatedSnapshot(Reply.Executed reply) {
-    return snapshot.repeatsSnapshot()
-        && reply.snapshot() > snapshot.getCut()
-        && reply.currentReads().isEmpty();
+    return snapshot.repeatsSnapshot() && reply.snapshot() > snapshot.getCut();
   }
 
   /** Returns the error of the meter if it refuses {@code pages}, which replace earlier ones. */

@@ -214,6 +214,22 @@ final class LockingScenarioTest extends Scenario {
     assertThat(reader.run(SUM, 0, 1)).isEqualTo(CONFLICT);
   }
 
+  @Test
+  void readOfAnExpiredSnapshotRollsBackAfterALockWaitTimeout() {
+    ScriptedTransaction reader = begin("c", REPEATABLE_READ);
+    assertThat(reader.run(SUM, 0)).isEqualTo("0");
+    ScriptedTransaction holder = begin("c", REPEATABLE_READ);
+    assertThat(holder.run(INCREMENT, 1, 1)).isEqualTo("0");
+    assertThat(reader.run(INCREMENT, 1, 1)).isEqualTo("error 1205");
+    holder.close();
+    for (int seconds = 0; seconds < 80; seconds += 5) {
+      increment("c", 0, 1);
+      runForMillis(5000);
+    }
+
+    assertThat(reader.run(SUM, 0, 1)).isEqualTo(CONFLICT);
+  }
+
   /** The longer wait outlasts the history that a follower keeps unasked. */
   @ParameterizedTest
   @CsvSource({"true, 0", "false, 0", "true, 20000", "false, 20000"})
