@@ -100,7 +100,13 @@ final class LoginHandler {
     }
   }
 
+  /** After a change of user, a pool may lend another connection as soon as it has the answer. */
   void logIn(String user, String database, int collationId) {
+    Callback<Long> next = responder.continueWith(_ -> startSession(user, database, collationId));
+    state.namedLocks.releaseAll(next::onSuccess);
+  }
+
+  private void startSession(String user, String database, int collationId) {
     state.loop.admission.recordLogin();
     Account account = requireNonNull(verifiedAccount);
     try {

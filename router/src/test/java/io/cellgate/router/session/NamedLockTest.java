@@ -1,5 +1,9 @@
 package io.cellgate.router.session;
 
+import com.mysql.cj.jdbc.JdbcConnection;
+import java.util.concurrent.FutureTask;
+import java.time.Duration;
+import java.util.Optional;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -255,6 +259,28 @@ class NamedLockTest extends SessionFixture {
     Sql.execute(connection, "DO GET_LOCK('job', 0)");
 
     assertThat(cluster.countKeys()).isEqualTo(keyCount);
+  }
+
+  @Test
+  void changeOfUserReturnsOnlyAfterTheRelease() throws Exception {
+    Sql.execute(connection, "DO GET_LOCK('job', 0)");
+    cluster.delaysCatalogReads = true;
+    FutureTask<Object> change =
+        new FutureTask<>(() -> {
+          connection.unwrap(JdbcConnection.class).changeUser("root", TestServer.PASSWORD);
+          return true;
+        });
+    Thread.ofPlatform().start(change);
+
+    assertThat(change).failsWithin(Duration.ofMillis(500));
+
+    cluster.delaysCatalogReads = false;
+    TestServer.waitUntil(() -> {
+      Optional.ofNullable(cluster.delayedCatalogReads.poll()).ifPresent(Runnable::run);
+      return change.isDone();
+    });
+    change.get();
+    assertThat(Sql.queryRow(server.connect(), "SELECT IS_FREE_LOCK('job')")).isEqualTo("1");
   }
 
   @Test
