@@ -135,6 +135,20 @@ class AccountRulesTest extends SessionFixture {
     assertFails(rows::next, 1142);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE stock", "ALTER TABLE stock RENAME COLUMN quantity TO amount"})
+  void cursorOutlastsDdlAndAnUnrelatedGrant(String ddl) throws SQLException {
+    PreparedStatement statement =
+        connectAnn("app?useCursorFetch=true").prepareStatement("SELECT quantity FROM stock");
+    statement.setFetchSize(1);
+    ResultSet rows = statement.executeQuery();
+    assertThat(rows.next()).isTrue();
+
+    execute(connection, ddl, "GRANT SELECT ON other.* TO ann");
+
+    assertThat(rows.next()).isTrue();
+  }
+
   @Test
   void newPasswordSparesCommitAndTheStatementsThatFollowIt() throws SQLException {
     execute(connection, "GRANT ALL ON app.* TO ann");

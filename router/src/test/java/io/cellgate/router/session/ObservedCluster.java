@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import java.util.function.Supplier;
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
@@ -66,6 +67,9 @@ final class ObservedCluster implements Cluster {
 
   /** While not null, it fails each batch of a client's session, which stays open. */
   volatile ClusterError declaredStatementFailure;
+
+  /** While not null, it is asked before each batch and commit for an error that fails it. */
+  volatile Supplier<ClusterError> failureSource;
 
   volatile boolean isCutOff;
 
@@ -365,6 +369,9 @@ final class ObservedCluster implements Cluster {
 
     @Override
     public void commit(Callback<Long> callback) {
+      if (injectFailure(callback)) {
+        return;
+      }
       ClusterError failure = commitFailures.poll();
       if (delaysCommits) {
         isCommitDelayed = true;
@@ -457,7 +464,22 @@ final class ObservedCluster implements Cluster {
       return requests.getFirst().program()[0] == 0;
     }
 
+    private boolean injectFailure(Callback<?> callback) {
+      Supplier<ClusterError> source = failureSource;
+      ClusterError failure = source == null ? null : source.get();
+      if (failure != null) {
+        if (opening.kind() == Kind.TRANSACTION) {
+          session.close();
+        }
+        callback.onFailure(failure.toException("injected"));
+      }
+      return failure != null;
+    }
+
     private boolean admitBatch(List<ShardRequest> requests, Callback<List<Page>> callback) {
+      if (injectFailure(callback)) {
+        return false;
+      }
       ClusterError statementFailure = declaredStatementFailure;
       if (hasDeclaredStatement && statementFailure != null) {
         callback.onFailure(statementFailure.toException("injected"));
