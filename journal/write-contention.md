@@ -29,7 +29,7 @@ In `ContentionScenarioTest`, 15 simulated seconds: 33, 31 and 31 commits with on
 On real processes with one client per site, 8 s gave 19, 15 and 24, and 23 on each site with `FOR SHARE`.
 Fairness costs throughput there, 58 commits against 82, because a remote winner holds the row longer.
 
-A client that thinks for more than about 300 ms between its read and its write, or that retries on another connection, can still lose every time.
+A client that thought for more than about 300 ms between its read and its write lost every time, so each further conflict now doubles both times ([F146](bugs/F146-retries-fail-on-a-hot-row.md)). One that retries on another connection still can.
 
 ## Large UPDATEs
 

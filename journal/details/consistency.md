@@ -59,7 +59,7 @@ commit that may have been acknowledged already. A statement whose condition is f
 | The statement that takes that snapshot also locks, as with `FOR UPDATE OF` or a subquery in a locking read | Its unlocked tables have what the previous holders of its locks committed |
 | A shard's primary did not answer when the snapshot was taken | The router asks it again. A later plain read of a row that was written there before its answer gets 1213. `cellgate_router_snapshot_rounds_incomplete_total` counts such snapshots |
 | A deadlock, on one shard or several | The youngest transaction gets 1213. That usually takes a round trip, and about a second among many waiters or holders. Shards lock in parallel, so two statements over the same shards can deadlock where InnoDB's key order would not |
-| A connection starts a transaction within 2 s of error 1213 | It keeps the age of the failed one. After two conflicts in a row it first reserves the row that had changed, which counts as locked for up to 400 ms. Its first statement waits up to 1 s for that, so every site wins a hot row in turn |
+| A connection starts a transaction within 2 s of error 1213 | It keeps the age of the failed one. After two conflicts in a row it first reserves the row that had changed, which counts as locked for up to 400 ms. Each further conflict doubles that, up to 6.4 s or the transaction's end. Its first statement waits up to 2.5 times as long for it, so every site wins a hot row in turn |
 | A primary fails or moves while the transaction has locks there | 1213, at `COMMIT` at the latest, also without writes |
 | The same, where it has only read | It continues on the next primary. Its snapshot can then move forward only if nothing on that shard has changed |
 | A transaction that has only read | No 1213, also when a primary fails or moves, or the router pauses, unless a shard did not answer when it took its snapshot, a primary that it needs has since been rebooted, rebuilt or restored, its shard has had a forced recovery, or the snapshot has left the history: 60 s, or 7 s if memory is short |
