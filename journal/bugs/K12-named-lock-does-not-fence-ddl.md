@@ -1,13 +1,16 @@
 # K12: A named lock does not fence DDL
 
-Verdict: partly fixed. Test: `NamedLockTest.ddlOfPreviousHolderDoesNotCommit`, `killedHolderKeepsLockUntilItsSchemaJobEnds`; expected to fail: `takeoverLeavesNoKey`, `ResumedJobFenceTest.resumedJobDoesNotCompleteUnderNextHolder`
+Verdict: fixed. Test: `NamedLockTest.ddlOfPreviousHolderDoesNotCommit`, `killedHolderKeepsLockUntilItsSchemaJobEnds`, `ResumedJobFenceTest`
 
 Found by a model that read the journal. In a unit test, a holder's `DROP TABLE` committed after another connection had taken its expired lock.
 
-**Cause.** Only a connection's own transactions locked the fence key. DDL has transactions of its own, and outlasts its connection.
+**Cause.** Only a connection's own transactions locked the fence key. DDL has transactions of its own, outlasts its connection, and is resumed by another router after a crash.
 
 **Fix.** Each transaction in which a holder's statement changes the catalog locks the fence first. A closed connection keeps its locks until its DDL has ended.
+From cluster version 8, the transaction that starts a schema job also names it in each of the holder's locks, and such a lock does not expire while the catalog has that job running.
 
-**Open.** If the holder's router crashes, another router resumes its schema job without the lock. Each takeover leaves one small key, since a delayed transaction can look for it at any time. Writes on a holder's other connections are not fenced, as in MySQL.
+Failing the resumed job at the fence was rejected by reading: a waiting migrator would take the lock after 30 s, and discard hours of work.
 
-**Cost.** One round trip for each such transaction. `KILL` frees a lock only when its holder's schema job ends; `KILL QUERY` before it ends that job.
+**Left.** Each takeover leaves one small key, since a delayed transaction can look for it at any time. That gives no wrong answer (`NamedLockTest.takeoverLeavesNoKey`, expected to fail). Writes on a holder's other connections are not fenced, as in MySQL.
+
+**Cost.** One round trip for each such transaction, and two more to start a job. `KILL` or a router's crash frees a lock only when its holder's schema job ends; `KILL QUERY` before it ends that job.

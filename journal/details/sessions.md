@@ -24,7 +24,7 @@
 | Situation | Result |
 |---|---|
 | The connection closes or is reset | Its locks are released, once a commit in flight has its outcome and its DDL has ended |
-| Its router crashes | They expire within 30 s |
+| Its router crashes | They expire within 30 s, but not before a schema job of their holder has ended |
 | Its router cannot renew a lock for 20 s | The router closes the connection, before another can take the lock. A running statement gets 9004, since it may have committed |
 | Several connections wait | Each retries every 100 ms, in no order. The wait that would close a cycle gets error 3058, and keeps its locks and transaction |
 | A holder writes | Its transaction commits before another connection takes the lock, or never. That costs a round trip to the lock's shard, which joins the commit |

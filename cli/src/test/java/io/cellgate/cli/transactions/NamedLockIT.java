@@ -51,6 +51,30 @@ class NamedLockIT extends AbstractTransactionIT {
     assertThat(second.run("SELECT SUM(v) FROM t")).isEqualTo("515");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"(id INT)", "SELECT id FROM t"})
+  void temporaryTableDoesNotWaitForTheFenceOfItsOwnTransaction(String definition) throws Exception {
+    first.execute(ACQUIRE, "BEGIN", INCREMENT);
+
+    first.execute(
+        "CREATE TEMPORARY TABLE staging " + definition,
+        "DROP TEMPORARY TABLE staging",
+        "DO RELEASE_LOCK(DATABASE())",
+        "COMMIT");
+
+    assertThat(second.run(SUM)).isEqualTo("12");
+  }
+
+  @Test
+  void holderRunsASchemaJobAndReleasesItsLock() throws Exception {
+    first.execute(ACQUIRE, "ALTER TABLE t ADD KEY (v)");
+    assertThat(second.run("SELECT GET_LOCK(DATABASE(), 0)")).isEqualTo("0");
+
+    first.execute("DO RELEASE_LOCK(DATABASE())");
+
+    assertThat(second.run("SELECT GET_LOCK(DATABASE(), 0)")).isEqualTo("1");
+  }
+
   @Test
   void fenceOfCommitKeepsTheSnapshot() throws Exception {
     first.begin(REPEATABLE_READ);

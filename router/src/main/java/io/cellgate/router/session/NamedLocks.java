@@ -63,6 +63,21 @@ final class NamedLocks {
     }
   }
 
+  private final class DdlFence implements DdlExecutor.Fence {
+    @Override
+    public void fenceTransaction(Transaction transaction, Callback<Boolean> callback) {
+      NamedLocks.this.fenceTransaction(transaction, callback);
+    }
+
+    @Override
+    public void recordJob(
+        Transaction transaction, NamedLockStore.StartedJob job, Callback<Boolean> callback) {
+      Map<String, Owner> ownersByName = new HashMap<>();
+      locks.forEach((name, held) -> ownersByName.put(name, held.owner));
+      getStore().recordJob(transaction, ownersByName, job, callback);
+    }
+  }
+
   NamedLocks(SessionState state) {
     this.state = state;
     this.sessionId = state.loop.loop.getRandom().nextLong();
@@ -160,7 +175,8 @@ final class NamedLocks {
             database,
             state.getUser(),
             checks,
-            locks.isEmpty() ? DdlExecutor.Fence.NONE : this::fenceTransaction,
+            // Only DDL on private tables runs beside a transaction, which can hold the fence keys.
+            locks.isEmpty() || state.transaction.isOpen() ? DdlExecutor.Fence.NONE : new DdlFence(),
             Callback.of(
                 result -> {
                   finish.run();
@@ -342,6 +358,6 @@ final class NamedLocks {
   }
 
   NamedLockStore getStore() {
-    return new NamedLockStore(state.loop.cluster, state.loop.loop, state.getObservedPosition());
+    return new NamedLockStore(state.loop.cluster, state.loop.loop, state.server.catalogs, state.getObservedPosition());
   }
 }

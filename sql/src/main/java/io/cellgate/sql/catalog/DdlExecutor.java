@@ -62,6 +62,12 @@ public final class DdlExecutor {
     Fence NONE = (_, callback) -> callback.onSuccess(true);
 
     void fenceTransaction(Transaction transaction, Callback<Boolean> callback);
+
+    /** Runs later in the fenced {@code transaction}, if that starts {@code job}. */
+    default void recordJob(
+        Transaction transaction, NamedLockStore.StartedJob job, Callback<Boolean> callback) {
+      callback.onSuccess(true);
+    }
   }
 
   /** What an edit returned, and the position of a cut that includes the edit. */
@@ -374,7 +380,7 @@ public final class DdlExecutor {
         (transaction, attempt) -> {
           Callback<CatalogReader.Result> commit =
               Callback.of(
-                  stored -> commitEdit(transaction, stored, edit, attempt), attempt::onFailure);
+                  stored -> commitEdit(transaction, operation.getFence(), stored, edit, attempt), attempt::onFailure);
           Consumer<Boolean> readCatalog =
               _ ->
                   CatalogReader.readStoredCatalog(
@@ -388,6 +394,7 @@ public final class DdlExecutor {
 
   private <T> void commitEdit(
       Transaction transaction,
+      Fence fence,
       CatalogReader.Result stored,
       Function<CatalogEditor, T> edit,
       Callback<Commit<T>> callback) {
@@ -416,12 +423,23 @@ public final class DdlExecutor {
       callback.onSuccess(new Commit<>(result, locked.getPosition()));
       return;
     }
-    moveCounters(
-        transaction,
-        editor.findMovedCounters().entrySet().iterator(),
-        change,
-        Callback.of(
-            _ -> commitChange(transaction, editor, change, result, callback), callback::onFailure));
+    Runnable commit =
+        () ->
+            moveCounters(
+                transaction,
+                editor.findMovedCounters().entrySet().iterator(),
+                change,
+                Callback.of(
+                    _ -> commitChange(transaction, editor, change, result, callback),
+                    callback::onFailure));
+    if (result instanceof StatementEdit(SchemaJob job, _, _) && job != null) {
+      fence.recordJob(
+          transaction,
+          new NamedLockStore.StartedJob(job.tableId(), job.id(), editor.getGeneration()),
+          Callback.of(_ -> commit.run(), callback::onFailure));
+    } else {
+      commit.run();
+    }
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.core.version.ClusterVersion;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.core.codec.ByteReader;
@@ -37,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param minPosition what the calling connection has observed, which each call is ordered after
  */
-public record NamedLockStore(Cluster cluster, EventLoop loop, long minPosition) {
+public record NamedLockStore(Cluster cluster, EventLoop loop, CatalogCache catalogs, long minPosition) {
   public static final Duration LEASE = Duration.ofSeconds(30);
 
   /** One acquisition of a lock. Both ids are random, since connection ids are used again. */
@@ -46,22 +48,39 @@ public record NamedLockStore(Cluster cluster, EventLoop loop, long minPosition) 
   /**
    * The holder of a lock.
    *
-   * @param expiryPosition the position from which the lock is free
+   * @param expiryPosition the position from which the lock is free, once {@code job} has ended
+   * @param job the last schema job that the owner has started. It needs cluster version 8.
    */
-  public record Holder(Owner owner, long expiryPosition) {
+  public record Holder(Owner owner, long expiryPosition, @Nullable StartedJob job) {
     private byte[] encode() {
-      return CatalogKeys.startValue()
-          .writeLong(owner.acquisitionId)
-          .writeLong(owner.sessionId)
-          .writeVarLong(owner.connectionId)
-          .writeVarLong(expiryPosition)
-          .toByteArray();
+      ByteWriter writer =
+          CatalogKeys.startValue()
+              .writeLong(owner.acquisitionId)
+              .writeLong(owner.sessionId)
+              .writeVarLong(owner.connectionId)
+              .writeVarLong(expiryPosition);
+      if (job != null) {
+        writer.writeVarLong(job.tableId).writeVarInt(job.jobId).writeVarLong(job.generation);
+      }
+      return writer.toByteArray();
     }
 
     private static Holder decode(ByteReader reader) {
       return new Holder(
           new Owner(reader.readLong(), reader.readLong(), reader.readVarLong()),
-          reader.readVarLong());
+          reader.readVarLong(),
+          reader.getRemaining() == 0
+              ? null
+              : new StartedJob(reader.readVarLong(), reader.readVarInt(), reader.readVarLong()));
+    }
+  }
+
+  /** A schema job, and the first catalog generation that has it. */
+  public record StartedJob(long tableId, int jobId, long generation) {
+    private boolean hasEnded(Catalog catalog) {
+      return catalog.getGeneration() >= generation
+          && catalog.getRunningJobs().stream()
+              .noneMatch(job -> job.tableId() == tableId && job.id() == jobId);
     }
   }
 
@@ -160,6 +179,39 @@ public record NamedLockStore(Cluster cluster, EventLoop loop, long minPosition) 
     return getFenceKey(name, owner).createRead();
   }
 
+  /**
+   * Keeps the locks from expiring while {@code job} runs, since another router resumes it after a
+   * crash. {@code transaction} starts the job, and has locked their fence keys.
+   */
+  public void recordJob(
+      Transaction transaction,
+      Map<String, Owner> ownersByName,
+      StartedJob job,
+      Callback<Boolean> callback) {
+    List<Key> keys = ownersByName.keySet().stream().map(this::getKey).toList();
+    if (keys.isEmpty() || !ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+      callback.onSuccess(true);
+      return;
+    }
+    Consumer<List<Page>> writeHolders =
+        pages -> {
+          List<ShardRequest> writes = new ArrayList<>();
+          for (int index = 0; index < keys.size(); index++) {
+            Key key = keys.get(index);
+            openValue(List.of(pages.get(index)))
+                .map(Holder::decode)
+                .filter(holder -> holder.owner.equals(ownersByName.get(key.name)))
+                .map(holder -> new Holder(holder.owner, holder.expiryPosition, job))
+                .ifPresent(holder -> writes.add(key.createWrite(holder.encode())));
+          }
+          transaction.execute(
+              writes, Callback.of(_ -> callback.onSuccess(true), callback::onFailure));
+        };
+    transaction.execute(
+        keys.stream().map(Key::createRead).toList(),
+        Callback.of(writeHolders, callback::onFailure));
+  }
+
   private void applyChange(
       Attempt<LockState> attempt,
       String name,
@@ -174,7 +226,11 @@ public record NamedLockStore(Cluster cluster, EventLoop loop, long minPosition) 
     Optional<Holder> next =
         change == Change.RELEASE || change == Change.RELEASE_IN_TRANSACTION
             ? Optional.empty()
-            : Optional.of(new Holder(owner, attempt.transaction.getPosition() + LEASE.toNanos()));
+            : Optional.of(
+                new Holder(
+                    owner,
+                    attempt.transaction.getPosition() + LEASE.toNanos(),
+                    holder.map(Holder::job).orElse(null)));
     List<ShardRequest> writes = new ArrayList<>();
     writes.add(getKey(name).createWrite(next.map(Holder::encode).orElse(null)));
     if (stored.isPresent() && !stored.get().owner.equals(owner)) {
@@ -270,7 +326,8 @@ public record NamedLockStore(Cluster cluster, EventLoop loop, long minPosition) 
     }
 
     boolean isUnexpired(Holder holder) {
-      return holder.expiryPosition > transaction.getPosition();
+      return holder.expiryPosition > transaction.getPosition()
+          || (holder.job != null && !holder.job.hasEnded(catalogs.getCatalog()));
     }
 
     void commit(List<ShardRequest> requests, Function<List<Page>, T> createResult) {

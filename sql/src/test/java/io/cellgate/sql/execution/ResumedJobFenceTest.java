@@ -1,5 +1,10 @@
 package io.cellgate.sql.execution;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.cellgate.sql.catalog.NamedLockStore.Change;
+import io.cellgate.core.shard.Transaction;
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,27 +32,28 @@ class ResumedJobFenceTest {
   private static final Owner SECOND_OWNER = new Owner(2, 2, 2);
 
   private final TestDatabase database = new TestDatabase(2, PageLimits.ON_REPLICAS);
-  private final NamedLockStore locks = new NamedLockStore(database.cluster, database.loop, 0);
+  private final NamedLockStore locks = new NamedLockStore(database.cluster, database.loop, database.catalogCache, 0);
 
   @BeforeEach
   void abandonJobOfLockHolder() {
     database.run("CREATE TABLE t (id INT PRIMARY KEY, code INT)");
     database.run("INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)");
-    acquireLock(FIRST_OWNER);
+    assertThat(changeLock(Change.ACQUIRE, FIRST_OWNER)).isTrue();
     DdlExecutor.Fence fence =
-        (transaction, callback) ->
+        new DdlExecutor.Fence() {
+          @Override
+          public void fenceTransaction(Transaction transaction, Callback<Boolean> callback) {
             transaction.execute(
                 List.of(locks.createFenceRequest(LOCK_NAME, FIRST_OWNER)),
-                Callback.of(
-                    pages -> {
-                      if (pages.getFirst().output().length == 0) {
-                        callback.onSuccess(true);
-                      } else {
-                        callback.onFailure(
-                            ClusterError.INTERRUPTED.toException("The lock has another owner"));
-                      }
-                    },
-                    callback::onFailure));
+                Callback.of(_ -> callback.onSuccess(true), callback::onFailure));
+          }
+
+          @Override
+          public void recordJob(
+              Transaction transaction, NamedLockStore.StartedJob job, Callback<Boolean> callback) {
+            locks.recordJob(transaction, Map.of(LOCK_NAME, FIRST_OWNER), job, callback);
+          }
+        };
     DdlStatement statement =
         (DdlStatement) Parser.parse("ALTER TABLE t ADD KEY (code)").statement();
     long generation = database.catalogCache.getCatalog().getGeneration();
@@ -58,13 +64,14 @@ class ResumedJobFenceTest {
     assertThat(listJobStates()).containsExactly("RUNNING");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "K12: the router that resumes a schema job does not know its named lock",
-      withExceptions = AssertionError.class)
-  void resumedJobDoesNotCompleteUnderNextHolder() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumedJobDoesNotCompleteUnderNextHolder(boolean isRenewedDuringJob) {
+    if (isRenewedDuringJob) {
+      assertThat(changeLock(Change.RENEW, FIRST_OWNER)).isTrue();
+    }
     database.cluster.advancePosition(NamedLockStore.LEASE.toNanos() + 1);
-    acquireLock(SECOND_OWNER);
+    assertThat(changeLock(Change.ACQUIRE, SECOND_OWNER)).isFalse();
 
     SchemaJobMonitor monitor =
         new SchemaJobMonitor(database.cluster, database.loop, database.catalogCache);
@@ -74,20 +81,25 @@ class ResumedJobFenceTest {
       database.loop.advanceTime(SECONDS.toNanos(1));
     }
 
-    assertThat(listJobStates()).doesNotContain("COMPLETED");
+    assertThat(listJobStates()).containsExactly("COMPLETED");
+    assertThat(changeLock(Change.ACQUIRE, SECOND_OWNER)).isTrue();
   }
 
-  private void acquireLock(Owner owner) {
+  @Test
+  void lockExpiresOnceTheJobsTableIsDropped() {
+    database.cluster.advancePosition(NamedLockStore.LEASE.toNanos() + 1);
+    database.run("DROP TABLE t");
+
+    assertThat(changeLock(Change.ACQUIRE, SECOND_OWNER)).isTrue();
+  }
+
+  /** Returns whether {@code owner} then holds the lock. */
+  private boolean changeLock(Change change, Owner owner) {
     CompletableFuture<LockState> state = new CompletableFuture<>();
     locks.changeLock(
-        LOCK_NAME,
-        NamedLockStore.Change.ACQUIRE,
-        owner,
-        Callback.of(state::complete, state::completeExceptionally));
+        LOCK_NAME, change, owner, Callback.of(state::complete, state::completeExceptionally));
     database.loop.runUntil(state::isDone);
-    if (!state.join().isOwnedBy(owner)) {
-      throw new IllegalStateException(owner + " did not acquire the lock " + LOCK_NAME);
-    }
+    return state.join().isOwnedBy(owner);
   }
 
   private List<String> listJobStates() {
