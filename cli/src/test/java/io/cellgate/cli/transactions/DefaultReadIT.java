@@ -1,11 +1,11 @@
 package io.cellgate.cli.transactions;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads in the default mode, which use the router's cache and its record of recent writes. */
@@ -88,7 +88,9 @@ class DefaultReadIT extends AbstractTransactionIT {
     }
   }
 
-  /** The second execution of each statement finds no trace of the row that the first has removed. */
+  /**
+   * The second execution of each statement finds no trace of the row that the first has removed.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -1,7 +1,5 @@
 package io.cellgate.router.commit;
 
-import io.cellgate.core.version.ClusterVersion;
-import io.cellgate.core.runtime.Cancellable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +7,7 @@ import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.NodeFailureCounter;
 import io.cellgate.core.shard.Page;
@@ -17,6 +16,7 @@ import io.cellgate.core.shard.RetryState;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.StrongCut;
 import io.cellgate.router.commit.Batch.Ending;

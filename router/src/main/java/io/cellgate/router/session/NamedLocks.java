@@ -358,6 +358,7 @@ final class NamedLocks {
   }
 
   NamedLockStore getStore() {
-    return new NamedLockStore(state.loop.cluster, state.loop.loop, state.server.catalogs, state.getObservedPosition());
+    return new NamedLockStore(
+        state.loop.cluster, state.loop.loop, state.server.catalogs, state.getObservedPosition());
   }
 }

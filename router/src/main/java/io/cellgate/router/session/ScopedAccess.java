@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import java.util.List;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
@@ -12,6 +11,7 @@ import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.Grants;
 import io.cellgate.sql.parser.TableUse;
 import io.cellgate.sql.plan.Plan;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the grants on databases and tables, where an account's global level does not suffice. */

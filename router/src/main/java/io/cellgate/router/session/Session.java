@@ -1,7 +1,5 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.plan.Plan;
-import io.cellgate.sql.ast.GrantScope;
 import io.cellgate.core.auth.PasswordHash;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -15,8 +13,8 @@ import io.cellgate.mysql.StatusFlags;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.GrantScope;
 import io.cellgate.sql.ast.Literal;
-import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
@@ -476,9 +474,6 @@ final class Session implements CommandHandler {
     /** The tables that the last execution has read. A view can name others by now. */
     private List<GrantScope> executedTables = List.of();
 
-    private final Consumer<Plan> planListener =
-        plan -> executedTables = ScopedAccess.listTables(plan);
-
     Prepared(byte[] text, ParseCost cost, StatementTemplate template) {
       this.text = text;
       this.cost = cost;
@@ -537,7 +532,7 @@ final class Session implements CommandHandler {
                     || Arrays.stream(parameters).anyMatch(Session::exceedsUtf8mb3));
         state.setPreparedCollation(collation);
         state.parameterHistory = parameterHistory;
-        state.planListener = planListener;
+        state.planListener = plan -> executedTables = ScopedAccess.listTables(plan);
         executedTables = List.of();
         checkedGrants = state.getGrants();
         StatementTemplate template = getTemplate();

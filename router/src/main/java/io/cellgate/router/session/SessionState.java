@@ -1,7 +1,5 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.plan.Plan;
-import java.util.function.Consumer;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.position.PositionToken;
@@ -33,6 +31,7 @@ import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.expression.ParameterHistory;
 import io.cellgate.sql.expression.SessionValue;
+import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.plan.VariableReader;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Numbers;
@@ -50,6 +49,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

@@ -186,7 +186,8 @@ public final class VariableAssignment {
     if (assignsCut && !changed.readCut.isEmpty()) {
       AccessControl.checkAccess(AccessLevel.READ_ONLY, state);
       transaction.readCut.findBinding(
-          changed.readCut, responder.continueWith(binding -> commitAndStoreValues(changed, binding)));
+          changed.readCut,
+          responder.continueWith(binding -> commitAndStoreValues(changed, binding)));
     } else {
       commitAndStoreValues(changed, null);
     }

@@ -1,21 +1,21 @@
 package io.cellgate.router.session;
 
-import com.mysql.cj.jdbc.JdbcConnection;
-import java.util.concurrent.FutureTask;
-import java.time.Duration;
-import java.util.Optional;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mysql.cj.jdbc.JdbcConnection;
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.sql.catalog.NamedLockStore;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

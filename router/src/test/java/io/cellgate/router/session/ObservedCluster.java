@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import java.util.function.Supplier;
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
@@ -32,6 +31,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A {@link MemoryCluster} that records the sessions of client statements and injects failures. */

@@ -1,6 +1,5 @@
 package io.cellgate.router.session;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.cellgate.core.shard.IsolationLevel.READ_COMMITTED;
 import static io.cellgate.core.shard.IsolationLevel.REPEATABLE_READ;
 import static io.cellgate.core.shard.IsolationLevel.SERIALIZABLE;
@@ -20,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionTest extends SessionFixture {

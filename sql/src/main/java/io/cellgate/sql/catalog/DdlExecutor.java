@@ -380,7 +380,8 @@ public final class DdlExecutor {
         (transaction, attempt) -> {
           Callback<CatalogReader.Result> commit =
               Callback.of(
-                  stored -> commitEdit(transaction, operation.getFence(), stored, edit, attempt), attempt::onFailure);
+                  stored -> commitEdit(transaction, operation.getFence(), stored, edit, attempt),
+                  attempt::onFailure);
           Consumer<Boolean> readCatalog =
               _ ->
                   CatalogReader.readStoredCatalog(

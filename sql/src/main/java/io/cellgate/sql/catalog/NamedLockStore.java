@@ -1,7 +1,5 @@
 package io.cellgate.sql.catalog;
 
-import io.cellgate.core.version.ClusterVersion;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.core.codec.ByteReader;
@@ -14,6 +12,7 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.core.shard.Transaction;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.type.SqlType;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param minPosition what the calling connection has observed, which each call is ordered after
  */
-public record NamedLockStore(Cluster cluster, EventLoop loop, CatalogCache catalogs, long minPosition) {
+public record NamedLockStore(
+    Cluster cluster, EventLoop loop, CatalogCache catalogs, long minPosition) {
   public static final Duration LEASE = Duration.ofSeconds(30);
 
   /** One acquisition of a lock. Both ids are random, since connection ids are used again. */

@@ -1,9 +1,9 @@
 package io.cellgate.sql.execution;
 
-import io.cellgate.core.error.ClusterError;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Footprint;

@@ -115,7 +115,8 @@ public sealed interface Operation {
    * An UPDATE or DELETE that first collects the primary keys that {@code keyQuery} returns. That
    * applies ORDER BY and LIMIT across shards, and keeps a scan from meeting a row that it moved.
    */
-  record ModifyByKeys(Query keyQuery, EncodedProgram encodedProgram, boolean changesPrimaryKey) implements Operation {}
+  record ModifyByKeys(Query keyQuery, EncodedProgram encodedProgram, boolean changesPrimaryKey)
+      implements Operation {}
 
   /**
    * An UPDATE or DELETE in which one row involves several shards, or other tables. {@code source}

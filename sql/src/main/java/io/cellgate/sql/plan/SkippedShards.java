@@ -1,7 +1,7 @@
 package io.cellgate.sql.plan;
 
-import io.cellgate.sql.program.AccessPath;
 import io.cellgate.sql.ast.Statement.Insert.Mode;
+import io.cellgate.sql.program.AccessPath;
 import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.RowUpdate;
 import io.cellgate.sql.schema.TableDefinition;

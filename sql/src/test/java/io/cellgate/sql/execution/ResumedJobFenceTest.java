@@ -1,29 +1,27 @@
 package io.cellgate.sql.execution;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.cellgate.sql.catalog.NamedLockStore.Change;
-import io.cellgate.core.shard.Transaction;
-import java.util.Map;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.catalog.DdlChecks;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.catalog.NamedLockStore;
+import io.cellgate.sql.catalog.NamedLockStore.Change;
 import io.cellgate.sql.catalog.NamedLockStore.LockState;
 import io.cellgate.sql.catalog.NamedLockStore.Owner;
 import io.cellgate.sql.catalog.SchemaJobMonitor;
 import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.program.PageLimits;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The router of a named lock's holder crashes during the holder's schema job. */
 class ResumedJobFenceTest {
@@ -32,7 +30,8 @@ class ResumedJobFenceTest {
   private static final Owner SECOND_OWNER = new Owner(2, 2, 2);
 
   private final TestDatabase database = new TestDatabase(2, PageLimits.ON_REPLICAS);
-  private final NamedLockStore locks = new NamedLockStore(database.cluster, database.loop, database.catalogCache, 0);
+  private final NamedLockStore locks =
+      new NamedLockStore(database.cluster, database.loop, database.catalogCache, 0);
 
   @BeforeEach
   void abandonJobOfLockHolder() {

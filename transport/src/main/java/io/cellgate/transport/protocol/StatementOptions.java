@@ -32,7 +32,8 @@ public record StatementOptions(
 
   /** The first statement of a transaction at the default level. */
   public static final StatementOptions FIRST =
-      new StatementOptions(IsolationLevel.REPEATABLE_READ, 0, 0, UNKNOWN_LIMIT, false, false, false);
+      new StatementOptions(
+          IsolationLevel.REPEATABLE_READ, 0, 0, UNKNOWN_LIMIT, false, false, false);
 
   /** Returns whether one of the statement's own batches took the snapshot. */
   public boolean takesSnapshot() {
