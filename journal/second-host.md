@@ -27,7 +27,7 @@ Only a replica with a freshness proof replies, since a process that has just sta
 
 | Case | Added latency |
 |---|---|
-| A read or write on another host | None, and no message (`readFromAnotherHostNeedsNoCheck`) |
+| A read or write on another host | None, and no message, in a small site (`readFromAnotherHostOfASmallSiteNeedsNoCheck`); else one round trip within the site |
 | A cache hit, or a request to a node on the router's host | One round trip within the site |
 | The same, with no second host in the site | One round trip between sites: 40 to 45 ms in the simulator. A deployment with one host per site pays it on every read |
 
@@ -46,7 +46,7 @@ probably because its check passes the same two paced loops as a read from a node
 
 ## What remains
 
-**Two machines that stop together**, such as guests of one hypervisor, and then reach only each other. Their clocks agree, and every message between them is new. Those are exactly the inputs of a site
+**Three machines that stop together, or two in a small site**, such as guests of one hypervisor, and then reach only each other. Their clocks agree, and every message between them is new. Those are exactly the inputs of a site
 that was cut off a moment ago, which must answer for 5 s. No rule that stays within the site can tell the two apart once all of its hosts stop together. The number of copies does not matter, since none of them is asked.
 
 | Rejected fix | Cost |
@@ -57,7 +57,12 @@ that was cut off a moment ago, which must answer for 5 s. No rule that stays wit
 | `CLOCK_BOOTTIME` | It gains only the sleep time that the guest's kernel sees. A hypervisor stops it too |
 
 The first of these was built and run in the simulator: every request waited for clock replies from two other hosts. `twoHostsThatResumeTogetherGiveNoStaleRow` then passed, but 13 other cases of 135 in seven scenario classes failed.
-With one slow or paused node in a site of two, every read of that site took 48 ms instead of under 5 ms, which breaks the promise that reads avoid a slow replica. By reading, a deployment with one host per site would serve nothing after a site loss. So it was not kept; [the patch](alternatives/two-other-hosts.patch) is.
+With one slow or paused node in a site of two, every read of that site took 48 ms instead of under 5 ms, which breaks the promise that reads avoid a slow replica. By reading, a deployment with one host per site would serve nothing after a site loss. So it was not kept in that form.
+
+**It is kept where it breaks no promise:** in a site with at least three hosts besides the router's, so that one of them may be slow. Every request there waits for two other hosts, and a router's clock counts as confirmed only after three have replied.
+The count comes from the placement and not from which hosts answer, since two resumed machines would otherwise lower it themselves. Of 1,889 simulator tests, two then changed. One asserted that a read from another host needs no check, and now runs only with small sites.
+The other called a node within the 20 ms after a refused clock request, and now repeats the call for that long. The suite's 200 seeds also passed once with the exception below narrowed to three hosts in such sites.
+That oracle was not kept, because a move can change the count during a read.
 
 Accounts and named locks follow the rule too ([M604](bugs/M604-resumed-router-accepts-revoked-account.md)). A position jump that both hosts have missed is covered by the node ([M603](bugs/M603-position-jump-hides-suspension.md)). One narrower case remains:
 

@@ -94,6 +94,8 @@ One suspended machine gives no stale row, whatever its clocks show when it resum
 So a read from a node on another host is safe. A cache hit, and a request to a node on the router's own host, first wait for a reply from a second host. Without one, they get error 9001 or 9003.
 A router that has just started, or has heard from no other host for 800 ms, needs replies from two hosts.
 
+If at least three other hosts of the router's site have replicas, two suspended machines give no stale row either. Every request then waits for replies from two other hosts, and a router that has just started for three.
+
 That reply takes one round trip within the site. **If no other host of the site runs a node, it takes a round trip to another site**, and a site that is cut off refuses those reads at once.
 So give each site three hosts with nodes. Processes share a host if their `host` in the topology file is the same; on loopback, each counts as a host of its own.
 

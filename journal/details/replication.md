@@ -93,7 +93,7 @@ After a forward step of 5 s or more, replica reads get 9001 until the next fresh
 These stay undetectable:
 
 - A revert or suspension of less than 1 s leaves the replica verified, unless it causes a [fork](#forks).
-- Two machines that are suspended together, while their wall clocks do not show it and they reach no other. A router on one of them can then answer from its cache for 800 ms,
+- Three machines, or two in a site with fewer than three hosts besides the router's, that are suspended together, while their wall clocks do not show it and they reach no other. A router on one of them can then answer from its cache for 800 ms,
   from a replaced primary for 800 ms, and from a replica for 5 s. For one machine, see [Suspended machines](consistency.md#suspended-machines).
 - A revert that moves no clock, if the peers that the replica reaches read its clock no later than 1 s after the snapshot, or
   have restarted since.

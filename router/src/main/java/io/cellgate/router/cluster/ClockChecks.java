@@ -10,7 +10,9 @@ import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * one iteration of the loop share those requests.
  */
 public final class ClockChecks {
-  /** After this, a round asks every source in the router's site instead of one. */
+  /** After this, a round asks every source in the router's site instead of the preferred ones. */
   private static final long LOCAL_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(4);
 
   /** After this much more, it asks other sites too. */
@@ -58,7 +60,9 @@ public final class ClockChecks {
    * follow a check. Otherwise the request itself gives the replica another host's position.
    */
   public boolean isCheckRequired(NodeLink link) {
-    return !isClockConfirmed() || hosts.isRouterHost(hosts.getHost(link.getNodeId()));
+    return hosts.getRequiredHostCount() > 1
+        || !isClockConfirmed()
+        || hosts.isRouterHost(hosts.getHost(link.getNodeId()));
   }
 
   /** Like {@link NodeLink#call}, after a check if {@link #isCheckRequired}. */
@@ -93,15 +97,16 @@ public final class ClockChecks {
     private final List<NodeLink> awaitedLinks = new ArrayList<>(1);
     private final long deadlineNanoTime = loop.nanoTime() + TIMEOUT_NANOS;
     private Cancellable timer = Cancellable.NONE;
-    private @Nullable String firstHost;
+    private final Set<String> repliedHosts = new HashSet<>();
+    private final List<ClockSources.Source> repliedSources = new ArrayList<>();
     private boolean isHedged;
     private boolean isFinished;
 
     void startRound() {
       nextRound = null;
-      ClockSources.Source preferred = sources.findPreferredSource();
-      if (preferred != null && isClockConfirmed()) {
-        sendRequest(preferred);
+      List<ClockSources.Source> preferred = sources.listPreferredSources();
+      if (preferred.size() >= hosts.getRequiredHostCount() && isClockConfirmed()) {
+        preferred.forEach(this::sendRequest);
         timer = loop.schedule(LOCAL_HEDGE_DELAY_NANOS, this::askLocalSources);
       } else {
         askAllSources();
@@ -149,13 +154,15 @@ public final class ClockChecks {
         return;
       }
       String host = hosts.getHost(source.link().getNodeId());
-      if (firstHost == null) {
-        firstHost = host;
-      } else if (!firstHost.equals(host)) {
+      if (repliedHosts.add(host) && !hosts.isRouterHost(host)) {
+        repliedSources.add(source);
+      }
+      int requiredCount = hosts.getRequiredHostCount();
+      if (repliedHosts.size() > requiredCount) {
         hosts.confirmClock(loop.nanoTime());
       }
-      if (isClockConfirmed() && !hosts.isRouterHost(host)) {
-        sources.recordFirstReply(source);
+      if (isClockConfirmed() && repliedSources.size() >= requiredCount) {
+        sources.recordFirstReplies(repliedSources.subList(0, requiredCount));
         finishRound(true);
       }
     }

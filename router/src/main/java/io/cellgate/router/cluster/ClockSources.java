@@ -12,12 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Chooses the replicas that one event loop's {@link ClockChecks} ask, at most one on each host. */
 final class ClockSources {
   private static final int MAX_LOCAL_SOURCES = 3;
-  private static final int MAX_REMOTE_SOURCES = 2;
 
   /** Choosing visits every replica, so a choice lasts this long. */
   private static final long LIST_LIFETIME_NANOS = MILLISECONDS.toNanos(100);
@@ -29,7 +27,7 @@ final class ClockSources {
   private final HostDirectory hosts;
   private List<Source> sources = List.of();
   private long expiryNanoTime;
-  private @Nullable Source preferredSource;
+  private List<Source> preferredSources = List.of();
 
   ClockSources(ClusterClient client) {
     this.client = client;
@@ -37,17 +35,17 @@ final class ClockSources {
     this.expiryNanoTime = client.getLoop().nanoTime();
   }
 
-  /** Returns the source that answered the last round first, if that is in the router's site. */
-  @Nullable Source findPreferredSource() {
-    return preferredSource == null
-            || preferredSource.link().isBackingOff()
-            || hosts.isRouterHost(hosts.getHost(preferredSource.link().getNodeId()))
-        ? null
-        : preferredSource;
+  /** Returns the sources in the router's site that answered the last round first. */
+  List<Source> listPreferredSources() {
+    return preferredSources.stream()
+        .filter(source ->
+            !source.link().isBackingOff()
+                && !hosts.isRouterHost(hosts.getHost(source.link().getNodeId())))
+        .toList();
   }
 
-  void recordFirstReply(Source source) {
-    preferredSource = source.isLocal() ? source : null;
+  void recordFirstReplies(List<Source> repliedSources) {
+    preferredSources = repliedSources.stream().filter(Source::isLocal).toList();
   }
 
   /** Returns a random choice, since reports do not show which hosts this router's links reach. */
@@ -61,13 +59,15 @@ final class ClockSources {
       sources =
           Stream.concat(
                   candidates.stream().filter(Source::isLocal).limit(MAX_LOCAL_SOURCES),
-                  candidates.stream().filter(source -> !source.isLocal()).limit(MAX_REMOTE_SOURCES))
+                  candidates.stream()
+                      .filter(source -> !source.isLocal())
+                      .limit(hosts.getRequiredHostCount() + 1))
               .toList();
     }
     return sources;
   }
 
-  /** The router's own host can be one of the two that confirm its clock. */
+  /** The router's own host can be one of those that confirm its clock. */
   private List<Source> listCandidates(boolean isClockConfirmed) {
     Map<String, Source> sourcesByHost = new LinkedHashMap<>();
     for (int shard = 0; shard < client.getShardCount(); shard++) {

@@ -312,6 +312,7 @@ public final class ClusterMonitor {
     siteSubscriptions.forEach(TrackerSubscriptions::checkTrackers);
     List<ShardRoute> previousRoutes = routes;
     routes = computeRoutes();
+    hosts.updateRequiredHostCount(routes, spec.site(), loop.nanoTime());
     hosts.extendConfirmation(routes, loop.nanoTime());
     siteCut = computeSiteCut();
     holdPolicy.updateDecision(lastUpdateNanoTime);

@@ -1,6 +1,7 @@
 package io.cellgate.router.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.router.routing.ShardRoute.Rank;
 import java.util.List;
@@ -14,14 +15,22 @@ public final class HostDirectory {
   /** With the 400 ms after which a replica is unresponsive, this is no longer than a lease. */
   private static final long CONFIRMATION_LIFETIME_NANOS = MILLISECONDS.toNanos(400);
 
+  /** With this many other hosts in its site, a router can ask two although one is slow. */
+  private static final int MIN_HOSTS_FOR_TWO_REPLIES = 3;
+
+  private static final long HOST_COUNT_LIFETIME_NANOS = SECONDS.toNanos(1);
+
   private final String routerId;
   private final UnaryOperator<String> hostById;
   private volatile long expiryNanoTime;
+  private volatile int requiredHostCount = 1;
+  private long hostCountExpiryNanoTime;
 
   HostDirectory(String routerId, UnaryOperator<String> hostById, long now) {
     this.routerId = routerId;
     this.hostById = hostById;
     this.expiryNanoTime = now;
+    this.hostCountExpiryNanoTime = now;
   }
 
   public String getHost(String replicaId) {
@@ -33,14 +42,42 @@ public final class HostDirectory {
   }
 
   /**
-   * Returns whether two hosts have set the clock, and other hosts have reported ever since. After a
-   * start or a partition its position is old, and the first host may just have resumed.
+   * Returns how many hosts besides the router's must reply to a clock check. That many machines can
+   * be suspended together.
+   */
+  public int getRequiredHostCount() {
+    return requiredHostCount;
+  }
+
+  /**
+   * Derives {@link #getRequiredHostCount} from the hosts that {@code routes} have in {@code site}.
+   */
+  void updateRequiredHostCount(List<ShardRoute> routes, String site, long now) {
+    if (now - hostCountExpiryNanoTime < 0) {
+      return;
+    }
+    hostCountExpiryNanoTime = now + HOST_COUNT_LIFETIME_NANOS;
+    long otherHostCount =
+        routes.stream()
+            .flatMap(route -> route.specs().stream())
+            .filter(replica -> replica.site().equals(site))
+            .map(replica -> getHost(replica.id()))
+            .filter(host -> !isRouterHost(host))
+            .distinct()
+            .count();
+    requiredHostCount = otherHostCount >= MIN_HOSTS_FOR_TWO_REPLIES ? 2 : 1;
+  }
+
+  /**
+   * Returns whether more than {@link #getRequiredHostCount} hosts have set the clock, and other
+   * hosts have reported ever since. After a start or a partition its position is old, and the first
+   * host may just have resumed.
    */
   public boolean isClockConfirmed(long now) {
     return now - expiryNanoTime < 0;
   }
 
-  /** Records that replicas with freshness proofs on two hosts have just set the clock. */
+  /** Records that replicas with freshness proofs on that many hosts have just set the clock. */
   public void confirmClock(long now) {
     expiryNanoTime = now + CONFIRMATION_LIFETIME_NANOS;
   }

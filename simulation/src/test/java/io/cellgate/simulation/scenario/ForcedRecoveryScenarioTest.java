@@ -164,6 +164,11 @@ final class ForcedRecoveryScenarioTest extends Scenario {
     }
     delayApply(holder, 60);
     Reply reply = callDirectly(holder, SCAN_CUT);
+    // The router dials a node again only 20 ms after its last refused connection.
+    for (int millis = 0; millis <= 20 && reply instanceof Reply.Unavailable; millis++) {
+      runForMillis(1);
+      reply = callDirectly(holder, SCAN_CUT);
+    }
     heal();
 
     assertThat(reply).isInstanceOf(Reply.Failed.class);

@@ -156,14 +156,64 @@ final class SuspendedHostScenarioTest extends Scenario {
         .isEqualTo(new Reply.Unavailable(false));
   }
 
+  @ParameterizedTest
+  @EnumSource
+  @OneReplicaPerNode
+  void twoHostsThatResumeTogetherGiveNoStaleRow(WallClock wallClock) {
+    isolateMembers(getRouter("c"), getNode(0, 4));
+    writeDuringSuspension(wallClock, getRouter("c"), getNode(0, 4));
+    assertReadSeesWrite("c", SCAN);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "W1, W2: two hosts that are suspended together confirm each other's clocks",
-      withExceptions = StaleReadException.class)
-  void twoHostsThatResumeTogetherGiveNoStaleRow() {
+  @OneReplicaPerNode
+  void hostThatResumesWithTheRouterConfirmsNoCachedRow() {
+    fillCache();
     isolateMembers(getRouter("c"), getNode(0, 4));
     writeDuringSuspension(WallClock.STOPPED, getRouter("c"), getNode(0, 4));
+    assertReadSeesWrite("c", planRead(Mode.CUT, X));
+  }
 
+  @Test
+  @OneReplicaPerNode
+  void newRouterDoesNotTakeItsClockFromTwoResumedHosts() {
+    getRouter("a").crash();
+    isolateMembers(getRouter("a"), getNode(0, 0), getNode(0, 2));
+    writeDuringSuspension(WallClock.STOPPED, getNode(0, 0), getNode(0, 2));
+    getRouter("a").start();
+    runForMillis(1);
+    assertReadSeesWrite("a", planRead(Mode.AUTOCOMMIT, X));
+  }
+
+  @Test
+  @OneReplicaPerNode
+  void onePausedHostOfThreeSendsNoReadToAnotherSite() {
+    addFault(getNode(1, 1).pause());
+    for (int round = 0; round < 20; round++) {
+      assertThat(getDurationMillis(run("c", planRead(Mode.CUT, X)))).isLessThan(10);
+    }
+  }
+
+  @Test
+  @SharedNodes
+  @ExpectedToFail(
+      value =
+          "W1, W2: in a small site, two hosts that are suspended together confirm each other's clocks",
+      withExceptions = StaleReadException.class)
+  void twoHostsOfASmallSiteThatResumeTogetherGiveNoStaleRow() {
+    isolateMembers(getRouter("c"), getNode(0, 4));
+    writeDuringSuspension(WallClock.STOPPED, getRouter("c"), getNode(0, 4));
+    assertReadSeesWrite("c", SCAN);
+  }
+
+  @Test
+  @OneReplicaPerNode
+  @ExpectedToFail(
+      value = "W1, W2: three hosts that are suspended together confirm each other's clocks",
+      withExceptions = StaleReadException.class)
+  void threeHostsThatResumeTogetherGiveNoStaleRow() {
+    isolateMembers(getRouter("c"), getNode(0, 4), getNode(1, 3));
+    writeDuringSuspension(WallClock.STOPPED, getRouter("c"), getNode(0, 4), getNode(1, 3));
     assertReadSeesWrite("c", SCAN);
   }
 
@@ -186,7 +236,8 @@ final class SuspendedHostScenarioTest extends Scenario {
   }
 
   @Test
-  void readFromAnotherHostNeedsNoCheck() {
+  @SharedNodes
+  void readFromAnotherHostOfASmallSiteNeedsNoCheck() {
     long requestCount = getCounter("router_clock_requests_total");
     assertThat(run("c", SCAN).getError()).isNull();
     assertThat(run("c", planWrite(X)).getError()).isNull();
