@@ -86,7 +86,7 @@ Above a few hosts per site, choose the routers' hosts with `--routers` and set `
 core of every host multiplies connections and packets, and fewer routers have more cache hits. The first two routers of a site
 are its trackers and share the reports of its nodes, so with hundreds of nodes give them fewer clients.
 
-A router's default collector stops all threads for about 7 ms once a second under load, and for about 150 ms every few minutes. To avoid that, set this for
+On a small host, a router's parallel collector stops all threads for about 7 ms once a second under load, and for about 150 ms every few minutes. To avoid that, set this for
 `cellgate router` only, since other commands select their own collector:
 
 ```sh

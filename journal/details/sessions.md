@@ -165,7 +165,7 @@ An `@ElementCollection` `List` without `@OrderColumn` loads in any order.
 
 | The router | Logins | Open connections | `/accepting` |
 |---|---|---|---|
-| Is starting, reaches no node, has reached no readable replica for 5 s, or reaches none after 5 s without another site | Refused | Closed, except long snapshots | 503 |
+| Is starting, reaches no node, has reached no readable replica for 5 s, or reaches none after 5 s without another site | Refused | Closed, except long snapshots and administrators' | 503 |
 | Is drained | Refused after 1 s | Served, but closed at their next ping without a transaction or lock | 404 |
 | Got `SIGTERM` | The same, for administrators too | The same. It exits once all have been idle for 2 s without a transaction or lock. After 40 s it refuses statements that start work, and after 45 s it ends open transactions | 404 |
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.Layouts;
+import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.cli.local.PortAllocator;
 import io.cellgate.replication.EntryId;
@@ -16,8 +17,10 @@ import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.NodeLayout;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -210,6 +213,28 @@ class LocalClusterIT extends AbstractCommandsIT {
       }
     }
     assertThat(fetchPage("router-a-0", "secrets/root.password").statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void pagesWithoutALoginHoldNoRowsOrSecrets() throws Exception {
+    try (Connection connection = cluster.connect("a")) {
+      Queries.execute(
+          connection,
+          "CREATE TABLE cards (number VARCHAR(20) PRIMARY KEY)",
+          "INSERT INTO cards VALUES ('card-4242')",
+          "SELECT * FROM cards WHERE number = 'card-4242'",
+          "DROP TABLE cards");
+    }
+    String secret =
+        Files.readString(cluster.getConfig().getSecrets().directory().resolve("cluster.secret"))
+            .strip();
+    for (String id : List.of("router-a-0", getNodeId("shard-0-a-0"))) {
+      for (String path : List.of("metrics", "health", "ready")) {
+        HttpResponse<String> page = fetchPage(id, path);
+        assertThat(page.statusCode()).as(path).isNotEqualTo(404);
+        assertThat(page.body()).doesNotContain("card-4242", secret, cluster.getPassword());
+      }
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.program.RowUpdate;
+import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -137,7 +138,7 @@ final class JoinedModifyPlanner {
         addTarget(column.table(), "UPDATE");
       }
       checkReadsOldValues(assignment.value(), assignedSlots);
-      assignedSlots.set(column.getSlot());
+      addAssignedSlots(column, assignedSlots);
       assignmentsByTable.computeIfAbsent(column.table(), _ -> new ArrayList<>()).add(assignment);
     }
     assignmentsByTable.forEach((table, ownAssignments) -> {
@@ -157,6 +158,20 @@ final class JoinedModifyPlanner {
       }
       updatesByTable.put(table, update);
     });
+  }
+
+  /** Adds {@code column}, and the generated columns that its assignment changes. */
+  private static void addAssignedSlots(BoundColumn column, BitSet assignedSlots) {
+    assignedSlots.set(column.getSlot());
+    int firstSlot = column.table().firstSlot();
+    List<ColumnDefinition> columns = column.table().getDefinition().columns();
+    for (int index = 0; index < columns.size(); index++) {
+      if (columns.get(index).isGenerated()
+          && columns.get(index).getGeneration().findSourceColumns(columns).stream()
+              .anyMatch(source -> assignedSlots.get(firstSlot + source))) {
+        assignedSlots.set(firstSlot + index);
+      }
+    }
   }
 
   /**
