@@ -2,6 +2,7 @@ package io.cellgate.node.primary;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
@@ -44,6 +45,9 @@ final class BatchRun {
    * ends only at an instant when it has none to wait for.
    */
   private static final int MAX_GAP_WAITS = 8;
+
+  /** An older transaction has done more work, and goes to the front of a lock's queue. */
+  private static final long MAX_REFUSED_AGE_NANOS = MILLISECONDS.toNanos(1000);
 
   private final NodeContext context;
   private final PrimaryTerm term;
@@ -201,6 +205,14 @@ final class BatchRun {
   }
 
   private void awaitLock(LockRequest lock) {
+    ByteKey key = new ByteKey(lock.key());
+    if (term.getLockQueueAdmission().recordArrival(key) && isRefusable()) {
+      term.abort(
+          transaction,
+          createRefusal(
+              ClusterError.OVERLOADED, "gets more requests for one row's lock than it can grant"));
+      return;
+    }
     loader.discardRows();
     LockTable locks = term.getLocks();
     if (++lockWaitCount <= MAX_WAITS_WITH_RELEASE) {
@@ -214,6 +226,7 @@ final class BatchRun {
     }
     boolean isUpgrade = locks.hasKeyLock(lock.key(), transaction.owner);
     awaitedLock = lock;
+    term.getLockQueueAdmission().addWaiter(key);
     lockWaitNanoTime = context.loop().nanoTime();
     wakeup =
         locks.enqueue(
@@ -223,12 +236,25 @@ final class BatchRun {
               if (!isUpgrade) {
                 transaction.addUnclaimedKey(lock.key());
               }
+              endLockWait(/* isGranted= */ true);
               scheduleRun();
             });
     scheduleProbe(MIN_PROBE_DELAY_NANOS);
     // The usual waiter for a hot row holds no lock on any shard, and so closes no cycle.
     if (!request.ends() || transaction.hasLocks()) {
       term.getDeadlockDetector().startProbe(transaction);
+    }
+  }
+
+  private boolean isRefusable() {
+    return lockWaitCount == 0
+        && context.clock().getPosition() - transaction.owner.id.position() < MAX_REFUSED_AGE_NANOS;
+  }
+
+  private void endLockWait(boolean isGranted) {
+    if (awaitedLock != null) {
+      term.getLockQueueAdmission().removeWaiter(new ByteKey(awaitedLock.key()), isGranted);
+      awaitedLock = null;
     }
   }
 
@@ -545,7 +571,6 @@ final class BatchRun {
 
   private void scheduleRun() {
     timer.cancel();
-    awaitedLock = null;
     context.loop().execute(() -> runIfCurrent(this::runBatch));
   }
 
@@ -553,7 +578,7 @@ final class BatchRun {
     wakeup.cancel();
     wakeup = Cancellable.NONE;
     timer.cancel();
-    awaitedLock = null;
+    endLockWait(/* isGranted= */ false);
   }
 
   private long getRemainingNanos() {

@@ -47,6 +47,7 @@ public final class PrimaryTerm {
   private final NodeContext context;
   private final RequestMemory requestMemory;
   private final LockTable locks;
+  private final LockQueueAdmission lockQueueAdmission;
   private final CommitParticipant commits;
   private final WriteAdmission smallAdmission;
   private final WriteAdmission bulkAdmission;
@@ -71,6 +72,7 @@ public final class PrimaryTerm {
     this.requestMemory = requestMemory;
     this.largeResultExpiryNanoTime = context.loop().nanoTime();
     this.locks = new LockTable(context.loop()::executeAfterIo);
+    this.lockQueueAdmission = new LockQueueAdmission(context.loop()::nanoTime);
     this.commits = new CommitParticipant(context, locks);
     this.smallAdmission = new WriteAdmission(context, commits, /* isBulk= */ false);
     this.bulkAdmission = new WriteAdmission(context, commits, /* isBulk= */ true);
@@ -367,6 +369,10 @@ public final class PrimaryTerm {
    */
   boolean hasRecentLargeResult() {
     return context.loop().nanoTime() - largeResultExpiryNanoTime < 0;
+  }
+
+  LockQueueAdmission getLockQueueAdmission() {
+    return lockQueueAdmission;
   }
 
   LockTable getLocks() {
