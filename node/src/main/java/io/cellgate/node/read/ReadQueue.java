@@ -9,6 +9,7 @@ import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
+import io.cellgate.transport.protocol.CutRequest;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.atomic.LongAdder;
@@ -51,6 +52,12 @@ public final class ReadQueue {
   private final RoundRobinQueue<Task> firstPages = new RoundRobinQueue<>();
   private final Deque<Task> laterPages = new ArrayDeque<>();
 
+  /**
+   * The retentions of exports, backups and named cuts. They go first and are never refused: each
+   * needs all shards at once, before its cut leaves the history, and costs a shard one request.
+   */
+  private final Deque<Runnable> durableRetentions = new ArrayDeque<>();
+
   /** Reads whose connection is full. Running them would queue results without a limit. */
   private final Deque<Task> unwritable = new ArrayDeque<>();
 
@@ -64,6 +71,15 @@ public final class ReadQueue {
     this.nodeId = nodeId;
     this.startNanoTime = loop.nanoTime();
     this.overloadRefusals = counters.getCounter("node_reads_refused_overloaded_total");
+  }
+
+  void submitCutRequest(Call call, CutRequest request, Runnable work) {
+    if (request instanceof CutRequest.RetainSnapshot retain && retain.durable()) {
+      durableRetentions.addLast(work);
+      scheduleSlice();
+    } else {
+      submit(call, request instanceof CutRequest.Read read ? read.work() : null, work);
+    }
   }
 
   /** {@code request} is null if {@code work} runs no program. */
@@ -151,6 +167,10 @@ public final class ReadQueue {
             : OVERLOADED_MAX_DELAY_NANOS;
     firstPages.endTurn();
     long now = start;
+    while (now - start < SLICE_NANOS && !durableRetentions.isEmpty()) {
+      durableRetentions.removeFirst().run();
+      now = loop.nanoTime();
+    }
     for (int count = 0;
         count < MAX_READS_PER_SLICE && now - start < SLICE_NANOS && !firstPages.isEmpty();
         count++) {
@@ -166,7 +186,7 @@ public final class ReadQueue {
     if (!laterPages.isEmpty()) {
       runOrDefer(laterPages.removeFirst());
     }
-    scheduled = !firstPages.isEmpty() || !laterPages.isEmpty();
+    scheduled = !durableRetentions.isEmpty() || !firstPages.isEmpty() || !laterPages.isEmpty();
     if (scheduled) {
       loop.executeAfterIo(this::runSlice);
     }

@@ -161,8 +161,8 @@ public final class ReadService {
   }
 
   private void enqueueRead(PendingRead read) {
-    ShardRequest work = read.request instanceof CutRequest.Read request ? request.work() : null;
-    queue.submit(read.call, work, context.loop().guardTask(() -> serveRead(read)));
+    queue.submitCutRequest(
+        read.call, read.request, context.loop().guardTask(() -> serveRead(read)));
   }
 
   private void serveRead(PendingRead read) {

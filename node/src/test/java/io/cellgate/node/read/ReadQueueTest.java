@@ -11,6 +11,10 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.IdleConnection;
 import io.cellgate.sql.testing.TestLoop;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
+import io.cellgate.transport.protocol.RetentionOptions;
+import io.cellgate.transport.protocol.SnapshotKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,6 +61,37 @@ class ReadQueueTest {
     while (loop.runNextTask()) {}
 
     assertThat(order).hasSize(102).startsWith("scan", "first point", "second point", "scan");
+  }
+
+  @Test
+  void durableRetentionsOfAllShardsPassAStandingQueue() {
+    loop.advanceTime(SECONDS.toNanos(60));
+    remainingCount = 10_000;
+    for (int index = 0; index < 100; index++) {
+      submitNextRead();
+    }
+    while (refusedCount == 0) {
+      loop.runNextTask();
+    }
+    CutRequest retention =
+        new CutRequest.RetainSnapshot(
+            new ReadOptions(1, ReadOptions.UNCHECKED, 0),
+            new RetentionOptions(1, SnapshotKind.EXPORT, "", "export", 1, 1),
+            /* durable= */ true);
+    List<Integer> retainedShards = new ArrayList<>();
+    for (int shard = 0; shard < 128; shard++) {
+      int retainedShard = shard;
+      queue.submitCutRequest(
+          new Call(new IdleConnection(), 1, new PositionClock(loop::nanoTime, 0), () -> {}),
+          retention,
+          () -> {
+            loop.advanceTime(MILLISECONDS.toNanos(1));
+            retainedShards.add(retainedShard);
+          });
+    }
+    while (loop.runNextTask()) {}
+
+    assertThat(retainedShards).hasSize(128);
   }
 
   private void submitRead(String program, Runnable work) {
