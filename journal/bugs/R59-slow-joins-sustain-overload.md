@@ -8,4 +8,4 @@ Found by a model tester of overload. On 256 shards, 15% of the joins succeeded 3
 
 **Fix.** `RetentionQueue` lets an event loop retain 128 shards a second, after a burst of 1,024. Statements above that wait in order, and share one `RetainHistory` a second, as open transactions do. On three cores of a busy machine, one run of the tester's script served 100% of 59 statements a second 30 s after the pause, and one with 7db1afcd served 19% of 80. Both rates were half the measured capacity.
 
-**Cost.** A statement that waits depends on the replicas' history, which lasts at most 60 s and less when memory is short. It is then refused.
+**Cost.** A statement that waits depends on the replicas' history, which is shorter when memory is short. Since [R167](R167-queued-retention-fails-long-statements.md), it waits until its cut is 6 s old at most.

@@ -103,7 +103,7 @@ B is 1/16 of the heap: 256 MiB by default, and 128 MiB on a node with one replic
 
 A long snapshot does not extend this history. It **retains** one cut on replicas in different sites: a RocksDB
 snapshot plus the changes that were in memory, under a lease. A cut that lasts becomes a checkpoint on disk, which an [export](../../docs/export.md) reads on background
-threads. A scan that is still running after 1 s retains only its position, which becomes a RocksDB snapshot when the history ends. An event loop of a router retains at most 128 shards a second after a burst of 1,024, and the statements that wait extend the history.
+threads. A scan that is still running after 1 s retains only its position, which becomes a RocksDB snapshot when the history ends. An event loop of a router retains at most 128 shards a second after a burst of 1,024, and the statements that wait extend the history. A cut that is 6 s old is retained whatever the rate.
 
 ### Reads that miss memory
 

@@ -7,6 +7,7 @@ import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.transport.protocol.ReplicaRequest.RetainHistory;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.IntSupplier;
 
@@ -18,6 +19,12 @@ import java.util.function.IntSupplier;
 public final class RetentionQueue {
   private static final long NANOS_PER_SHARD = SECONDS.toNanos(1) / 128;
   private static final long BURST_NANOS = 1024 * NANOS_PER_SHARD;
+
+  /**
+   * A cut of this age is retained whatever the rate: after 10 s, replicas no longer have the proofs
+   * that it was fresh. The statements of an overload end or are refused sooner.
+   */
+  private static final long MAX_CUT_AGE_NANOS = SECONDS.toNanos(6);
 
   private final ClusterClient client;
   private final EventLoop loop;
@@ -53,6 +60,12 @@ public final class RetentionQueue {
       paidNanoTime =
           now + Math.max(0, paidNanoTime - now) + waiter.shardCount.getAsInt() * NANOS_PER_SHARD;
       waiter.retention.run();
+    }
+    long oldestPosition = client.getMonitor().getClock().getPosition() - MAX_CUT_AGE_NANOS;
+    for (Waiter waiter : List.copyOf(waiters)) {
+      if (waiter.position <= oldestPosition && waiters.remove(waiter)) {
+        waiter.retention.run();
+      }
     }
     isScheduled = !waiters.isEmpty();
     if (isScheduled) {
