@@ -1,7 +1,13 @@
-# B18: Shared nodes have not held 400,000 reads/s
+# B18: A site loss at 200,000 reads/s feeds on itself
 
-Verdict: breaks no promise. No test: it needs about 100 machines.
+Verdict: fixed. Test: `ReadOverloadScenarioTest.refusedReadsAreNotRepeatedDuringASiteLoss`, `excessOfWideReadsIsRefusedBeforeItReachesANode`
 
-48 nodes on overcommitted virtual machines answered at most 214,000 reads/s, and timed out in a site loss at 200,000. With a patch that was not kept, they held 144,000 through exports, a lagging replica and a site's power loss. No answer was wrong.
-Their event loops saturate sooner as router threads are added, since each has its own connection to every node. Under that overload an export can fail to retain its cut.
-[full-size-proof.md](../full-size-proof.md) has the runs.
+Found by a model, on 48 nodes on overcommitted virtual machines. In a site loss at 200,000 reads/s, four nodes served 25,000 reads/s and refused 79,000. No answer was wrong. [full-size-proof.md](../full-size-proof.md) has the runs.
+
+**Cause.** During a recovery, `ReplicaCall` ignored the `RetryBudget`, and repeated a refused read up to 25 times in 4 s. Each refusal cost the node a part of a read. Reads of many shards also had [no limit](../overload-recovery.md).
+
+**Fix.** A refused read is retried by the same rule at all times: on a node that has refused none in the last second, or within the budget.
+
+**Cost.** A read that all usable replicas refuse in a failover gets 9002 at once, where it could succeed within 4 s.
+
+**Not run again:** the 48 nodes, which need about 100 machines. They answered at most 214,000 reads/s of the 400,000 asked for, and this fix adds no capacity.

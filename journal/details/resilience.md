@@ -35,7 +35,8 @@ Each router thread decides by itself. It measures its batches: one pass over the
 | While shedding | A request that may have queued for longer than a limit is refused. The limit starts at 2 ms and rises while batches are short; at 20 ms shedding ends |
 | Never refused by that limit | Reads that the cache answers, a transaction's later statements, and one late read in 16. Late writes are admitted at the rate that was served before, up to one per 16 late requests |
 | Closed-loop clients, such as sysbench | They queue, since they build no backlog. Only after 2 s of batches over 50 ms does a batch stop admitting writes at 0.5 s and reads at 2 s |
-| During a recovery | All clients queue in that way, and a read that a node refuses is retried for 4 s. Lasting overload then shows as latency and client timeouts |
+| Reads of 16 or more shards | A thread has at most 4,096 of their first pages outstanding. A further statement waits for up to 1 s before its first such batch, and is then refused |
+| During a recovery | All clients queue in that way. Lasting overload then shows as latency and client timeouts |
 
 Clients count as pooled if at least 3% of a thread's commands, and 160 a second, come from connections that were idle for 100 ms. A pool that is always
 busier than that looks closed-loop, so its own wait timeout must shed the excess. When both kinds share a congested thread, both can be refused.
@@ -49,7 +50,10 @@ busier than that looks closed-loop, so its own wait timeout must shed the excess
 ### Nodes
 
 Once a node's read queue has not emptied for 2 s, reads that queued for 20 ms (1 s in the node's first minute) are refused. The router retries a refused read
-on any node that has refused none in the last second, and up to 5% of its reads on one in its own site that has.
+on any node that has refused none in the last second, and up to 5% of its reads on one in its own site that has. The requests that retain the cut of an export, a backup or a named cut go first, and are not refused.
+
+A row's lock queue is overloaded once it has grown for 2 s although the lock is being granted. It then keeps the waiters that it can serve in 2 s, and at least 8, and refuses further transactions that began within the last second.
+Waiters behind one long holder, and those of a fixed number of clients, wait until their lock wait timeout.
 
 A read that needs the disk has [a queue of its own](architecture.md#reads-that-miss-memory), so an overloaded disk refuses only such reads.
 

@@ -57,6 +57,7 @@ public final class ClusterClient {
   private final List<ShardLinks> shards;
   private final RetryBudget retryBudget = new RetryBudget();
   private final SlowCallDetector slowCalls;
+  private final WideReadQueue wideReads;
   private final StrongCuts strongCuts;
   private final ClockChecks clockChecks;
   private final ProgressWaiters progressWaiters;
@@ -79,6 +80,7 @@ public final class ClusterClient {
                 shard -> new ShardLinks(shard, monitor, loop, network, latencies, onNotification))
             .toList();
     this.slowCalls = new SlowCallDetector(loop);
+    this.wideReads = new WideReadQueue(loop);
     this.clockChecks = new ClockChecks(this);
     this.strongCuts = new StrongCuts(this);
     this.metrics = ClientMetrics.register(monitor.getCounters());
@@ -174,6 +176,10 @@ public final class ClusterClient {
 
   public EventLoop getLoop() {
     return loop;
+  }
+
+  public WideReadQueue getWideReads() {
+    return wideReads;
   }
 
   public StrongCuts getStrongCuts() {

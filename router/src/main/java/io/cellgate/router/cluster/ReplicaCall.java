@@ -270,11 +270,6 @@ public final class ReplicaCall {
         && (failed.error().hasCode(ClusterError.NOT_FRESH)
             || failed.error().hasCode(ClusterError.OVERLOADED))) {
       refusal = failed;
-      if (failed.error().hasCode(ClusterError.OVERLOADED) && client.getMonitor().isRecovering()) {
-        // The replica's backlog is expected to drain, so the next check may ask it again.
-        triedMask &= ~(1 << replicaIndex);
-        return;
-      }
     } else if (isCutFixed && reply instanceof Reply.TooOld) {
       refusal = reply;
     } else {
@@ -299,7 +294,6 @@ public final class ReplicaCall {
       refuseCall();
     } else if (replicaIndex >= 0) {
       if (!overloaded
-          || client.getMonitor().isRecovering()
           || (links.getRank(replicaIndex, target.position()).isBetterThan(Rank.LAGGING)
               && mayRetryAfterOverload(replicaIndex))) {
         sendRequest(replicaIndex);

@@ -18,6 +18,7 @@ import io.cellgate.router.cache.ReadCache;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ReplicaCall;
 import io.cellgate.router.cluster.ReplyCollector;
+import io.cellgate.router.cluster.WideReadQueue;
 import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.Reply;
 import java.util.List;
@@ -51,6 +52,9 @@ public final class CutSession implements ShardSession {
 
   /** The first batch of the current statement, once it has succeeded. */
   private ReplicaCall.@Nullable Target statementTarget;
+
+  /** Whether the current statement has passed the {@link WideReadQueue}. */
+  private boolean isStatementAdmitted;
 
   public CutSession(
       ClusterClient client,
@@ -113,6 +117,7 @@ public final class CutSession implements ShardSession {
   public void beginStatement(Footprint newFootprint) {
     footprint = newFootprint;
     statementTarget = null;
+    isStatementAdmitted = false;
     bypassesCache = false;
     endStatement();
   }
@@ -135,11 +140,19 @@ public final class CutSession implements ShardSession {
       @Override
       void send(ReplicaCall.Target target, Consumer<List<Reply>> onReplies) {
         meter.discardPages();
+        client.getWideReads().recordRequests(wideRequestCount);
         ReplyCollector.collect(
             requests.size(),
             (index, onReply) ->
                 sendRequest(
-                    requests.get(index), target, reply -> onReply.accept(meter.meterReply(reply))),
+                    requests.get(index),
+                    target,
+                    reply -> {
+                      if (wideRequestCount > 0 && requests.get(index).continuation() == null) {
+                        client.getWideReads().recordReply();
+                      }
+                      onReply.accept(meter.meterReply(reply));
+                    }),
             onReplies);
       }
 
@@ -197,6 +210,9 @@ public final class CutSession implements ShardSession {
 
   /** Requests that run at one cut. Until the cut is fixed, they run again where it must move. */
   private abstract class Batch<T> {
+    /** The first pages of a wide batch, else 0. Nodes give later pages only their spare time. */
+    final int wideRequestCount;
+
     private final List<ShardRequest> requests;
     private final Callback<T> callback;
     private final long startNanoTime = client.getLoop().nanoTime();
@@ -206,6 +222,7 @@ public final class CutSession implements ShardSession {
     Batch(List<ShardRequest> requests, Callback<T> callback) {
       this.requests = requests;
       this.callback = callback;
+      this.wideRequestCount = countWideRequests(requests);
     }
 
     abstract void send(ReplicaCall.Target target, Consumer<List<Reply>> onReplies);
@@ -219,9 +236,20 @@ public final class CutSession implements ShardSession {
       }
       running = callback;
       if (position == 0) {
-        policy.findMinPosition(requests, scope, this::runAtOrAbove);
+        policy.findMinPosition(
+            requests, scope, minPosition -> runWhenAdmitted(() -> runAtOrAbove(minPosition)));
       } else {
-        runAttempt(position);
+        runWhenAdmitted(() -> runAttempt(position));
+      }
+    }
+
+    /** Only a statement's first wide batch waits, so that a refusal discards little work. */
+    private void runWhenAdmitted(Runnable attempt) {
+      if (wideRequestCount == 0 || isStatementAdmitted) {
+        attempt.run();
+      } else {
+        isStatementAdmitted = footprint != null;
+        client.getWideReads().submitBatch(() -> closed, attempt, this::fail);
       }
     }
 
@@ -280,6 +308,16 @@ public final class CutSession implements ShardSession {
       running = null;
       callback.onFailure(client.recordFailure(error));
     }
+  }
+
+  private int countWideRequests(List<ShardRequest> requests) {
+    // A token from the future is client input, and its wait must not delay other statements.
+    if (requests.size() < WideReadQueue.MIN_REQUEST_COUNT
+        || options.minPosition() > client.getMonitor().getClock().getPosition()) {
+      return 0;
+    }
+    int count = (int) requests.stream().filter(request -> request.continuation() == null).count();
+    return count < WideReadQueue.MIN_REQUEST_COUNT ? 0 : count;
   }
 
   private DatabaseException createOldCutError() {
