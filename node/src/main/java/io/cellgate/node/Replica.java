@@ -19,6 +19,7 @@ import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.StateTransfer;
 import io.cellgate.replication.CommittedHistory;
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.HistoryComparison;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ShardConfiguration;
@@ -221,9 +222,9 @@ public final class Replica {
     return log.getCommittedHistory();
   }
 
-  /** See {@link ReplicatedLog#lacksHistory}. */
-  public boolean lacksHistory(CommittedHistory history) {
-    return log.lacksHistory(history);
+  /** See {@link ReplicatedLog#compareHistory}. */
+  public HistoryComparison compareHistory(CommittedHistory history) {
+    return log.compareHistory(history);
   }
 
   /** See {@link Node#discardCommitVotes}. */

@@ -272,6 +272,11 @@ public final class NodeReplication {
     return log.getStore(spec.shard()).tryDetach();
   }
 
+  /** Returns the commits that the log records of {@code spec}, which need not run. */
+  public CommittedHistory readCommittedHistory(ReplicaSpec spec) {
+    return log.getStore(spec.shard()).readCommittedHistory();
+  }
+
   /** Returns whether the log of {@code spec} lacks {@code entry}, and has not purged it either. */
   public boolean lacksEntry(ReplicaSpec spec, EntryId entry) {
     return log.getStore(spec.shard()).lacksEntry(entry);

@@ -120,6 +120,7 @@ public final class RaftLog implements ReplicatedLog {
 
   void start() {
     store.attach(log, new StoreOwner());
+    retention.retainEntryIds(this);
     copies.start();
     revertGuard.checkEvidence(loop.nanoTime());
     environment
@@ -341,13 +342,21 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean lacksHistory(CommittedHistory history) {
+  public HistoryComparison compareHistory(CommittedHistory history) {
     EntryId last = history.last();
-    return last.index() > 0
-        && RecoveryEpoch.fromTerm(last.term()) >= RecoveryEpoch.fromTerm(getTerm())
-        && (last.index() > log.getLast().index()
-            || log.getTermStarts().excludesEntry(last, history.termStarts())
-            || log.hasForkAt(last));
+    if (last.index() == 0
+        || RecoveryEpoch.fromTerm(last.term()) < RecoveryEpoch.fromTerm(getTerm())) {
+      return HistoryComparison.CONTAINS;
+    }
+    if (last.index() > log.getLast().index()
+        || log.getTermStarts().excludesEntry(last, history.termStarts())
+        || !log.mayContain(last)) {
+      return HistoryComparison.DIVERGES;
+    }
+    return last.index() < log.getBase().index()
+            && log.getTermStarts().hasDroppedTermOf(last.index())
+        ? HistoryComparison.UNKNOWN
+        : HistoryComparison.CONTAINS;
   }
 
   @Override

@@ -117,10 +117,10 @@ public interface ReplicatedLog {
   CommittedHistory getCommittedHistory();
 
   /**
-   * Returns whether this primary certainly lacks a commit of {@code history} that no forced
-   * recovery has discarded. It can read the disk.
+   * Compares this primary's log with the commits of {@code history} that no forced recovery has
+   * discarded. It can read the disk.
    */
-  boolean lacksHistory(CommittedHistory history);
+  HistoryComparison compareHistory(CommittedHistory history);
 
   BackgroundThrottle getBackgroundThrottle();
 

@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.EventLoop;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.replication.health.HealthMonitor;
 import io.cellgate.replication.health.PeerNode;
+import io.cellgate.replication.log.EntryLog;
 import io.cellgate.replication.log.LogArchive;
 import io.cellgate.replication.log.SharedLog;
 import java.util.Collection;
@@ -78,6 +80,7 @@ final class RetentionMonitor {
 
   /** Must be called every few seconds. */
   void takeSample() {
+    raftLogs.forEach(this::retainEntryIds);
     long elapsedNanos = loop.nanoTime() - sampleTime;
     double decay = Math.exp(-(double) elapsedNanos / RATE_WINDOW_NANOS);
     recentBytes = recentBytes * decay + (double) (log.getEndAddress() - sampledEndAddress);
@@ -95,6 +98,20 @@ final class RetentionMonitor {
       updateExpiredNodes();
     }
     sampledArchiveBytes = archive.getWrittenBytes();
+  }
+
+  /** The ids outlast the entries, so that a member's history is compared before it gets a copy. */
+  void retainEntryIds(RaftLog raftLog) {
+    List<PeerNode> peers = raftLog.listMemberNodeIds().stream().map(health::getPeer).toList();
+    int shard = raftLog.getShard();
+    EntryLog entryLog = raftLog.getEntryLog();
+    entryLog.setMemberCommitIndex(
+        peers.stream().mapToLong(peer -> peer.getStoredIndex(shard)).min().orElse(0));
+    if (ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+      peers.stream()
+          .filter(peer -> peer.hasReported() && !peer.isReachable())
+          .forEach(peer -> entryLog.sampleEntriesAfter(peer.getStoredIndex(shard)));
+    }
   }
 
   private void updateExpiredNodes() {

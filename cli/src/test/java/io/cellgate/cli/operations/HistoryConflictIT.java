@@ -17,6 +17,8 @@ import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -116,43 +118,7 @@ class HistoryConflictIT {
   void replacedReplicaWithCommitsThatItsShardLacksIsKept(@TempDir Path backup)
       throws IOException, SQLException {
     try (TestCluster cluster = TestCluster.start(1)) {
-      List<ReplicaSpec> replicas = cluster.getConfig().getReplicas(0);
-      ReplicaSpec intact = replicas.getLast();
-      String[] revertedIds = getNodeIds(replicas.subList(0, 4));
-      cluster.runCommand("cluster", "add-node", "--site", intact.site()).requireSuccess();
-      List<Path> directories = new ArrayList<>();
-      for (String id : revertedIds) {
-        DataDirectory directory = new DataDirectory(cluster.getConfig(), id);
-        directories.addAll(
-            List.of(
-                directory.getPath().resolve("state"), directory.createRollbackRecordDirectory()));
-      }
-      cluster.kill(revertedIds);
-      for (int index = 0; index < directories.size(); index++) {
-        replaceTree(directories.get(index), backup.resolve("copy-" + index));
-      }
-      cluster.startStopped();
-      cluster.waitUntilServing();
-      Notes.createTable(() -> cluster.connect("a"));
-      // The log records a commit index with later entries.
-      for (int count = 0; count < 3; count++) {
-        waitUntilApplied(cluster, List.of(intact));
-      }
-
-      cluster.kill(cluster.getConfig().getProcessIds().toArray(String[]::new));
-      for (int index = 0; index < directories.size(); index++) {
-        replaceTree(backup.resolve("copy-" + index), directories.get(index));
-      }
-      cluster
-          .getLauncher()
-          .startProcesses(
-              cluster.getConfig().getProcessIds().stream()
-                  .filter(id -> !id.equals(intact.nodeId()))
-                  .toList());
-      Waiting.waitUntil("a new primary", () -> cluster.getStatus().findPrimary(0) != null);
-      cluster.runCommand("cluster", "repair").requireSuccess();
-      // A primary that sends to a removed replica would find the conflict by itself.
-      cluster.kill(cluster.getStatus().findPrimary(0).node());
+      ReplicaSpec intact = replaceOnlyIntactReplica(cluster, backup);
       cluster.startStopped();
 
       Path marker = getMarker(cluster, intact);
@@ -161,6 +127,88 @@ class HistoryConflictIT {
           () -> Files.exists(marker) || Files.notExists(marker.getParent()));
       assertThat(marker).content().contains("retired replica");
     }
+  }
+
+  @Test
+  void replacedReplicaThatCannotStartIsComparedBeforeItsDeletion(@TempDir Path backup)
+      throws Exception {
+    try (TestCluster cluster = TestCluster.start(4)) {
+      ReplicaSpec intact = replaceOnlyIntactReplica(cluster, backup);
+      Path pointer = cluster.getEngineDirectory(intact.id()).resolve("ACTIVE");
+      String content = Files.readString(pointer);
+      Files.writeString(pointer, content.replace("engine 1", "engine 3"));
+      cluster.startStopped();
+
+      // A deletion follows the controller's round by at most 3 s.
+      for (int count = 0; count < 2; count++) {
+        cluster.runCommand("cluster", "repair").requireSuccess();
+        Thread.sleep(3000);
+      }
+      assertThat(pointer).exists();
+
+      cluster.kill(intact.nodeId());
+      Files.writeString(pointer, content);
+      cluster.startStopped();
+      Waiting.waitUntil("the replica stops", () -> Files.exists(getMarker(cluster, intact)));
+    }
+  }
+
+  /**
+   * Reverts all nodes but one, and returns its replica of shard 0, which is replaced while down.
+   */
+  private static ReplicaSpec replaceOnlyIntactReplica(TestCluster cluster, Path backup)
+      throws IOException, SQLException {
+    String site = cluster.getConfig().getReplicas(0).getLast().site();
+    cluster.runCommand("cluster", "add-node", "--site", site).requireSuccess();
+    cluster.runCommand("cluster", "moves").requireSuccess();
+    List<String> nodeIds =
+        cluster.getStatus().replicas().stream().map(replica -> replica.node()).toList();
+    // A node with one replica would exit if that replica could not start.
+    ReplicaSpec intact =
+        cluster.getConfig().getReplicas(0).stream()
+            .filter(replica -> replica.site().equals(site))
+            .max(
+                Comparator.comparingInt(
+                    replica -> Collections.frequency(nodeIds, replica.nodeId())))
+            .orElseThrow();
+    String[] revertedIds =
+        nodeIds.stream()
+            .distinct()
+            .filter(id -> !id.equals(intact.nodeId()))
+            .toArray(String[]::new);
+    List<Path> directories = new ArrayList<>();
+    for (String id : revertedIds) {
+      DataDirectory directory = new DataDirectory(cluster.getConfig(), id);
+      directories.addAll(
+          List.of(directory.getPath().resolve("state"), directory.createRollbackRecordDirectory()));
+    }
+    cluster.kill(revertedIds);
+    for (int index = 0; index < directories.size(); index++) {
+      replaceTree(directories.get(index), backup.resolve("copy-" + index));
+    }
+    cluster.startStopped();
+    cluster.waitUntilServing();
+    Notes.createTable(() -> cluster.connect("a"));
+    // The log records a commit index with later entries.
+    for (int count = 0; count < 3; count++) {
+      waitUntilApplied(cluster, List.of(intact));
+    }
+
+    cluster.kill(cluster.getConfig().getProcessIds().toArray(String[]::new));
+    for (int index = 0; index < directories.size(); index++) {
+      replaceTree(backup.resolve("copy-" + index), directories.get(index));
+    }
+    cluster
+        .getLauncher()
+        .startProcesses(
+            cluster.getConfig().getProcessIds().stream()
+                .filter(id -> !id.equals(intact.nodeId()))
+                .toList());
+    Waiting.waitUntil("a new primary", () -> cluster.getStatus().findPrimary(0) != null);
+    cluster.runCommand("cluster", "repair").requireSuccess();
+    // A primary that sends to a removed replica would find the conflict by itself.
+    cluster.kill(cluster.getStatus().findPrimary(0).node());
+    return intact;
   }
 
   /**

@@ -489,7 +489,8 @@ final class Election {
    * forced recovery can restart the shard, a copy could undo the operator's choice of a history.
    */
   boolean canServeLog(int voter) {
-    return replica.isVerified()
+    RecoveryState ownState = replica.getPreVoteState();
+    return (ownState == RecoveryState.VERIFIED || ownState == RecoveryState.UNVERIFIED)
         && !missedRecovery
         && comparisons.containsKey(voter)
         && !comparisons.containsValue(HistoryComparison.DIVERGES)

@@ -134,7 +134,10 @@ final class Follower {
     TermStarts primaryStarts = append.termStarts();
     boolean replacesEntry = missingIndex <= Math.min(last.index(), append.getLastIndex());
     if (last.term() == log.getTerm()
-        && (replacesEntry || primaryStarts.hasOtherElection(last.term(), log.getTermStarts()))) {
+        && (replacesEntry
+            || primaryStarts.hasOtherElection(last.term(), log.getTermStarts())
+            || (log.getRecordedCommit().term() == last.term()
+                && historyCheck.isContradictedBySamples(primaryStarts)))) {
       return new ForkedBranch(replica, last.index(), primaryStarts, now);
     }
     historyCheck.checkAppend(append, missingIndex);

@@ -39,9 +39,22 @@ final class HistoryCheck {
 
   private void checkTermStarts(TermStarts primaryStarts) {
     EntryId committed = getProtectedCommit();
-    if (!isLossAccepted(committed) && primaryStarts.excludesEntry(committed, log.getTermStarts())) {
+    if (!isLossAccepted(committed)
+        && (primaryStarts.excludesEntry(committed, log.getTermStarts())
+            || isContradictedBySamples(primaryStarts))) {
       throw createConflict("list of terms " + primaryStarts.entries(), committed);
     }
+  }
+
+  /** Returns whether the samples in {@code primaryStarts} show that its log lacks a commit. */
+  boolean isContradictedBySamples(TermStarts primaryStarts) {
+    if (primaryStarts.samples().isEmpty()) {
+      return false;
+    }
+    EntryId committed = getProtectedCommit();
+    EntryId sample = primaryStarts.findSample(committed.index());
+    return primaryStarts.hasSampleContradicting(committed)
+        || (sample != null && log.hasForkAt(sample));
   }
 
   /** After a forced recovery, entries that the state machine lacks are replaced with no rebuild. */

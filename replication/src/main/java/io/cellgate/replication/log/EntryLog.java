@@ -50,6 +50,9 @@ public final class EntryLog {
   private HardState durableState;
   private TermStarts termStarts;
 
+  /** The lowest of the commit indexes that the other members are known to store. */
+  private long memberCommitIndex = Long.MAX_VALUE;
+
   /** Written with the next batch, and never by itself. */
   private EntryId recordedCommit = EntryId.NONE;
 
@@ -159,6 +162,31 @@ public final class EntryLog {
   public void adoptTermStarts(TermStarts source) {
     if (termStarts.entries().isEmpty()) {
       termStarts = source.truncateAbove(last.index());
+    } else if (termStarts.samples().isEmpty() && !source.samples().isEmpty()) {
+      termStarts =
+          new TermStarts(termStarts.entries(), source.truncateAbove(last.index()).samples());
+    }
+  }
+
+  /** Keeps the term starts and samples with which a commit from {@code index} on is compared. */
+  public void setMemberCommitIndex(long index) {
+    memberCommitIndex = index;
+  }
+
+  /**
+   * Keeps the ids of committed entries at doubling distances after {@code absentIndex}, the last
+   * known commit of an absent member. One call reads at most one entry from the disk.
+   */
+  public void sampleEntriesAfter(long absentIndex) {
+    for (long distance = 1; absentIndex + distance <= recordedCommit.index(); distance *= 2) {
+      long index = Math.max(absentIndex + distance, base.index());
+      long endIndex = absentIndex + 2 * distance;
+      if (index < endIndex && !termStarts.hasSampleBetween(absentIndex + distance, endIndex)) {
+        termStarts = termStarts.addSample(getId(index), memberCommitIndex);
+        if (index > base.index() && !isInMemory(index)) {
+          return;
+        }
+      }
     }
   }
 
@@ -325,7 +353,7 @@ public final class EntryLog {
     }
     if (entry.term() != last.term()) {
       terms.put(entry.index(), entry.term());
-      termStarts = termStarts.append(entry.getId());
+      termStarts = termStarts.append(entry.getId(), memberCommitIndex);
     }
     configurations.recordEntry(entry);
     tail.add(entry);

@@ -80,7 +80,7 @@ sealed interface LogRecord {
     } else if (kind == COMMIT) {
       record = new Commit(shard, reader.readVarLong());
     } else if (kind == TERMS) {
-      record = new Terms(shard, new TermStarts(reader.readList(idDecoder)));
+      record = new Terms(shard, TermStarts.fromWrittenIds(reader.readList(idDecoder)));
     } else {
       List<LogEntry> entries =
           reader.readList(hasChecksums ? LogEntry::readFrom : LogEntry::readWithoutChecksum);

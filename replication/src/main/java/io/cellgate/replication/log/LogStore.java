@@ -2,6 +2,7 @@ package io.cellgate.replication.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.replication.CommittedHistory;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.LogEntry;
@@ -172,6 +173,19 @@ public final class LogStore {
 
   long getDurableCommitIndex() {
     return discarding ? 0 : Math.max(durable.getCommitIndex(), durable.getBase().index());
+  }
+
+  /** Returns the commits that the disk records. It can read the disk. */
+  public CommittedHistory readCommittedHistory() {
+    if (discarding) {
+      return new CommittedHistory(EntryId.NONE, TermStarts.NONE);
+    }
+    long index = getDurableCommitIndex();
+    return new CommittedHistory(
+        index == durable.getBase().index()
+            ? durable.getBase()
+            : read(index, index).getFirst().getId(),
+        durable.getTermStarts());
   }
 
   boolean hasTerm() {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param primaryShards the shards whose primary is here, and has at least the configuration of the
  *     map
  * @param retiredReplicas those that have left their shards, and still have their data here
- * @param retiredHistories those of the retired replicas that run; null from release 7db1afcd
+ * @param retiredHistories those of the retired replicas, unless unreadable; null from release
+ *     7db1afcd
  */
 public record PlacementReport(
     @Nullable PlacementMap map,

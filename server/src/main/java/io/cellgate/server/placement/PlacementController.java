@@ -114,8 +114,7 @@ public final class PlacementController {
 
   /**
    * Returns by id whether each of {@code retired} has a commit that its shard lacks, and omits
-   * those whose primary does not answer. No primary sends to them, so they cannot tell by
-   * themselves.
+   * those that were not compared. No primary sends to them, so they cannot tell by themselves.
    */
   private Map<String, Boolean> compareHistories(
       List<ReplicaSpec> retired, PlacementExchange.Round round) {
@@ -124,10 +123,10 @@ public final class PlacementController {
     for (ReplicaSpec replica : retired) {
       PlacementReport.History history =
           requireNonNull(round.reports().get(replica.nodeId())).findHistory(replica);
-      if (history != null && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
-        histories.add(history);
-      } else {
+      if (!ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
         conflictsById.put(replica.id(), false);
+      } else if (history != null) {
+        histories.add(history);
       }
     }
     Set<Integer> shards =

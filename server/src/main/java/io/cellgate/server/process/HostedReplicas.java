@@ -5,12 +5,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
 import io.cellgate.node.Replica;
+import io.cellgate.replication.CommittedHistory;
 import io.cellgate.replication.HistoryConflictException;
+import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.NodeReplication;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.transport.netty.NettyEventLoop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -137,6 +140,21 @@ final class HostedReplicas {
 
   boolean isAnyVerified() {
     return startedByShard.values().stream().anyMatch(starter::isVerified);
+  }
+
+  /** Returns the commits of {@code spec}, or null if it is stopped and its log is unreadable. */
+  @Nullable CommittedHistory findCommittedHistory(ReplicaSpec spec) {
+    try {
+      return loop.callAndWait(() -> {
+        Replica replica = node.getReplicas().get(spec.id());
+        return replica == null
+            ? replication.readCommittedHistory(spec)
+            : replica.getCommittedHistory();
+      });
+    } catch (LogCorruptedException | UncheckedIOException e) {
+      LOGGER.warn("Cannot read the last commit of replica {}: {}", spec.id(), e.getMessage());
+      return null;
+    }
   }
 
   void permitDeletion(Set<String> ids) {

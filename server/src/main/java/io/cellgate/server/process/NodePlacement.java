@@ -6,6 +6,7 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.Node;
 import io.cellgate.node.Replica;
 import io.cellgate.replication.CommittedHistory;
+import io.cellgate.replication.HistoryComparison;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.PlacementReport;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ final class NodePlacement {
   private final HostedReplicas hosted;
   private final PlacementView view;
   private final LongAdder readRefusals;
+  private final Set<ReplicaSpec> uncomparedSpecs = ConcurrentHashMap.newKeySet();
   private long lastRefusalCount;
   private long busyEndNanoTime = System.nanoTime();
 
@@ -115,18 +118,24 @@ final class NodePlacement {
             .toList(),
         retired,
         survey.snapshots(),
-        retired.isEmpty() ? List.of() : loop.callAndWait(() -> collectHistories(retired)));
+        collectHistories(retired));
   }
 
-  /** See {@link AdminRequest.CompareHistories}. Omits the shards whose primary is not here. */
+  /**
+   * See {@link AdminRequest.CompareHistories}. Omits the shards whose primary is not here, and the
+   * histories that it cannot compare.
+   */
   Map<String, Boolean> compareHistories(List<PlacementReport.History> histories) {
     Map<String, Boolean> conflictsById = new HashMap<>();
     for (PlacementReport.History retired : histories) {
       ReplicaSpec spec = hosted.findStarted(retired.replica().shard());
       if (spec != null) {
         // One task each, because a comparison can read the disk.
-        loop.callAndWait(() -> findConflict(spec, retired.history()))
-            .ifPresent(hasConflict -> conflictsById.put(retired.replica().id(), hasConflict));
+        loop.callAndWait(() -> compareHistory(spec, retired.history()))
+            .filter(comparison -> checkComparable(retired.replica(), comparison))
+            .ifPresent(comparison ->
+                conflictsById.put(
+                    retired.replica().id(), comparison == HistoryComparison.DIVERGES));
       }
     }
     return conflictsById;
@@ -137,17 +146,27 @@ final class NodePlacement {
     hosted.stopConflicting(spec -> retiredIds.contains(spec.id()) && config.isRetired(spec));
   }
 
-  private Optional<Boolean> findConflict(ReplicaSpec spec, CommittedHistory history) {
+  private boolean checkComparable(ReplicaSpec retired, HistoryComparison comparison) {
+    if (comparison == HistoryComparison.UNKNOWN && uncomparedSpecs.add(retired)) {
+      LOGGER.warn(
+          "Keeping the retired replica {} on {}, because its history is too old to be compared with its shard's; see docs/site-loss-runbook.md",
+          retired.id(),
+          retired.nodeId());
+    }
+    return comparison != HistoryComparison.UNKNOWN;
+  }
+
+  private Optional<HistoryComparison> compareHistory(ReplicaSpec spec, CommittedHistory history) {
     return Optional.ofNullable(node.getReplicas().get(spec.id()))
         .filter(replica -> replica.findCommittedConfiguration() != null)
-        .map(primary -> primary.lacksHistory(history));
+        .map(primary -> primary.compareHistory(history));
   }
 
   private List<PlacementReport.History> collectHistories(List<ReplicaSpec> specs) {
     return specs.stream()
         .flatMap(spec ->
-            Stream.ofNullable(node.getReplicas().get(spec.id()))
-                .map(replica -> new PlacementReport.History(spec, replica.getCommittedHistory())))
+            Stream.ofNullable(hosted.findCommittedHistory(spec))
+                .map(history -> new PlacementReport.History(spec, history)))
         .toList();
   }
 

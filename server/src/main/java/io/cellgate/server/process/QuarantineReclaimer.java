@@ -3,6 +3,7 @@ package io.cellgate.server.process;
 import io.cellgate.core.error.CheckedFiles;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.node.NodeStatus;
+import io.cellgate.replication.ReplicationStatus;
 import io.cellgate.replication.copy.CopyStatus;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.DurableFiles;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,16 +29,19 @@ record QuarantineReclaimer(
     Path stateDirectory, UnaryOperator<List<ReplicaSpec>> selectReplaceable) {
   private static final Logger LOGGER = LoggerFactory.getLogger(QuarantineReclaimer.class);
 
-  /** What a replica's rebuild does. Only a primary verifies a replica or offers it a copy. */
+  /** What a replica's rebuild does. A copy shows no primary, since a candidate offers one too. */
   enum RebuildPhase {
     WAITING_FOR_PRIMARY,
     WAITING_FOR_DISK_SPACE,
     COPYING_OR_VERIFIED;
 
     static RebuildPhase fromStatus(NodeStatus status) {
-      CopyStatus copy = status.copy();
-      if (copy == null) {
-        return status.replication().verified() ? COPYING_OR_VERIFIED : WAITING_FOR_PRIMARY;
+      return fromProgress(status.replication(), status.copy());
+    }
+
+    static RebuildPhase fromProgress(ReplicationStatus replication, @Nullable CopyStatus copy) {
+      if (copy == null || replication.primaryIndex() < 0) {
+        return replication.verified() ? COPYING_OR_VERIFIED : WAITING_FOR_PRIMARY;
       }
       return copy.phase() == CopyStatus.Phase.WAITING_FOR_DISK_SPACE
           ? WAITING_FOR_DISK_SPACE

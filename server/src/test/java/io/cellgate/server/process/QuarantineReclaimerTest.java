@@ -6,6 +6,9 @@ import static io.cellgate.server.process.QuarantineReclaimer.RebuildPhase.WAITIN
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.ReplicationStatus;
+import io.cellgate.replication.copy.CopyStatus;
+import io.cellgate.server.process.QuarantineReclaimer.RebuildPhase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +17,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class QuarantineReclaimerTest {
   private static final ReplicaSpec FIRST = new ReplicaSpec("shard-0-a-0", "a", 0, "node-a-0");
@@ -72,5 +77,18 @@ final class QuarantineReclaimerTest {
 
     assertThat(getEngine("damaged", FIRST)).isNotEmptyDirectory();
     assertThat(getEngine("damaged", SECOND)).isNotEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0})
+  void copyThatLacksSpaceDeletesAnEngineOnlyIfItsShardHasAPrimary(int primaryIndex) {
+    var replication =
+        new ReplicationStatus(1, primaryIndex, false, true, false, 0, 0, 0, "", "", Map.of());
+    var copy = new CopyStatus(CopyStatus.Phase.WAITING_FOR_DISK_SPACE, "", 0, 1, 0, -1);
+
+    createReclaimer(FIRST)
+        .reclaimSpace(Map.of(FIRST, RebuildPhase.fromProgress(replication, copy)), true);
+
+    assertThat(Files.exists(getEngine("damaged", FIRST))).isEqualTo(primaryIndex < 0);
   }
 }

@@ -5,6 +5,7 @@ import io.cellgate.node.state.Fragments;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.CommittedHistory;
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.HistoryComparison;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.LogTail;
 import io.cellgate.replication.ReplicatedLog;
@@ -172,8 +173,8 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean lacksHistory(CommittedHistory history) {
-    return log.lacksHistory(history);
+  public HistoryComparison compareHistory(CommittedHistory history) {
+    return log.compareHistory(history);
   }
 
   @Override

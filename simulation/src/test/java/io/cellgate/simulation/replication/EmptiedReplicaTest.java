@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.log.TermStarts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,12 +61,10 @@ final class EmptiedReplicaTest {
     assertThat(shard.invariants.isCommitted(entry)).isTrue();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "R10: only a verified replica serves its log without a primary",
-      withExceptions = AssertionError.class)
-  void emptiedReplicaFetchesTheWriteFromARebootedSite() {
-    EntryId entry = commitEntryAndEmptySiteC(/* purgesLog= */ false);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptiedReplicaFetchesTheWriteFromARebootedSite(boolean purgesLog) {
+    EntryId entry = commitEntryAndEmptySiteC(purgesLog);
     shard.getReplicas(0, 1).forEach(SimulatedReplica::powerOff);
     shard.getReplicas(0, 1).forEach(SimulatedReplica::start);
     shard.runFor(20_000);
@@ -92,5 +91,40 @@ final class EmptiedReplicaTest {
     shard.runFor(30_000);
 
     assertThat(shard.getPrimaryIndex()).isNotNegative();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logOfReplicasThatMissedAForcedRecoveryDisplacesNoRecoveredWrite(boolean purgesLog) {
+    commitEntryAndEmptySiteC(purgesLog);
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::kill);
+    shard.invariants.expireHistory();
+    shard.getReplicas(2, 3).forEach(SimulatedReplica::start);
+    shard.runFor(3000);
+    shard.acceptDataLoss();
+    shard.waitUntilHealthy();
+    EntryId entry = shard.write(shard.getReplica(shard.getPrimaryIndex()), 100);
+    shard.runFor(2000);
+    shard.getReplicas(2, 3).forEach(SimulatedReplica::kill);
+    shard.getReplica(4).wipe();
+    shard.invariants.expireHistory();
+    shard.getReplicas(0, 1, 4).forEach(SimulatedReplica::start);
+    shard.runFor(20_000);
+    assertThat(shard.getReplica(4).log.getLastAppended())
+        .isEqualTo(shard.getReplica(0).log.getLastAppended());
+
+    shard.corruptionExpected = true;
+    shard.getReplicas(2, 3).forEach(SimulatedReplica::start);
+    shard.assertNoProgress();
+    // As the runbook says, the command is repeated once the replicas with extra commits are empty.
+    shard.acceptDataLoss();
+    shard.runFor(60_000);
+    shard.acceptDataLoss();
+    shard.waitUntilHealthy();
+
+    assertThat(shard.getReplicas(2, 3)).allMatch(replica -> replica.rebuildCount == 0);
+    assertThat(shard.replicas)
+        .allMatch(replica ->
+            !replica.log.getCommittedHistory().termStarts().excludesEntry(entry, TermStarts.NONE));
   }
 }

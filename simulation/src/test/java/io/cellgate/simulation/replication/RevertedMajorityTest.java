@@ -8,8 +8,8 @@ import io.cellgate.simulation.replication.SimulatedReplica.MachineSnapshot;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas 2, 3 and 4 are reverted together. An intact replica keeps the write that they lost. */
 final class RevertedMajorityTest {
@@ -100,9 +100,6 @@ final class RevertedMajorityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K4: neither the purged log nor the last 32 term starts reach the fork",
-      withExceptions = AssertionError.class)
   void replicaAcceptsNoSnapshotThatLacksItsCommitAfterManyElections() {
     List<MachineSnapshot> snapshots = createSnapshots();
     commitEntry();
@@ -170,5 +167,46 @@ final class RevertedMajorityTest {
     if (emptiesFollower) {
       assertThat(intact.log.getCommitted().index()).isGreaterThan(entry.index());
     }
+  }
+
+  /**
+   * The primary is among the reverted replicas, and continues its term. The fork shows in the
+   * positions if their clocks catch up, and otherwise in an entry that the holder has not purged.
+   */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void replicaAcceptsNoSnapshotFromAnotherBranchOfItsTerm(
+      boolean advancesClocks, boolean changesPrimary) {
+    List<SimulatedReplica> majority = shard.getReplicas(0, 1, 2);
+    SimulatedReplica holder = shard.getReplica(3);
+    List<Runnable> reverts = majority.stream().map(SimulatedReplica::createMemorySnapshot).toList();
+    long term = holder.log.getTerm();
+    holder.flushEnabled = advancesClocks;
+    writeEntries(600, 500);
+    long routerPosition = holder.clock.getPosition();
+    shard.getReplicas(3, 4).forEach(SimulatedReplica::kill);
+    shard.invariants.expireHistory();
+    shard.invariants.expireSnapshots();
+    shard.network.resetConnections((_, _) -> true);
+    reverts.forEach(Runnable::run);
+    if (advancesClocks) {
+      majority.forEach(replica -> replica.clock.observe(routerPosition));
+      shard.runFor(500);
+    }
+    writeEntries(1200, 500);
+    if (shard.getReplica(0).log.getTerm() != term) {
+      throw new IllegalStateException("the reverted primary has left term " + term);
+    }
+    if (changesPrimary) {
+      shard.getReplica(0).restart();
+      shard.waitUntilHealthy();
+    }
+
+    shard.conflictExpected = true;
+    holder.start();
+    EntryId last = holder.log.getLastAppended();
+    shard.runFor(70_000);
+
+    assertThat(holder.log.getLastAppended()).isEqualTo(last);
   }
 }
