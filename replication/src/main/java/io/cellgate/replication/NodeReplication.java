@@ -1,4 +1,7 @@
 package io.cellgate.replication;
+import io.cellgate.core.version.ClusterVersion;
+import io.cellgate.replication.log.StopRecords;
+import io.cellgate.replication.log.StopRecord;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -51,6 +54,7 @@ public final class NodeReplication {
   final SharedLog log;
   final PollScheduler scheduler;
   final RollbackRecord rollbackRecord;
+  final StopRecords stopRecords;
   final ClockMonitor clockMonitor;
   final NodeRoutes routes = new NodeRoutes();
   final NodeCopies copies = new NodeCopies();
@@ -146,6 +150,7 @@ public final class NodeReplication {
     log.recover(createCluster);
     readerLeases = new ReaderLeases(loop, environment.clock(), environment.logDisk());
     readerLeases.recover();
+    stopRecords = new StopRecords(environment.rollbackRecordDisk(), environment.logDisk());
     // Before the monitor starts, which would take this jump for a suspension.
     environment.clock().observe(log.getLastPosition());
     clockMonitor =
@@ -250,6 +255,25 @@ public final class NodeReplication {
     pendingAlarmsByShard.remove(shard);
     rollbackRecord.setVerified(shard, false);
     rollbackRecord.update(environment.loop().nanoTime(), clockMonitor);
+    stopRecords.removeRecord(shard);
+  }
+
+  /**
+   * Precedes the exit of the process. Stops the logs whose shards need them for a quorum, and
+   * stores what verifies them after a reboot. It waits for the disk.
+   */
+  public void recordCleanStop() {
+    if (!ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+      return;
+    }
+    for (RaftLog raftLog : List.copyOf(raftLogsByShard.values())) {
+      StopRecord record = raftLog.createStopRecord();
+      if (record != null) {
+        suspendShard(record.shard());
+        stopRecords.addRecord(record);
+      }
+    }
+    stopRecords.writeFiles();
   }
 
   /**

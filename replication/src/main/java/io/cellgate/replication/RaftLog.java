@@ -1,4 +1,7 @@
 package io.cellgate.replication;
+import io.cellgate.replication.peer.RejoinMessage;
+import io.cellgate.replication.log.StopRecords;
+import io.cellgate.replication.log.StopRecord;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -58,6 +61,7 @@ public final class RaftLog implements ReplicatedLog {
   private final int shard;
   private final LogStore store;
   private final RollbackRecord rollbackRecord;
+  private final StopRecords stopRecords;
   private final ClockMonitor clockMonitor;
   private final HealthMonitor health;
   private final RetentionMonitor retention;
@@ -73,6 +77,8 @@ public final class RaftLog implements ReplicatedLog {
   private final CopyHost copyHost;
   private final CopyService copies;
   private final Consumer<HistoryConflictException> onConflict;
+  private final RejoinWitness rejoinWitness;
+  private @Nullable RejoinAttempt rejoinAttempt;
   private @Nullable Membership linkedMembership;
   private boolean stopped;
   private long latestPollTime = Long.MAX_VALUE;
@@ -88,6 +94,7 @@ public final class RaftLog implements ReplicatedLog {
     this.loop = environment.loop();
     this.snapshots = snapshots;
     this.rollbackRecord = node.rollbackRecord;
+    this.stopRecords = node.stopRecords;
     this.clockMonitor = node.clockMonitor;
     this.onConflict = conflict -> node.reportConflict(environment.spec(), this, conflict);
     this.health = node.health;
@@ -108,7 +115,8 @@ public final class RaftLog implements ReplicatedLog {
             new Host(),
             listener);
     replica.resumeAfter(stored, snapshots.readStoredConfiguration());
-    if (rollbackRecord.isVerified(shard)) {
+    StopRecord stopRecord = stopRecords.findRecord(shard);
+    if (rollbackRecord.isVerified(shard) && stopRecord == null) {
       replica.markVerified();
     }
     consensus = new Consensus(replica, options, environment.counters());
@@ -116,6 +124,10 @@ public final class RaftLog implements ReplicatedLog {
     copyHost = new CopyHost(replica, consensus, log, peers, health, this::onInstalled);
     copies = new CopyService(environment, node.copies, snapshots, copyHost);
     revertGuard = new RevertGuard(clockMonitor, replica, consensus);
+    rejoinWitness = new RejoinWitness(this, environment.spec().id(), peers, clockMonitor.getClockId(), loop.nanoTime());
+    if (stopRecord != null) {
+      rejoinAttempt = new RejoinAttempt(stopRecord, copyHost, links, revertGuard, rollbackRecord.isVerified(shard));
+    }
   }
 
   void start() {
@@ -149,7 +161,32 @@ public final class RaftLog implements ReplicatedLog {
 
   /** See {@link RevertGuard#resumeWithAlarm}. */
   void resumeWithAlarm(ClockAlarm alarm) {
-    revertGuard.resumeWithAlarm(alarm);
+    revertGuard.resumeWithAlarm(alarm, /* isVerifiedByRefutation= */ rejoinAttempt == null);
+  }
+
+  /** Returns what this replica stores if it stops now and sends nothing more, or null. */
+  @Nullable StopRecord createStopRecord() {
+    long now = loop.nanoTime();
+    revertGuard.checkEvidence(now);
+    return !stopped && replica.isVerified() && revertGuard.isTrusted()
+        ? RejoinAttempt.createRecord(environment.spec(), copyHost, clockMonitor.getSamples(), now)
+        : null;
+  }
+
+  private void pollRejoinAttempt(long now) {
+    if (rejoinAttempt == null) {
+      return;
+    }
+    if (replica.isVerified()) {
+      rejoinAttempt = null;
+      stopRecords.removeRecord(shard);
+      // The next record needs readings from after the witnesses' answers.
+      for (int peer : replica.getMembership().getMembers()) {
+        links.send(peer, clockMonitor.createRequest(getNodeId(peer)));
+      }
+    } else {
+      rejoinAttempt.sendRequestsIfDue(now);
+    }
   }
 
   private void onInstalled(EntryId last) {
@@ -183,6 +220,7 @@ public final class RaftLog implements ReplicatedLog {
     latestPollTime = now + MAX_POLL_INTERVAL_NANOS;
     long deadline = Math.min(consensus.poll(), latestPollTime);
     updateLinks();
+    pollRejoinAttempt(now);
     updateRollbackRecord(now);
     if (!consensus.isHoldingBatch()) {
       store.flush();
@@ -244,7 +282,8 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void updateRollbackRecord(long now) {
-    rollbackRecord.setVerified(shard, replica.isVerified() && !revertGuard.isPaused());
+    rollbackRecord.setVerified(shard, (replica.isVerified() && !revertGuard.isPaused())
+ || (rejoinAttempt != null && rejoinAttempt.isDiskCurrent()));
     rollbackRecord.update(now, clockMonitor);
   }
 
@@ -434,8 +473,10 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public void onMessage(int sender, RaftMessage message) {
       recordMessage(sender, message);
+      long now = loop.nanoTime();
+      rejoinWitness.recordMessage(sender, now);
       // A paused replica drops the message, as the network may.
-      if (!stopped && revertGuard.checkEvidence(loop.nanoTime())) {
+      if (!stopped && revertGuard.checkEvidence(now)) {
         try {
           consensus.onMessage(sender, message);
         } catch (HistoryConflictException conflict) {
@@ -457,6 +498,24 @@ public final class RaftLog implements ReplicatedLog {
       getPeerSite(sender).recordMessage();
       if (!ping.isResponse()) {
         links.send(sender, Ping.RESPONSE);
+      }
+    }
+
+    @Override
+    public void onRejoinMessage(int sender, RejoinMessage message) {
+      long now = loop.nanoTime();
+      if (stopped || !revertGuard.checkEvidence(now)) {
+        return;
+      }
+      switch (message) {
+        case RejoinMessage.Request request ->
+            links.send(sender, rejoinWitness.answerRequest(sender, request, now));
+        case RejoinMessage.Response response -> {
+          if (rejoinAttempt != null) {
+            rejoinAttempt.onResponse(sender, response);
+            requestPoll();
+          }
+        }
       }
     }
 

@@ -57,10 +57,14 @@ final class RevertGuard {
     }
   }
 
-  /** Makes a starting, unverified replica verified again if its peers refute {@code pending}. */
-  void resumeWithAlarm(ClockAlarm pending) {
+  /**
+   * Opens the alarm {@code pending} of a starting, unverified replica.
+   *
+   * @param isVerifiedByRefutation whether it is verified again if its peers refute the alarm
+   */
+  void resumeWithAlarm(ClockAlarm pending, boolean isVerifiedByRefutation) {
     alarm = pending;
-    wasVerified = true;
+    wasVerified = isVerifiedByRefutation;
   }
 
   /** Acts on the latest evidence, and returns whether the replica may take part in consensus. */

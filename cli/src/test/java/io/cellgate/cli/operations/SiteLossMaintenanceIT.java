@@ -1,4 +1,6 @@
 package io.cellgate.cli.operations;
+import io.cellgate.server.config.DurableFiles;
+import io.cellgate.server.config.DataDirectory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +34,16 @@ class SiteLossMaintenanceIT {
       cluster.runCommand("cluster", "down", "--id", lastId).requireSuccess();
       cluster.runCommand("cluster", "start", "--id", lastId).requireSuccess();
       Notes.assertServing(() -> cluster.connect("b"));
+
+      // A reboot loses the rollback-detection record and the instance number.
+      for (ReplicaSpec survivor : replicas.subList(3, 5)) {
+        cluster.runCommand("cluster", "down", "--id", survivor.nodeId()).requireSuccess();
+        DataDirectory directory = new DataDirectory(cluster.getConfig(), survivor.nodeId());
+        directory.deleteRollbackRecord();
+        DurableFiles.deleteTree(directory.getInstanceMarker());
+        cluster.runCommand("cluster", "start", "--id", survivor.nodeId()).requireSuccess();
+        Notes.assertServing(() -> cluster.connect("b"));
+      }
 
       assertThat(cluster.runCommand("cluster", "repair").requireFailure())
           .contains("the shards [0]", "spare is drained");

@@ -16,11 +16,11 @@ public sealed interface ClockProbe extends Message {
   record Reading(long clockId, long time) {
     static final Reading NONE = new Reading(0, 0);
 
-    void writeTo(ByteWriter writer) {
+    public void writeTo(ByteWriter writer) {
       writer.writeLong(clockId).writeLong(time);
     }
 
-    static Reading readFrom(ByteReader reader) {
+    public static Reading readFrom(ByteReader reader) {
       return new Reading(reader.readLong(), reader.readLong());
     }
   }

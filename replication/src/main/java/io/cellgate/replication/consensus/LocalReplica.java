@@ -208,6 +208,10 @@ public final class LocalReplica {
             .formatted(requiredLast.index(), requiredLast.term());
   }
 
+  public long getIncarnation() {
+    return incarnation;
+  }
+
   public boolean isVerified() {
     return recoveryState == RecoveryState.VERIFIED;
   }

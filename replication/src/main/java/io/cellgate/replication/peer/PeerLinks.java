@@ -48,6 +48,8 @@ public final class PeerLinks {
 
     void onPing(int sender, Ping ping);
 
+    void onRejoinMessage(int sender, RejoinMessage message);
+
     void onDisconnected();
 
     /** The link to {@code peer} has opened, and has carried no message yet. */
@@ -59,7 +61,8 @@ public final class PeerLinks {
     CLOCK_PROBE,
     HEALTH_REPORT,
     CLOSED_POSITIONS,
-    PING
+    PING,
+    REJOIN
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -75,6 +78,7 @@ public final class PeerLinks {
             case HealthReport _ -> Kind.HEALTH_REPORT;
             case ClosedPositionBatch _ -> Kind.CLOSED_POSITIONS;
             case Ping _ -> Kind.PING;
+ case RejoinMessage _ -> Kind.REJOIN;
             default -> Kind.CONSENSUS;
           };
       message.writeTo(writer.writeEnum(kind));
@@ -276,8 +280,8 @@ public final class PeerLinks {
         case HEALTH_REPORT ->
             receiver.onHealthReport(sender, readBody(message, HealthReport::readFrom, position));
         case PING -> receiver.onPing(sender, readBody(message, Ping::readFrom, position));
-        case CLOSED_POSITIONS ->
-            closedPositions.receiveBatch(readBody(message, closedPositions::readBatch, position));
+        case REJOIN -> receiver.onRejoinMessage(sender, readBody(message, RejoinMessage::readFrom, position));
+ case CLOSED_POSITIONS -> closedPositions.receiveBatch(readBody(message, closedPositions::readBatch, position));
       }
     }
 

@@ -1,4 +1,10 @@
 package io.cellgate.server.process;
+import java.util.function.Supplier;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 
 import static io.cellgate.server.process.ReplicaStarter.MAX_REBUILD_COUNT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -56,11 +62,14 @@ public final class NodeProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
   private static final Duration MEDIA_ERROR_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration REOPEN_DELAY = Duration.ofSeconds(1);
+  private static final int CLEAN_STOP_TIMEOUT_SECONDS = 5;
   private static final int UNCONFIRMED_WARNING_SECONDS = 5;
   private static final int ELIGIBILITY_CHECK_SECONDS = 10;
 
   private static final long CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long STARTING_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final Supplier<Future<?>> NO_OPEN_LOG = () -> CompletableFuture.completedFuture(null);
 
   private final ProcessContext context;
   private final Path stateDirectory;
@@ -74,6 +83,9 @@ public final class NodeProcess {
   private final SlowDiskFault slowDisk = new SlowDiskFault();
 
   private @Nullable NodeReplication openReplication;
+
+  /** Starts {@link NodeReplication#recordCleanStop} on the log that was last opened. */
+  private volatile Supplier<Future<?>> cleanStop = NO_OPEN_LOG;
 
   /** The replicas that had an engine when the log was last opened. */
   private List<ReplicaSpec> storedSpecs = List.of();
@@ -115,6 +127,7 @@ public final class NodeProcess {
                 .map(spec -> NodeEngines.getDirectory(process.stateDirectory, spec))
                 .toList());
     StoredInstances instances = new StoredInstances(process.context.directory(), id);
+    Runtime.getRuntime().addShutdownHook(new Thread(process::recordCleanStop, "clean-stop"));
     int rebuildCount = 0;
     while (rebuildCount <= MAX_REBUILD_COUNT) {
       if (process.isRemoved()) {
@@ -253,7 +266,18 @@ public final class NodeProcess {
     }
   }
 
+  private void recordCleanStop() {
+    try {
+      cleanStop.get().get(CLEAN_STOP_TIMEOUT_SECONDS, SECONDS);
+    } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
+      LOGGER.warn("Cannot record this stop as clean: {}", e.toString());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   private void closeResources(EventLoops loops, NodeEngines engines) throws IOException {
+    cleanStop = NO_OPEN_LOG;
     loops.close();
     engines.close();
     if (openReplication != null) {
@@ -339,6 +363,7 @@ public final class NodeProcess {
                         specs.stream().map(ReplicaSpec::shard).toList())),
             MEDIA_ERROR_TIMEOUT);
     openReplication = replication;
+    cleanStop = () -> CompletableFuture.runAsync(replication::recordCleanStop, loop::execute);
     ReplicaStarter starter =
         new ReplicaStarter(
             context, loop, node, replication, engines, rebuildGuard, ineligibleSpecs);

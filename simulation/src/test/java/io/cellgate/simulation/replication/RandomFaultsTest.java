@@ -51,6 +51,12 @@ final class RandomFaultsTest {
     assertThat(revertCount.sum()).isPositive();
   }
 
+  @Test
+  void keepsInvariantsAndRecoversWithCleanStops() {
+    runSeeds(40, run -> run.enableCleanStops().execute());
+    runSeeds(20, run -> run.enableCleanStops().enableMoves().execute());
+  }
+
   private static void runSeeds(int defaultSeedCount, Consumer<Run> action) {
     long firstSeed = Long.getLong("firstSeed", 0);
     List<AssertionError> failures =
@@ -86,6 +92,7 @@ final class RandomFaultsTest {
     private SimulatedController controller;
     private boolean proposing = true;
     private boolean movesReplicas;
+    private boolean stopsCleanly;
     private PrimaryReverts reverts;
 
     Run(long seed) {
@@ -95,6 +102,11 @@ final class RandomFaultsTest {
 
     Run enableMoves() {
       movesReplicas = true;
+      return this;
+    }
+
+    Run enableCleanStops() {
+      stopsCleanly = true;
       return this;
     }
 
@@ -119,6 +131,9 @@ final class RandomFaultsTest {
         corrupted.removeIf(replica -> replica.isVerified() || replica.isEmpty());
         if (reverts != null && corrupted.isEmpty()) {
           reverts.tryRevertPrimary();
+        }
+        if (stopsCleanly && random.nextInt(5) == 0) {
+          stopSurvivorCleanly();
         }
         int primary = shard.getPrimaryIndex();
         int target =
@@ -231,6 +246,24 @@ final class RandomFaultsTest {
           replica.start();
         }
       });
+    }
+
+    /** Cuts off two replicas, stops a third, and keeps a copy of its disk for later restores. */
+    private void stopSurvivorCleanly() {
+      List<SimulatedReplica> running =
+          new ArrayList<>(shard.replicas.stream().filter(SimulatedReplica::isAlive).toList());
+      if (running.size() < 3) {
+        return;
+      }
+      Collections.shuffle(running, random);
+      Cancellable partition = shard.isolate(running.subList(0, 2));
+      shard.runFor(random.nextInt(2000, 6000));
+      SimulatedReplica survivor = running.getLast();
+      stopAndRestart(
+          survivor,
+          random.nextBoolean() ? SimulatedReplica::stopCleanly : SimulatedReplica::shutDown);
+      backups.put(survivor, survivor.createBackup());
+      shard.scheduler.schedule(drawDuration() + drawDuration(), partition::cancel);
     }
 
     private void corruptDisk(SimulatedReplica replica, Runnable corruption) {

@@ -149,7 +149,7 @@ final class UndetectableFaultTest {
 
   @Test
   @ExpectedToFail(
-      value = "B2: a rebooted replica may have an old disk, so it does not count",
+      value = "B2: a replica that has lost power may have an old disk, so it does not count",
       withExceptions = BrokenPromiseException.class)
   void shardSurvivesARebootWhileASiteIsDown() {
     shard.getReplicas(0, 1, 2).forEach(SimulatedReplica::powerOff);

@@ -1,0 +1,97 @@
+package io.cellgate.replication;
+
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.clock.ClockProbe.Reading;
+import io.cellgate.replication.consensus.PeerTable;
+import io.cellgate.replication.log.StopRecord;
+import io.cellgate.replication.peer.RejoinMessage;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * This replica as a witness of another's {@link StopRecord}. Any quorum without the stopped replica
+ * has a witness and an absent voter, so that witness has received a message from that voter, or an
+ * entry of a later term. See journal/clean-reboots.md.
+ */
+final class RejoinWitness {
+  private record Answer(long time, RejoinMessage.Response response) {}
+
+  private final ReplicatedLog log;
+  private final String ownId;
+  private final PeerTable peers;
+  private final long clockId;
+
+  /** This replica knows nothing of the messages before this time. */
+  private final long startTime;
+
+  private final Map<Integer, Answer> lastAnswersByPeer = new HashMap<>();
+
+  /** By peer, the time of its last consensus message. */
+  private long[] messageTimes = {};
+
+  RejoinWitness(ReplicatedLog log, String ownId, PeerTable peers, long clockId, long startTime) {
+    this.log = log;
+    this.ownId = ownId;
+    this.peers = peers;
+    this.clockId = clockId;
+    this.startTime = startTime;
+  }
+
+  void recordMessage(int sender, long now) {
+    int oldLength = messageTimes.length;
+    if (sender >= oldLength) {
+      messageTimes = Arrays.copyOf(messageTimes, sender + 1);
+      Arrays.fill(messageTimes, oldLength, sender, startTime);
+    }
+    messageTimes[sender] = now;
+  }
+
+  RejoinMessage.Response answerRequest(int sender, RejoinMessage.Request request, long now) {
+    Answer last = lastAnswersByPeer.get(sender);
+    if (last != null && last.response().incarnation() == request.incarnation()) {
+      return last.response();
+    }
+    StopRecord record = request.record();
+    long lastEventTime = last == null ? startTime : last.time();
+    for (String absentId : record.absentIds()) {
+      lastEventTime = Math.max(lastEventTime, getMessageTime(absentId));
+    }
+    boolean isConfirmed =
+        log.isVerified()
+            && log.getLastAppended().term() <= record.term()
+            && hasVotersOf(record, peers.getSpec(sender).id())
+            && hasReadingAfter(record, lastEventTime);
+    var response = new RejoinMessage.Response(request.incarnation(), isConfirmed);
+    lastAnswersByPeer.put(sender, new Answer(now, response));
+    return response;
+  }
+
+  private long getMessageTime(String replicaId) {
+    ReplicaSpec spec = peers.findSpec(replicaId);
+    int peer = spec == null ? messageTimes.length : peers.register(spec);
+    return peer < messageTimes.length ? messageTimes[peer] : startTime;
+  }
+
+  private boolean hasVotersOf(StopRecord record, String stoppedId) {
+    Set<String> ids = new HashSet<>(record.absentIds());
+    ids.add(stoppedId);
+    record.witnesses().forEach(witness -> ids.add(witness.replicaId()));
+    ShardConfiguration configuration = log.getConfiguration();
+    return !configuration.isJoint()
+        && configuration.voters().stream()
+            .map(ReplicaSpec::id)
+            .collect(Collectors.toSet())
+            .equals(ids);
+  }
+
+  private boolean hasReadingAfter(StopRecord record, long time) {
+    return record.witnesses().stream()
+        .filter(witness -> witness.replicaId().equals(ownId))
+        .map(StopRecord.Witness::reading)
+        .anyMatch((Reading reading) -> reading.clockId() == clockId && reading.time() > time);
+  }
+}
