@@ -30,6 +30,8 @@ tests:
         values: 0+100x61
       - series: 'cellgate_sql_statement_duration_seconds_bucket{kind="replica", le="+Inf"}'
         values: 0+100x61
+      - series: 'cellgate_node_partial_transactions_total'
+        values: 0x30 1x30
       - series: 'cellgate_node_rebuilds_total'
         values: 0x30 1+1x30
       - series: 'cellgate_node_peer_remaining_downtime_seconds{node="node-a-0"}'
@@ -56,6 +58,7 @@ tests:
           - {labels: '{alertname="CellgateConnectionsRefused"}', value: 1}
           - {labels: '{alertname="CellgateReadsSlow"}', value: 1}
           - {labels: '{alertname="CellgateDataCorrupted"}', value: 1}
+          - {labels: '{alertname="CellgatePartialTransaction"}', value: 1}
           - {labels: '{alertname="CellgateLogRetentionEnding"}', value: 1}
           - {labels: '{alertname="CellgateLogWriteFailing"}', value: 1}
           - {labels: '{alertname="CellgateCertificateExpiring"}', value: 1}

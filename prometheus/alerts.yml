@@ -64,6 +64,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A node found corrupted data. Check its disk.
+      - alert: CellgatePartialTransaction
+        expr: cellgate_node_partial_transactions_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A shard has lost its part of a committed transaction. The node's log names it.
       - alert: CellgateLogRetentionEnding
         expr: min by (node) (cellgate_node_peer_remaining_downtime_seconds) < 1800
         labels: {severity: warning}

@@ -31,6 +31,8 @@ public record NodeStatus(
     List<InDoubt> inDoubt,
     ReplicationStatus replication,
     @Nullable CopyStatus copy) {
+  /** Counts the times that a primary has found another shard without its part of a transaction. */
+  public static final String PARTIAL_TRANSACTIONS_COUNTER = "node_partial_transactions_total";
 
   /**
    * A replica is recovering until it is verified, and a follower while it is too stale to serve.

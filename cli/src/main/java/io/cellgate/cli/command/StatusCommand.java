@@ -70,6 +70,7 @@ final class StatusCommand extends ClusterSubcommand {
         status.countServingShards(), status.countShards(), downCount, status.nodes().size());
     printRemainingDowntimes(status, output);
     printPendingUpgrade(status, output);
+    printPartialTransactions(status, output);
     int moveCount = status.replicas().size() - status.countShards() * Placement.REPLICA_COUNT;
     if (moveCount > 0) {
       output.println(moveCount + " replicas are moving; 'cluster moves' shows the progress.");
@@ -110,6 +111,15 @@ final class StatusCommand extends ClusterSubcommand {
             node.id(), seconds / 3600, seconds / 60 % 60);
       }
     }
+  }
+
+  private static void printPartialTransactions(ClusterStatus status, PrintWriter output) {
+    status.collectProcessStatuses().forEach((id, process) -> {
+      if (process.counters().getOrDefault(NodeStatus.PARTIAL_TRANSACTIONS_COUNTER, 0L) > 0) {
+        output.println(
+            id + " has found a transaction that one shard has committed and another has lost, as after a restore of disks from different times. Its log names the shards.");
+      }
+    });
   }
 
   private static void printPendingUpgrade(ClusterStatus status, PrintWriter output) {

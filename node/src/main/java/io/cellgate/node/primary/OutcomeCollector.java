@@ -54,6 +54,7 @@ final class OutcomeCollector {
       }
     }
     reports.markMissing(unconfirmedShards);
+    reports.markMissingAfterOutage();
     if (!ids.isEmpty()) {
       lastEntryIndex = commits.expireOutcomes(new Command.ExpireOutcomes(watermark, ids));
     }

@@ -1,4 +1,12 @@
 package io.cellgate.node.primary;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.cellgate.node.NodeStatus;
+import io.cellgate.node.state.SharedCommits;
+import io.cellgate.transport.protocol.LogGap;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
@@ -27,7 +35,11 @@ import java.util.function.Supplier;
  * only a few of its peers and keeps no connection to them. See journal/outcome-collection.md.
  */
 final class ResolveReports {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResolveReports.class);
   private static final int MAX_OPEN_LINKS = 8;
+
+  /** How long after its own outage a shard waits for the others to start. */
+  private static final long OUTAGE_CHECK_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   /** Longer reports come only from their own shard, which bounds an answer with many shards. */
   private static final int MAX_RELAYED_IDS = 16;
@@ -60,6 +72,35 @@ final class ResolveReports {
   /** Asks each of {@code shards} once, unless a newer report of it is relayed first. */
   void markMissing(BitSet shards) {
     missingShards.or(shards);
+  }
+
+  /** After an outage, which may have been a restore, asks each shard whose report is missing. */
+  void markMissingAfterOutage() {
+    LogGap gap = getLastGap();
+    if (gap != null
+        && context.state().getApplied().position() - gap.endPosition() < OUTAGE_CHECK_NANOS) {
+      IntStream.range(0, topology.get().getShardCount())
+          .filter(shard -> shard != context.spec().shard() && !reports.containsKey(shard))
+          .forEach(missingShards::set);
+    }
+  }
+
+  private @Nullable LogGap getLastGap() {
+    return context.state().getOutcomes().getSharedCommits().getLastGap();
+  }
+
+  private void checkGap(int shard, LogGap gap) {
+    SharedCommits.Commit lost = context.state().getOutcomes().findLostCommit(shard, gap);
+    if (lost != null) {
+      context.counters().getCounter(NodeStatus.PARTIAL_TRANSACTIONS_COUNTER).increment();
+      LOGGER.error(
+          "Shard {} has lost its part of a transaction that shard {} committed at position {}. It has no writes between the positions {} and {}, as after a restore of disks from different times; see docs/site-loss-runbook.md",
+          shard,
+          context.spec().shard(),
+          lost.commitPosition(),
+          gap.startPosition(),
+          gap.endPosition());
+    }
   }
 
   /** Sends at most one request. The shard is random, so that reports spread in few steps. */
@@ -105,7 +146,7 @@ final class ResolveReports {
     long position =
         context.state().getApplied().position()
             - context.limits().outcomeRetentionNanos() / REPORT_DELAY_DIVISOR;
-    return createReport(context.spec().shard(), context.state(), position);
+    return createReport(context.spec().shard(), context.state(), position).withLastGap(getLastGap());
   }
 
   /**
@@ -130,6 +171,10 @@ final class ResolveReports {
       return;
     }
     reports.put(report.shard(), report);
+    LogGap gap = report.lastGap();
+    if (gap != null && (known == null || !gap.equals(known.lastGap()))) {
+      checkGap(report.shard(), gap);
+    }
     // A report below the watermark cannot confirm all that the next pass will check.
     if (report.position()
         >= context.state().getClosedPosition() - context.limits().outcomeRetentionNanos()) {

@@ -16,6 +16,9 @@ public enum MetadataKey {
   STORED_ENTRY('E'),
   /** The payload of the last configuration entry; absent while the shard has its first voters. */
   CONFIGURATION('M'),
+  /** See {@link SharedCommits}. */
+  LAST_GAP('G'),
+  SHARED_COMMITS('S'),
   WATERMARK('H'),
   OUTCOME('O'),
   PREPARE('P');

@@ -1,4 +1,6 @@
 package io.cellgate.node.state;
+import java.util.Objects;
+import io.cellgate.transport.protocol.LogGap;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
@@ -24,15 +26,26 @@ public final class OutcomeTable {
   /** No other shard depends on these, so they are not stored and expire locally. */
   private final SingleShardOutcomes singleShard;
 
+  private final SharedCommits sharedCommits;
   private long addedLoggedCount;
   private long watermark;
 
   OutcomeTable(KeyValueReader engine, long storedPosition) {
     singleShard = new SingleShardOutcomes(storedPosition);
+    sharedCommits = new SharedCommits(engine);
     byte[] storedWatermark = engine.get(MetadataKey.WATERMARK.getKey());
     watermark = storedWatermark == null ? 0 : new ByteReader(storedWatermark).readLong();
     MetadataKey.OUTCOME.forEachEntry(
         engine, (id, value) -> logged.put(id, LoggedOutcome.decode(id, value)));
+  }
+
+  public SharedCommits getSharedCommits() {
+    return sharedCommits;
+  }
+
+  /** Returns a commit of this shard whose PREPARE {@code shard} has lost in {@code gap}, or null. */
+  public SharedCommits.@Nullable Commit findLostCommit(int shard, LogGap gap) {
+    return sharedCommits.findLostCommit(shard, gap, getLogged());
   }
 
   public long getWatermark() {
@@ -97,6 +110,7 @@ public final class OutcomeTable {
   List<Write> expireOutcomes(long position, List<TransactionId> ids) {
     List<Write> writes = new ArrayList<>();
     writes.add(expireUnknownBelow(position));
+    sharedCommits.recordOutcomes(ids.stream().map(logged::get).filter(Objects::nonNull).toList(), writes);
     for (TransactionId id : ids) {
       logged.remove(id);
       writes.add(new Write(MetadataKey.OUTCOME.getKey(id), null));

@@ -150,6 +150,9 @@ public final class ShardState {
       // A fence could now abort a transaction whose PREPARE was discarded after it had committed.
       current.change().metadata().add(outcomes.expireUnknownBelow(entry.position()));
     }
+    if (entry.term() != applied.term()) {
+      outcomes.getSharedCommits().recordGap(applied, entry.getId(), current.change().metadata());
+    }
     if (ShardConfiguration.isEntry(entry.payload())) {
       current
           .change()

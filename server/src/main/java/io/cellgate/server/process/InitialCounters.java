@@ -1,4 +1,5 @@
 package io.cellgate.server.process;
+import io.cellgate.node.NodeStatus;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Counters;
@@ -16,6 +17,7 @@ final class InitialCounters {
           "node_prepares_total",
           "node_fences_total",
           "node_rebuilds_total",
+ NodeStatus.PARTIAL_TRANSACTIONS_COUNTER,
           "node_outcome_horizons_total",
           "node_resolve_report_requests_total",
           "node_recovered_transactions_total",

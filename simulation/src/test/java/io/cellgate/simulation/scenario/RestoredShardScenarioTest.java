@@ -1,4 +1,7 @@
 package io.cellgate.simulation.scenario;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.cellgate.node.NodeStatus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -153,6 +156,31 @@ final class RestoredShardScenarioTest extends Scenario {
       throw new PartialTransactionException();
     }
     assertThat(sum).isIn("0", "2");
+  }
+
+  /** After 120 s, shard 1 has deleted the outcome of the transaction. */
+  @ParameterizedTest
+  @CsvSource({"6000, true", "120000, true", "6000, false", "120000, false"})
+  void restoreReportsAPartialTransactionOnlyIfAShardLacksIt(int delayMillis, boolean isPartial) {
+    if (!isPartial) {
+      incrementOnBothShards();
+    }
+    List<DataDirectory> olderBackups = createBackups(cluster.getNodes(0));
+    runForMillis(100);
+    if (isPartial) {
+      incrementOnBothShards();
+    }
+    runForMillis(delayMillis);
+    List<DataDirectory> newerBackups = createBackups(cluster.getNodes(1));
+    cluster.getPrimaryCheck(1).expireCommits();
+    List<SimulatedNode> nodes =
+        Stream.concat(cluster.getNodes(0).stream(), cluster.getNodes(1).stream()).toList();
+    nodes.forEach(Member::crash);
+    runForMillis(6000);
+    restoreNodes(nodes, Stream.concat(olderBackups.stream(), newerBackups.stream()).toList());
+    runForMillis(20_000);
+
+    assertThat(cluster.getCounters().getCounter(NodeStatus.PARTIAL_TRANSACTIONS_COUNTER).sum() > 0).isEqualTo(isPartial);
   }
 
   private static final class PartialTransactionException extends RuntimeException {
