@@ -10,9 +10,9 @@ import io.cellgate.replication.consensus.RaftMessage.LogResponse;
 import io.cellgate.replication.log.EntryLog;
 
 /**
- * Extends an emptied replica's log from a {@link LogSource} while there is no primary, so that the
+ * Extends the log of an emptied or unverified replica from a {@link LogSource} while there is no primary, so that the
  * shard's newest writes are in two sites again. The effect is that of delayed appends which are
- * never acknowledged: nothing is truncated or committed, and the replica still counts as empty.
+ * never acknowledged: nothing is truncated or committed, and the replica counts as before.
  */
 final class LogFetcher {
   /** An election that can succeed ends sooner, and the source has heard from all its peers. */
@@ -64,7 +64,8 @@ final class LogFetcher {
 
   /** After an acceptance of data loss, the log must stay what the operator has seen. */
   private boolean canFetch() {
-    return replica.getPreVoteState() == RecoveryState.EMPTY
+    RecoveryState state = replica.getPreVoteState();
+ return (state == RecoveryState.EMPTY || state == RecoveryState.UNVERIFIED)
         && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
   }
 }

@@ -127,4 +127,19 @@ final class EmptiedReplicaTest {
         .allMatch(replica ->
             !replica.log.getCommittedHistory().termStarts().excludesEntry(entry, TermStarts.NONE));
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaWithAnOldDiskFetchesTheWriteAndStaysUnverified(boolean purgesLog) {
+    SimulatedReplica restored = shard.getReplica(4);
+    SimulatedReplica.Backup backup = restored.createBackup();
+    EntryId entry = commitEntryAndEmptySiteC(purgesLog);
+    restored.restore(backup);
+    restored.start();
+    shard.runFor(20_000);
+
+    assertThat(restored.log.getLastAppended().index()).isGreaterThanOrEqualTo(entry.index());
+    assertThat(restored.isVerified()).isFalse();
+    shard.assertNoProgress();
+  }
 }
