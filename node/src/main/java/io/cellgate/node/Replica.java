@@ -1,4 +1,5 @@
 package io.cellgate.node;
+import io.cellgate.node.state.Command;
 
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.topology.ReplicaSpec;
@@ -211,6 +212,11 @@ public final class Replica {
 
   public List<RetainedSnapshotStatus> getRetainedSnapshots() {
     return snapshotReads.getStatuses();
+  }
+
+  /** Returns the named cuts that the shard has recorded, whether or not this replica holds them. */
+  public List<Command.RecordCut> listRecordedCuts() {
+    return state.getCutRecords().listLiveRecords(state.getClosedPosition());
   }
 
   /** See {@link ReplicatedLog#changeConfiguration}. */

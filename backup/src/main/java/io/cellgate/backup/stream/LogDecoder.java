@@ -125,7 +125,7 @@ final class LogDecoder {
               requireNonNull(prepare, "the PREPARE precedes the stream's cursor"), commitPosition);
         }
       }
-      case Command.Fence _, Command.ExpireOutcomes _, Command.Watermark _ -> {}
+      case Command.Fence _, Command.ExpireOutcomes _, Command.Watermark _, Command.RecordCut _ -> {}
     }
   }
 

@@ -201,13 +201,13 @@ public final class ClusterResizer {
     if (config.getPlacementMap().shards().values().stream()
         .anyMatch(shard -> !shard.canAddLearner())) {
       obstacles.add(
-          "a shard that had a forced recovery moves only after 'cluster finalize-upgrade'");
+          "a shard that had a forced recovery moves only after 'cluster finalize-upgrade', which needs every node; give one that is lost an empty disk with 'cluster replace-node'");
     }
     if (!reports.keySet().containsAll(leavingIds)) {
       DeletionRules.findUnheldCutIds(config, reports)
           .forEach(id ->
               obstacles.add(
-                  "no running node has all of cut %016x, so no removal of a node that is down ends; start that node, or run 'cuts release'"
+                  "no running node has all of cut %016x, so no removal of a node that is down ends; start or replace that node, or run 'cuts release'"
                       .formatted(id)));
     }
     reports.forEach((id, report) -> {

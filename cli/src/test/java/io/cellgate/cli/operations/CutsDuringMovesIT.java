@@ -100,29 +100,30 @@ class CutsDuringMovesIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R13: no record of a cut outlives the copies on all running nodes",
-      withExceptions = RemovedHolderException.class)
   void repairDoesNotEndTheRemovalOfTheOnlyNodeWithAnyPartOfACut() throws Exception {
-    List<String> holderIds = createCuts(1);
-    String lastHolderId = holderIds.getFirst();
+    List<String> holderIds = createCuts(1); String lastHolderId = holderIds.getFirst();
+Waiting.waitUntil("the primary has recorded the holders", () ->
+ cluster.getAdmin().getExchange().exchange(listNodeIds()).reports().values().stream().flatMap(report -> report.listRecordedCuts().stream()).anyMatch(cut -> cut.holderNodeIds().containsAll(holderIds)));
     cluster.kill(holderIds.toArray(String[]::new));
     holderIds.subList(1, 3).forEach(this::deleteCheckpoints);
     cluster.getLauncher().startProcesses(holderIds.subList(1, 3));
     cluster.waitUntilServing();
     startRemoval(List.of(lastHolderId));
 
-    long deadlineNanoTime = System.nanoTime() + Duration.ofSeconds(60).toNanos();
-    while (System.nanoTime() - deadlineNanoTime < 0) {
-      cluster.runCommand("cluster", "repair");
-      if (!listNodeIds().contains(lastHolderId)) {
-        throw new RemovedHolderException();
-      }
-    }
-  }
+    Waiting.waitUntil(
+        "the last holder is replaced", MOVE_TIMEOUT,
+        () -> {
+          cluster.runCommand("cluster", "repair");
+          return cluster.getStatus().replicas().stream().noneMatch(replica -> replica.node().equals(lastHolderId));
+        });
+    cluster.runCommand("cluster", "repair");
 
-  private static final class RemovedHolderException extends RuntimeException {
-    private static final long serialVersionUID = 1;
+    assertThat(listNodeIds()).contains(lastHolderId);
+    assertThat(cluster.runCommand("cluster", "moves", "--no-wait").requireSuccess())
+        .contains("no running node has all of cut");
+    cluster.getLauncher().startProcesses(List.of(lastHolderId));
+    cluster.runCommand("cluster", "moves").requireSuccess();
+    assertCutsAreReadable();
   }
 
   @Test

@@ -39,6 +39,7 @@ final class HolderMonitor {
   private final RetainedSnapshots cuts;
 
   private final PeerReadLinks links;
+  private final CutRecorder recorder;
 
   /** The replies of the running round, or null between rounds. */
   private @Nullable Map<ReplicaSpec, Reply> replies;
@@ -52,6 +53,9 @@ final class HolderMonitor {
   private boolean hasAcceptedOffer;
   private boolean isAwaitingPromotion;
 
+  /** Whether this replica is the primary of a shard whose cuts' holders it must record. */
+  private boolean isRecordingHolders;
+
   /** The version of the configuration whose learner may vote, or -1. */
   private long promotableVersion = -1;
 
@@ -59,7 +63,8 @@ final class HolderMonitor {
       NodeContext context,
       Supplier<Topology> topology,
       RetainedSnapshots cuts,
-      PeerReadLinks links) {
+      PeerReadLinks links, CutRecorder recorder) {
+ this.recorder = recorder;
     this.context = context;
     this.topology = topology;
     this.cuts = cuts;
@@ -74,14 +79,14 @@ final class HolderMonitor {
 
   /** Returns whether no round is due until this replica gets a cut or leads a move. */
   boolean isIdle() {
-    return !isAwaitingPromotion && cuts.getMonitoredCuts().isEmpty();
+    return !isAwaitingPromotion && !isRecordingHolders && cuts.getMonitoredCuts().isEmpty();
   }
 
   /** {@code getOwnList} returns this replica's answer to {@link SnapshotRequest.ListSnapshots}. */
   void runMaintenance(boolean primary, Supplier<Reply.SnapshotList> getOwnList) {
     isAwaitingPromotion = primary && hasLearner(context.log().getCommittedConfiguration());
-    if (!isAwaitingPromotion) {
-      promotableVersion = -1;
+    isRecordingHolders = primary && !recorder.listLiveRecords().isEmpty();
+ if (!isAwaitingPromotion) { promotableVersion = -1;
     }
     long elapsedNanos = context.loop().nanoTime() - roundStartNanoTime;
     Map<ReplicaSpec, Reply> current = replies;
@@ -141,7 +146,8 @@ final class HolderMonitor {
   }
 
   private void finishRound(Map<ReplicaSpec, Reply> current) {
-    if (hasMajorityOfLists(current)) {
+    if (isRecordingHolders) { recorder.recordHolders(current); }
+ if (hasMajorityOfLists(current)) {
       cuts.replicateNamedCuts();
     }
     for (RetainedSnapshot cut : cuts.getReplicatedCuts()) {
@@ -192,6 +198,9 @@ final class HolderMonitor {
               }
             });
         cuts.getUnrenewedExportCuts().forEach(cut -> checkRelease(cut, replica));
+if (replica.equals(context.log().findPrimary())) {
+// The primary records each named cut that is offered to it.
+cuts.getMonitoredCuts().stream().filter(recorder::isUnrecorded).forEach(cut -> checkRelease(cut, replica)); }
       }
     }
   }

@@ -86,7 +86,7 @@ final class PendingEntries {
           case Command.Commit commit -> tryAdd(commit.writeSet(), entry.position());
           case Command.Prepare prepare -> tryAdd(prepare.writeSet(), entry.position());
           // The PREPARE of a RESOLVE is either pending too, or applied and still in doubt.
-          case Command.Resolve _, Command.ExpireOutcomes _ -> true;
+          case Command.Resolve _, Command.ExpireOutcomes _, Command.RecordCut _ -> true;
           default -> false;
         };
   }

@@ -223,11 +223,13 @@ final class RetainedSnapshot {
    * named cut also ends by the cluster's clock, with a margin for that clock's jumps.
    */
   boolean isExpired(long nanoTime, long clockPosition) {
+    return nanoTime - expiryNanoTime >= 0 || (isNamed() && clockPosition > computeExpiryPosition(position, retention));
+  }
+
+  /** Returns the position after which no replica keeps the named cut at {@code position}. */
+  static long computeExpiryPosition(long position, RetentionOptions retention) {
     long leaseNanos = retention.leaseNanos();
-    return nanoTime - expiryNanoTime >= 0
-        || (isNamed()
-            && clockPosition - position
-                > leaseNanos + Math.max(leaseNanos / 20, MIN_CLOCK_MARGIN_NANOS));
+    return position + leaseNanos + Math.max(leaseNanos / 20, MIN_CLOCK_MARGIN_NANOS);
   }
 
   boolean isNamed() {

@@ -184,8 +184,7 @@ public final class RetainedSnapshots {
     long now = context.loop().nanoTime();
     for (RetainedSnapshot cut : List.copyOf(cuts.values())) {
       if (cut.isExpired(now, context.clock().getPosition())) {
-        release(cut, LEASE_EXPIRED);
-      }
+        release(cut, LEASE_EXPIRED); } else if (context.state().getCutRecords().isReleased(cut.getId())) { release(cut, RELEASED_BY_OWNER); }
     }
     createNextCheckpoint();
   }
@@ -326,7 +325,7 @@ public final class RetainedSnapshots {
   }
 
   boolean isReleasedByOwner(long snapshotId) {
-    return releasedIds.contains(snapshotId);
+    return releasedIds.contains(snapshotId) || context.state().getCutRecords().isReleased(snapshotId);
   }
 
   /** Returns the cuts that this replica can offer. */

@@ -60,6 +60,7 @@ public final class SnapshotReads {
   private final LongAdder scannedPages;
   private final BackgroundThrottle throttle;
   private final PeerReadLinks links;
+  private final CutRecorder recorder;
   private final HolderMonitor holders;
   private final RetainedSnapshotReceiver receiver;
   private int scanCount;
@@ -83,7 +84,8 @@ public final class SnapshotReads {
     this.scannedPages = context.counters().getCounter("node_export_pages_total");
     this.throttle = context.log().getBackgroundThrottle();
     this.links = new PeerReadLinks(context, network);
-    this.holders = new HolderMonitor(context, topology, cuts, links);
+    this.recorder = new CutRecorder(context, cuts);
+ this.holders = new HolderMonitor(context, topology, cuts, links, recorder);
     this.receiver = new RetainedSnapshotReceiver(context, engine, cuts);
     context
         .log()
@@ -101,6 +103,7 @@ public final class SnapshotReads {
     hasCaughtUp = hasCaughtUp || reads.isReadable();
     cuts.runMaintenance();
     receiver.runMaintenance();
+ recorder.runMaintenance(primary);
     holders.runMaintenance(primary, () -> listCuts(primary));
     if (receiver.findStatus().isEmpty() && holders.isIdle()) {
       links.closeConnections();
@@ -136,7 +139,8 @@ public final class SnapshotReads {
         }
       }
       case SnapshotRequest.ListSnapshots _ -> call.reply(listCuts(primary));
-      case SnapshotRequest.OfferSnapshot offer -> receiver.handleOffer(call, offer);
+      case SnapshotRequest.OfferSnapshot offer -> { if (primary) { recorder.recordOffer(offer); }
+ receiver.handleOffer(call, offer); }
     }
   }
 

@@ -49,7 +49,8 @@ public sealed interface Command {
               tag == Prepare.TAG ? reader.readList(RangeLock::readFrom) : List.of(),
               reader.readList(ByteReader::readVarInt));
       case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
-      case Fence.TAG -> new Fence(TransactionId.readFrom(reader));
+      case RecordCut.TAG -> new RecordCut(reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readList(ByteReader::readString));
+ case Fence.TAG -> new Fence(TransactionId.readFrom(reader));
       case Watermark.TAG -> new Watermark(reader.readLong());
       case ExpireOutcomes.TAG ->
           new ExpireOutcomes(reader.readLong(), reader.readList(TransactionId::readFrom));
@@ -208,6 +209,25 @@ public sealed interface Command {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeLong(position);
+    }
+  }
+
+  /**
+   * Replaces the entry of the named cut {@code id} in {@link CutRecords}. Needs cluster version 8.
+   *
+   * @param holderNodeIds the nodes that had the cut when they last answered the primary
+   */
+  record RecordCut(long id, long expiryPosition, boolean released, List<String> holderNodeIds) implements Command {
+    static final int TAG = 14;
+
+    public RecordCut asReleased() {
+      return new RecordCut(id, expiryPosition, true, List.of());
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(id).writeLong(expiryPosition).writeBoolean(released);
+      writer.writeList(holderNodeIds, (nodeId, output) -> output.writeString(nodeId));
     }
   }
 }

@@ -16,10 +16,11 @@ public enum MetadataKey {
   STORED_ENTRY('E'),
   /** The payload of the last configuration entry; absent while the shard has its first voters. */
   CONFIGURATION('M'),
-  /** See {@link SharedCommits}. */
+  WATERMARK('H'),
+  /** This key and the next belong to {@link SharedCommits}. */
   LAST_GAP('G'),
   SHARED_COMMITS('S'),
-  WATERMARK('H'),
+  CUT_RECORDS('N'),
   OUTCOME('O'),
   PREPARE('P');
 

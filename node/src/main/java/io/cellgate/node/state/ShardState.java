@@ -70,6 +70,7 @@ public final class ShardState {
   private final FreshnessProofs proofs = new FreshnessProofs();
   private VersionStore versions;
   private OutcomeTable outcomes;
+  private CutRecords cutRecords;
   private EntryId applied;
   private long closedPosition;
   private long lastSealPosition;
@@ -102,6 +103,7 @@ public final class ShardState {
     applied = readStoredEntry(engine);
     versions = new VersionStore(engine, applied.index(), applied.position(), rowCache);
     outcomes = new OutcomeTable(engine, applied.position());
+    cutRecords = new CutRecords(engine);
     proofs.recordWrite(applied.position());
     NavigableMap<Long, Prepared> stored = new TreeMap<>();
     MetadataKey.PREPARE.forEachEntry(
@@ -151,6 +153,7 @@ public final class ShardState {
       current.change().metadata().add(outcomes.expireUnknownBelow(entry.position()));
     }
     if (entry.term() != applied.term()) {
+      if (RecoveryEpoch.fromTerm(entry.term()) != RecoveryEpoch.fromTerm(applied.term())) { cutRecords.clearRecords(current.change().metadata()); }
       outcomes.getSharedCommits().recordGap(applied, entry.getId(), current.change().metadata());
     }
     if (ShardConfiguration.isEntry(entry.payload())) {
@@ -324,7 +327,8 @@ public final class ShardState {
       }
       case Command.ExpireOutcomes(long watermark, List<TransactionId> ids) ->
           change.metadata().addAll(outcomes.expireOutcomes(watermark, ids));
-      case Command.Watermark(long watermark) ->
+      case Command.RecordCut record -> change.metadata().add(cutRecords.applyRecord(record, position));
+ case Command.Watermark(long watermark) ->
           change.metadata().addAll(outcomes.expireAllBelow(watermark));
     }
   }
@@ -455,7 +459,11 @@ public final class ShardState {
     return outcomes;
   }
 
-  public FreshnessProofs getProofs() {
+  public CutRecords getCutRecords() {
+ return cutRecords;
+ }
+
+ public FreshnessProofs getProofs() {
     return proofs;
   }
 }

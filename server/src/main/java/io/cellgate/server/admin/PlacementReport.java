@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param retiredReplicas those that have left their shards, and still have their data here
  * @param retiredHistories those of the retired replicas, unless unreadable; null from release
  *     7db1afcd
+ * @param recordedCuts the named cuts of the shards whose primary is here; null likewise
  */
 public record PlacementReport(
     @Nullable PlacementMap map,
@@ -27,7 +28,13 @@ public record PlacementReport(
     List<Integer> primaryShards,
     List<ReplicaSpec> retiredReplicas,
     List<Snapshot> snapshots,
-    @Nullable List<History> retiredHistories) {
+    @Nullable List<History> retiredHistories, @Nullable List<RecordedCut> recordedCuts) {
+  /** A named cut, and the nodes that had one shard's part of it when they last answered. */
+  public record RecordedCut(long id, List<String> holderNodeIds) {}
+
+  public List<RecordedCut> listRecordedCuts() {
+    return recordedCuts == null ? List.of() : recordedCuts;
+  }
   public record History(ReplicaSpec replica, CommittedHistory history) {}
 
   public List<History> listHistories() {

@@ -1,4 +1,5 @@
 package io.cellgate.server.placement;
+import java.util.Collections;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.server.admin.PlacementExchange;
@@ -66,12 +67,16 @@ public final class DeletionRules {
   }
 
   /**
-   * Returns the named and export cuts that some of {@code reports} hold, but none for one of the
-   * shards. A node that is down may have that part.
+   * Returns the named and export cuts that some of {@code reports} hold, or record for a silent node, but
+   * none holds for one of the shards. A node that is down may have that part.
    */
   public static List<Long> findUnheldCutIds(
       ClusterConfig config, Map<String, PlacementReport> reports) {
     Map<Long, Set<Integer>> shardsByCutId = new TreeMap<>();
+List<String> silentIds = config.getProcessIds().stream().filter(id -> !reports.containsKey(id)).toList();
+reports.values().stream().flatMap(report -> report.listRecordedCuts().stream())
+.filter(cut -> !Collections.disjoint(cut.holderNodeIds(), silentIds))
+.forEach(cut -> shardsByCutId.put(cut.id(), new HashSet<>()));
     reports.values().stream()
         .flatMap(report -> report.snapshots().stream())
         .filter(snapshot -> snapshot.isDurable() && !snapshot.isBound())

@@ -52,8 +52,7 @@ final class NodePlacement {
       boolean isComplete,
       List<ReplicaSpec> specs,
       Map<Integer, PlacementMap.Shard> primaryShards,
-      List<PlacementReport.Snapshot> snapshots,
-      boolean isSlow) {}
+      List<PlacementReport.Snapshot> snapshots, List<PlacementReport.RecordedCut> recordedCuts, boolean isSlow) {}
 
   NodePlacement(ProcessContext context, NettyEventLoop loop, Node node, HostedReplicas hosted) {
     this.loop = loop;
@@ -118,7 +117,7 @@ final class NodePlacement {
             .toList(),
         retired,
         survey.snapshots(),
-        collectHistories(retired));
+        collectHistories(retired), survey.recordedCuts());
   }
 
   /**
@@ -209,6 +208,7 @@ final class NodePlacement {
   private Survey collectSurvey(boolean isComplete, List<ReplicaSpec> specs) {
     Map<Integer, PlacementMap.Shard> primaryShards = new HashMap<>();
     List<PlacementReport.Snapshot> snapshots = new ArrayList<>();
+ List<PlacementReport.RecordedCut> recordedCuts = new ArrayList<>();
     for (ReplicaSpec spec : specs) {
       Replica replica = node.getReplicas().get(spec.id());
       if (replica == null) {
@@ -218,6 +218,7 @@ final class NodePlacement {
       if (configuration != null) {
         primaryShards.put(
             spec.shard(), PlacementMap.Shard.create(replica.getRecoveryEpoch(), configuration));
+ replica.listRecordedCuts().forEach(cut -> recordedCuts.add(new PlacementReport.RecordedCut(cut.id(), cut.holderNodeIds())));
       }
       for (RetainedSnapshotStatus status : replica.getRetainedSnapshots()) {
         snapshots.add(
@@ -233,6 +234,6 @@ final class NodePlacement {
         node.getReplicas().values().stream()
             .limit(1)
             .anyMatch(replica -> !replica.getStatus().replication().slowness().isEmpty());
-    return new Survey(isComplete, specs, primaryShards, snapshots, isSlow);
+    return new Survey(isComplete, specs, primaryShards, snapshots, recordedCuts, isSlow);
   }
 }

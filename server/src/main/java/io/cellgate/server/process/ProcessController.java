@@ -200,7 +200,7 @@ final class ProcessController {
         List.of(),
         List.of(),
         List.of(),
-        List.of());
+        List.of(), List.of());
   }
 
   private @Nullable PlacementMap findMapUnless(long digest) {

@@ -86,6 +86,21 @@ class DeletionRulesTest {
     assertThat(DeletionRules.findUnheldCutIds(twoShards, reports)).isEmpty();
   }
 
+  @Test
+  void recordedCutIsUnheldOnlyWhileOneOfItsHoldersIsSilent() {
+    ReplicaSpec holder = config.getReplicas(0).getLast();
+    getReport(config.getReplicas(0).getFirst())
+        .listRecordedCuts()
+        .add(new PlacementReport.RecordedCut(1, List.of(holder.nodeId(), "removed-node")));
+    assertThat(DeletionRules.findUnheldCutIds(config, reports)).isEmpty();
+
+    reports.remove(holder.nodeId());
+    assertThat(DeletionRules.findUnheldCutIds(config, reports)).containsExactly(1L);
+
+    addCut(config.getReplicas(0).get(1), true);
+    assertThat(DeletionRules.findUnheldCutIds(config, reports)).isEmpty();
+  }
+
   private static PlacementReport createReport(boolean isStored) {
     return new PlacementReport(
         null,
@@ -94,8 +109,7 @@ class DeletionRulesTest {
         false,
         new ArrayList<>(),
         new ArrayList<>(),
-        new ArrayList<>(),
-        List.of());
+        new ArrayList<>(), List.of(), new ArrayList<>());
   }
 
   private PlacementReport getReport(ReplicaSpec replica) {

@@ -70,7 +70,23 @@ final class NamedCutScenarioTest extends Scenario {
   }
 
   @Test
-  void everySiteKeepsEveryCutWhileAllHoldersMove() {
+  void holderThatMissedTheReleaseDropsTheCutAfterAllItsPeersHaveRestarted() {
+    holders.getLast().getNode().crash();
+    List<HostedReplica> peers = cluster.getReplicas(0).subList(0, 4);
+    releaseCut(peers);
+    for (HostedReplica peer : peers) {
+      peer.getNode().crash();
+      peer.getNode().start();
+      runForMillis(3000);
+    }
+    holders.getLast().getNode().start();
+    runForMillis(30_000);
+
+    assertThat(listHolderSites()).isEmpty();
+    assertThat(cluster.getCounters().getCounter("node_cuts_received_total").sum()).isZero();
+  }
+
+  @Test void everySiteKeepsEveryCutWhileAllHoldersMove() {
     for (int index = 1; index < 30; index++) {
       retainCut(cutId + index, "cut" + index, holders);
     }
