@@ -1,12 +1,14 @@
 # B2: A reboot during a site loss stops shards until the site returns
 
-Verdict: open. Test: `UndetectableFaultTest.shardSurvivesARebootWhileASiteIsDown`
+Verdict: partly fixed. Test: `CleanRebootTest`, `RandomFaultsTest.keepsInvariantsAndRecoversWithCleanStops`, `SiteLossMaintenanceIT`; `UndetectableFaultTest.shardSurvivesARebootWhileASiteIsDown`, a power loss, is expected to fail
 
 Found by a model that injected faults on real machines.
 
-**Why no fix exists.** While the host is down, two of five replicas are no quorum, and the other three may be running behind a partition. After the reboot, its disk may be a restored one. A write on the lost site's two
+**Why no fix exists for a power loss.** While the host is down, two of five replicas are no quorum, and the other three may be running behind a partition. After the reboot, its disk may be a restored one. A write on the lost site's two
 replicas and that disk would then be lost if it counted, which `DiskRuleTest.replicaOnAnOldDiskDoesNotVote` shows.
 
 **`cluster down` is fixed** (`SiteLossMaintenanceIT`). It keeps the rollback-detection record, so a stopped node rejoins as a crashed one does. That had been rejected because the deleted record made a return from another machine safe, which instance numbers now do ([L3](L3-node-returns-to-first-machine.md)). Stopping the last process of a local cluster still deletes the records. The cost is a few files in `/dev/shm` until the next reboot.
 
-Known issue: If a host reboots while a site is down, its shards that had three replicas left refuse requests until the site returns. Replace the lost nodes with `cluster replace-node`, or accept the risk of `cluster force-recovery`.
+**A clean reboot is fixed.** The two remaining peers confirm that the node has been in no quorum since it stopped. [clean-reboots.md](../clean-reboots.md) has the rule, its limits and its cost.
+
+Known issue: If a host loses power while a site is down, or two surviving hosts reboot together, their shards that had three replicas left refuse requests until the site returns. Replace the lost nodes with `cluster replace-node`, or accept the risk of `cluster force-recovery`.

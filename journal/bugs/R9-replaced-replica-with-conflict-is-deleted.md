@@ -8,6 +8,9 @@ Found by a model tester of resizing. Five nodes were reverted, the sixth was rep
 
 **Fix.** A node reports the last commit and the term starts of each retired replica. Before a deletion, the controller has the shard's primary compare them with its log (`CompareHistories`), by term starts and by checksum. A replica whose commit the primary lacks stops with `CONFLICT`, unless a forced recovery discarded that commit.
 
-A retired replica now gets the check that a member gets, and has its limit (K4): a fork within one term goes unnoticed once the primary has purged that index. Keeping every replica that cannot be compared was rejected, since most repairs would then leave their data behind for good.
+A retired replica gets the check that a member gets, and has its limits ([K4](K4-diverged-history-is-overwritten.md)).
+
+**A stopped replica** reported no history, and the controller took that for the absence of a conflict; a model tester found this by reading. Its node now reads the last commit from the log,
+and a replica with no readable history is not deleted (`HistoryConflictIT.replacedReplicaThatCannotStartIsComparedBeforeItsDeletion`).
 
 **Cost.** One more request in a round that deletes replicas. It needs cluster version 8; until then deletions are unchecked.

@@ -153,7 +153,7 @@ rebuilt since `OLD`, or that received either cut from another holder, compares a
 ### Failures and disk space
 
 A named cut is [held as an export's is](export.md#failures): on one replica of each shard in each site, and copied again when a holder is lost. So it
-outlasts a site loss, a rolling restart and DDL. A restarted holder learns the rest of the lease from the others; if all restart at once, the downtime does not count. A holder that missed the release, and whose peers have all restarted since, cannot tell that from being the last holder: it copies the cut again, which then lasts until its lease ends or it is released again.
+outlasts a site loss, a rolling restart and DDL. A restarted holder learns the rest of the lease from the others; if all restart at once, the downtime does not count. A holder that missed the release learns of it from its shard's log.
 
 A [move](deployment.md#the-controller) copies a holder's cuts to its replacement first, so they stay readable. If the last holder of a cut is replaced while it is down, reads get error 9006
 until it has returned and the cut has been copied.

@@ -1,5 +1,4 @@
 package io.cellgate.node;
-import io.cellgate.node.state.Command;
 
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.topology.ReplicaSpec;
@@ -15,6 +14,7 @@ import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ReplicaScope;
 import io.cellgate.node.service.RequestMemory;
 import io.cellgate.node.service.SliceQueue;
+import io.cellgate.node.state.Command;
 import io.cellgate.node.state.EntryDecoder;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.StateTransfer;

@@ -1,7 +1,4 @@
 package io.cellgate.replication;
-import io.cellgate.core.version.ClusterVersion;
-import io.cellgate.replication.log.StopRecords;
-import io.cellgate.replication.log.StopRecord;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +7,7 @@ import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.replication.clock.ClockAlarm;
 import io.cellgate.replication.clock.ClockMonitor;
 import io.cellgate.replication.copy.NodeCopies;
@@ -18,6 +16,8 @@ import io.cellgate.replication.health.HealthMonitor;
 import io.cellgate.replication.log.ReaderLeases;
 import io.cellgate.replication.log.RollbackRecord;
 import io.cellgate.replication.log.SharedLog;
+import io.cellgate.replication.log.StopRecord;
+import io.cellgate.replication.log.StopRecords;
 import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.replication.peer.NodeRoutes;
 import io.cellgate.transport.Network;

@@ -1,7 +1,4 @@
 package io.cellgate.replication;
-import io.cellgate.replication.peer.RejoinMessage;
-import io.cellgate.replication.log.StopRecords;
-import io.cellgate.replication.log.StopRecord;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -29,8 +26,11 @@ import io.cellgate.replication.log.EntryLog;
 import io.cellgate.replication.log.LogStore;
 import io.cellgate.replication.log.RollbackRecord;
 import io.cellgate.replication.log.SharedLog;
+import io.cellgate.replication.log.StopRecord;
+import io.cellgate.replication.log.StopRecords;
 import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.replication.peer.PeerLinks;
+import io.cellgate.replication.peer.RejoinMessage;
 import io.cellgate.transport.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,9 +124,13 @@ public final class RaftLog implements ReplicatedLog {
     copyHost = new CopyHost(replica, consensus, log, peers, health, this::onInstalled);
     copies = new CopyService(environment, node.copies, snapshots, copyHost);
     revertGuard = new RevertGuard(clockMonitor, replica, consensus);
-    rejoinWitness = new RejoinWitness(this, environment.spec().id(), peers, clockMonitor.getClockId(), loop.nanoTime());
+    rejoinWitness =
+        new RejoinWitness(
+            this, environment.spec().id(), peers, clockMonitor.getClockId(), loop.nanoTime());
     if (stopRecord != null) {
-      rejoinAttempt = new RejoinAttempt(stopRecord, copyHost, links, revertGuard, rollbackRecord.isVerified(shard));
+      rejoinAttempt =
+          new RejoinAttempt(
+              stopRecord, copyHost, links, revertGuard, rollbackRecord.isVerified(shard));
     }
   }
 
@@ -282,8 +286,10 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void updateRollbackRecord(long now) {
-    rollbackRecord.setVerified(shard, (replica.isVerified() && !revertGuard.isPaused())
- || (rejoinAttempt != null && rejoinAttempt.isDiskCurrent()));
+    rollbackRecord.setVerified(
+        shard,
+        (replica.isVerified() && !revertGuard.isPaused())
+            || (rejoinAttempt != null && rejoinAttempt.isDiskCurrent()));
     rollbackRecord.update(now, clockMonitor);
   }
 

@@ -14,11 +14,11 @@ import io.cellgate.replication.log.StopRecord;
 import io.cellgate.replication.peer.PeerLinks;
 import io.cellgate.replication.peer.RejoinMessage;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /**

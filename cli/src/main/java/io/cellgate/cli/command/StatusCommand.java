@@ -114,12 +114,15 @@ final class StatusCommand extends ClusterSubcommand {
   }
 
   private static void printPartialTransactions(ClusterStatus status, PrintWriter output) {
-    status.collectProcessStatuses().forEach((id, process) -> {
-      if (process.counters().getOrDefault(NodeStatus.PARTIAL_TRANSACTIONS_COUNTER, 0L) > 0) {
-        output.println(
-            id + " has found a transaction that one shard has committed and another has lost, as after a restore of disks from different times. Its log names the shards.");
-      }
-    });
+    status
+        .collectProcessStatuses()
+        .forEach((id, process) -> {
+          if (process.counters().getOrDefault(NodeStatus.PARTIAL_TRANSACTIONS_COUNTER, 0L) > 0) {
+            output.println(
+                id
+                    + " has found a transaction that one shard has committed and another has lost, as after a restore of disks from different times. Its log names the shards.");
+          }
+        });
   }
 
   private static void printPendingUpgrade(ClusterStatus status, PrintWriter output) {

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Named cuts outlast the removal of all nodes that hold them. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -101,9 +100,14 @@ class CutsDuringMovesIT {
 
   @Test
   void repairDoesNotEndTheRemovalOfTheOnlyNodeWithAnyPartOfACut() throws Exception {
-    List<String> holderIds = createCuts(1); String lastHolderId = holderIds.getFirst();
-Waiting.waitUntil("the primary has recorded the holders", () ->
- cluster.getAdmin().getExchange().exchange(listNodeIds()).reports().values().stream().flatMap(report -> report.listRecordedCuts().stream()).anyMatch(cut -> cut.holderNodeIds().containsAll(holderIds)));
+    List<String> holderIds = createCuts(1);
+    String lastHolderId = holderIds.getFirst();
+    Waiting.waitUntil(
+        "the primary has recorded the holders",
+        () ->
+            cluster.getAdmin().getExchange().exchange(listNodeIds()).reports().values().stream()
+                .flatMap(report -> report.listRecordedCuts().stream())
+                .anyMatch(cut -> cut.holderNodeIds().containsAll(holderIds)));
     cluster.kill(holderIds.toArray(String[]::new));
     holderIds.subList(1, 3).forEach(this::deleteCheckpoints);
     cluster.getLauncher().startProcesses(holderIds.subList(1, 3));
@@ -111,10 +115,12 @@ Waiting.waitUntil("the primary has recorded the holders", () ->
     startRemoval(List.of(lastHolderId));
 
     Waiting.waitUntil(
-        "the last holder is replaced", MOVE_TIMEOUT,
+        "the last holder is replaced",
+        MOVE_TIMEOUT,
         () -> {
           cluster.runCommand("cluster", "repair");
-          return cluster.getStatus().replicas().stream().noneMatch(replica -> replica.node().equals(lastHolderId));
+          return cluster.getStatus().replicas().stream()
+              .noneMatch(replica -> replica.node().equals(lastHolderId));
         });
     cluster.runCommand("cluster", "repair");
 

@@ -1,12 +1,12 @@
 package io.cellgate.cli.operations;
-import io.cellgate.server.config.DurableFiles;
-import io.cellgate.server.config.DataDirectory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.DataLoss;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.ProcessConfig;
 import java.sql.SQLException;
 import java.util.List;

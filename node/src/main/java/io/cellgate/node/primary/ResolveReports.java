@@ -1,19 +1,14 @@
 package io.cellgate.node.primary;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.concurrent.TimeUnit;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.cellgate.node.NodeStatus;
-import io.cellgate.node.state.SharedCommits;
-import io.cellgate.transport.protocol.LogGap;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
+import io.cellgate.node.NodeStatus;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.LoggedOutcome;
 import io.cellgate.node.state.ShardState;
+import io.cellgate.node.state.SharedCommits;
 import io.cellgate.transport.Network;
+import io.cellgate.transport.protocol.LogGap;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.Reply;
@@ -27,7 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The newest {@link ResolveReport} that a primary has of each other shard. One report confirms any
@@ -146,7 +146,8 @@ final class ResolveReports {
     long position =
         context.state().getApplied().position()
             - context.limits().outcomeRetentionNanos() / REPORT_DELAY_DIVISOR;
-    return createReport(context.spec().shard(), context.state(), position).withLastGap(getLastGap());
+    return createReport(context.spec().shard(), context.state(), position)
+        .withLastGap(getLastGap());
   }
 
   /**

@@ -1,10 +1,10 @@
 package io.cellgate.node.read;
 
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.Command;
 import io.cellgate.node.state.CutRecords;
-import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.SnapshotKind;
 import io.cellgate.transport.protocol.SnapshotRequest;
@@ -52,7 +52,8 @@ final class CutRecorder {
               .filter(member -> member.id().equals(offer.sourceId()))
               .map(ReplicaSpec::nodeId)
               .toList();
-      long expiryPosition = RetainedSnapshot.computeExpiryPosition(offer.position(), offer.retention());
+      long expiryPosition =
+          RetainedSnapshot.computeExpiryPosition(offer.position(), offer.retention());
       if (expiryPosition > context.clock().getPosition()) {
         appendRecord(
             new Command.RecordCut(id, expiryPosition, cuts.isReleasedByOwner(id), holderNodeIds));
@@ -87,7 +88,9 @@ final class CutRecorder {
         if (reply.getValue() instanceof Reply.SnapshotList list) {
           isEnded |=
               list.endedCuts().stream()
-                  .anyMatch(cut -> cut.id() == record.id() && cut.reason().equals(RetainedSnapshots.RELEASED_BY_OWNER));
+                  .anyMatch(cut ->
+                      cut.id() == record.id()
+                          && cut.reason().equals(RetainedSnapshots.RELEASED_BY_OWNER));
           nodeIds.remove(reply.getKey().nodeId());
           if (list.cuts().stream().anyMatch(cut -> cut.id() == record.id() && cut.durable())) {
             nodeIds.add(reply.getKey().nodeId());
@@ -95,7 +98,10 @@ final class CutRecorder {
         }
       }
       Command.RecordCut updated =
-          isEnded ? record.asReleased() : new Command.RecordCut(record.id(), record.expiryPosition(), false, List.copyOf(nodeIds));
+          isEnded
+              ? record.asReleased()
+              : new Command.RecordCut(
+                  record.id(), record.expiryPosition(), false, List.copyOf(nodeIds));
       if (!updated.equals(record)) {
         appendRecord(updated);
       }
@@ -103,6 +109,7 @@ final class CutRecorder {
   }
 
   private void appendRecord(Command.RecordCut record) {
-    pendingIndexesById.computeIfAbsent(record.id(), _ -> context.log().append(record.encode()).index());
+    pendingIndexesById.computeIfAbsent(
+        record.id(), _ -> context.log().append(record.encode()).index());
   }
 }

@@ -63,8 +63,9 @@ final class HolderMonitor {
       NodeContext context,
       Supplier<Topology> topology,
       RetainedSnapshots cuts,
-      PeerReadLinks links, CutRecorder recorder) {
- this.recorder = recorder;
+      PeerReadLinks links,
+      CutRecorder recorder) {
+    this.recorder = recorder;
     this.context = context;
     this.topology = topology;
     this.cuts = cuts;
@@ -86,7 +87,8 @@ final class HolderMonitor {
   void runMaintenance(boolean primary, Supplier<Reply.SnapshotList> getOwnList) {
     isAwaitingPromotion = primary && hasLearner(context.log().getCommittedConfiguration());
     isRecordingHolders = primary && !recorder.listLiveRecords().isEmpty();
- if (!isAwaitingPromotion) { promotableVersion = -1;
+    if (!isAwaitingPromotion) {
+      promotableVersion = -1;
     }
     long elapsedNanos = context.loop().nanoTime() - roundStartNanoTime;
     Map<ReplicaSpec, Reply> current = replies;
@@ -146,8 +148,10 @@ final class HolderMonitor {
   }
 
   private void finishRound(Map<ReplicaSpec, Reply> current) {
-    if (isRecordingHolders) { recorder.recordHolders(current); }
- if (hasMajorityOfLists(current)) {
+    if (isRecordingHolders) {
+      recorder.recordHolders(current);
+    }
+    if (hasMajorityOfLists(current)) {
       cuts.replicateNamedCuts();
     }
     for (RetainedSnapshot cut : cuts.getReplicatedCuts()) {
@@ -198,9 +202,12 @@ final class HolderMonitor {
               }
             });
         cuts.getUnrenewedExportCuts().forEach(cut -> checkRelease(cut, replica));
-if (replica.equals(context.log().findPrimary())) {
-// The primary records each named cut that is offered to it.
-cuts.getMonitoredCuts().stream().filter(recorder::isUnrecorded).forEach(cut -> checkRelease(cut, replica)); }
+        if (replica.equals(context.log().findPrimary())) {
+          // The primary records each named cut that is offered to it.
+          cuts.getMonitoredCuts().stream()
+              .filter(recorder::isUnrecorded)
+              .forEach(cut -> checkRelease(cut, replica));
+        }
       }
     }
   }

@@ -223,7 +223,8 @@ final class RetainedSnapshot {
    * named cut also ends by the cluster's clock, with a margin for that clock's jumps.
    */
   boolean isExpired(long nanoTime, long clockPosition) {
-    return nanoTime - expiryNanoTime >= 0 || (isNamed() && clockPosition > computeExpiryPosition(position, retention));
+    return nanoTime - expiryNanoTime >= 0
+        || (isNamed() && clockPosition > computeExpiryPosition(position, retention));
   }
 
   /** Returns the position after which no replica keeps the named cut at {@code position}. */

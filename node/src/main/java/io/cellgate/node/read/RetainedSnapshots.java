@@ -184,7 +184,10 @@ public final class RetainedSnapshots {
     long now = context.loop().nanoTime();
     for (RetainedSnapshot cut : List.copyOf(cuts.values())) {
       if (cut.isExpired(now, context.clock().getPosition())) {
-        release(cut, LEASE_EXPIRED); } else if (context.state().getCutRecords().isReleased(cut.getId())) { release(cut, RELEASED_BY_OWNER); }
+        release(cut, LEASE_EXPIRED);
+      } else if (context.state().getCutRecords().isReleased(cut.getId())) {
+        release(cut, RELEASED_BY_OWNER);
+      }
     }
     createNextCheckpoint();
   }
@@ -325,7 +328,8 @@ public final class RetainedSnapshots {
   }
 
   boolean isReleasedByOwner(long snapshotId) {
-    return releasedIds.contains(snapshotId) || context.state().getCutRecords().isReleased(snapshotId);
+    return releasedIds.contains(snapshotId)
+        || context.state().getCutRecords().isReleased(snapshotId);
   }
 
   /** Returns the cuts that this replica can offer. */

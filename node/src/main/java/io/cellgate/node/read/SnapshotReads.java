@@ -85,7 +85,7 @@ public final class SnapshotReads {
     this.throttle = context.log().getBackgroundThrottle();
     this.links = new PeerReadLinks(context, network);
     this.recorder = new CutRecorder(context, cuts);
- this.holders = new HolderMonitor(context, topology, cuts, links, recorder);
+    this.holders = new HolderMonitor(context, topology, cuts, links, recorder);
     this.receiver = new RetainedSnapshotReceiver(context, engine, cuts);
     context
         .log()
@@ -103,7 +103,7 @@ public final class SnapshotReads {
     hasCaughtUp = hasCaughtUp || reads.isReadable();
     cuts.runMaintenance();
     receiver.runMaintenance();
- recorder.runMaintenance(primary);
+    recorder.runMaintenance(primary);
     holders.runMaintenance(primary, () -> listCuts(primary));
     if (receiver.findStatus().isEmpty() && holders.isIdle()) {
       links.closeConnections();
@@ -139,8 +139,12 @@ public final class SnapshotReads {
         }
       }
       case SnapshotRequest.ListSnapshots _ -> call.reply(listCuts(primary));
-      case SnapshotRequest.OfferSnapshot offer -> { if (primary) { recorder.recordOffer(offer); }
- receiver.handleOffer(call, offer); }
+      case SnapshotRequest.OfferSnapshot offer -> {
+        if (primary) {
+          recorder.recordOffer(offer);
+        }
+        receiver.handleOffer(call, offer);
+      }
     }
   }
 

@@ -49,8 +49,13 @@ public sealed interface Command {
               tag == Prepare.TAG ? reader.readList(RangeLock::readFrom) : List.of(),
               reader.readList(ByteReader::readVarInt));
       case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
-      case RecordCut.TAG -> new RecordCut(reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readList(ByteReader::readString));
- case Fence.TAG -> new Fence(TransactionId.readFrom(reader));
+      case RecordCut.TAG ->
+          new RecordCut(
+              reader.readLong(),
+              reader.readLong(),
+              reader.readBoolean(),
+              reader.readList(ByteReader::readString));
+      case Fence.TAG -> new Fence(TransactionId.readFrom(reader));
       case Watermark.TAG -> new Watermark(reader.readLong());
       case ExpireOutcomes.TAG ->
           new ExpireOutcomes(reader.readLong(), reader.readList(TransactionId::readFrom));
@@ -217,7 +222,8 @@ public sealed interface Command {
    *
    * @param holderNodeIds the nodes that had the cut when they last answered the primary
    */
-  record RecordCut(long id, long expiryPosition, boolean released, List<String> holderNodeIds) implements Command {
+  record RecordCut(long id, long expiryPosition, boolean released, List<String> holderNodeIds)
+      implements Command {
     static final int TAG = 14;
 
     public RecordCut asReleased() {

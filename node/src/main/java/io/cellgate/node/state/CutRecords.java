@@ -51,7 +51,9 @@ public final class CutRecords {
     return new Write(MetadataKey.CUT_RECORDS.getKey(), value.toByteArray());
   }
 
-  /** Forgets all cuts, as a forced recovery releases them, and adds the write to {@code metadata}. */
+  /**
+   * Forgets all cuts, as a forced recovery releases them, and adds the write to {@code metadata}.
+   */
   void clearRecords(List<Write> metadata) {
     if (!recordsById.isEmpty()) {
       recordsById.clear();

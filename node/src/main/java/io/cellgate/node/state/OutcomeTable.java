@@ -1,12 +1,11 @@
 package io.cellgate.node.state;
-import java.util.Objects;
-import io.cellgate.transport.protocol.LogGap;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.node.service.MemoryBudget;
 import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.LogGap;
 import io.cellgate.transport.protocol.Reply.Outcome;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,9 @@ public final class OutcomeTable {
     return sharedCommits;
   }
 
-  /** Returns a commit of this shard whose PREPARE {@code shard} has lost in {@code gap}, or null. */
+  /**
+   * Returns a commit of this shard whose PREPARE {@code shard} has lost in {@code gap}, or null.
+   */
   public SharedCommits.@Nullable Commit findLostCommit(int shard, LogGap gap) {
     return sharedCommits.findLostCommit(shard, gap, getLogged());
   }
@@ -110,7 +112,8 @@ public final class OutcomeTable {
   List<Write> expireOutcomes(long position, List<TransactionId> ids) {
     List<Write> writes = new ArrayList<>();
     writes.add(expireUnknownBelow(position));
-    sharedCommits.recordOutcomes(ids.stream().map(logged::get).filter(Objects::nonNull).toList(), writes);
+    sharedCommits.recordOutcomes(
+        ids.stream().map(logged::get).filter(Objects::nonNull).toList(), writes);
     for (TransactionId id : ids) {
       logged.remove(id);
       writes.add(new Write(MetadataKey.OUTCOME.getKey(id), null));

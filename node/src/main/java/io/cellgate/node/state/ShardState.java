@@ -153,7 +153,9 @@ public final class ShardState {
       current.change().metadata().add(outcomes.expireUnknownBelow(entry.position()));
     }
     if (entry.term() != applied.term()) {
-      if (RecoveryEpoch.fromTerm(entry.term()) != RecoveryEpoch.fromTerm(applied.term())) { cutRecords.clearRecords(current.change().metadata()); }
+      if (RecoveryEpoch.fromTerm(entry.term()) != RecoveryEpoch.fromTerm(applied.term())) {
+        cutRecords.clearRecords(current.change().metadata());
+      }
       outcomes.getSharedCommits().recordGap(applied, entry.getId(), current.change().metadata());
     }
     if (ShardConfiguration.isEntry(entry.payload())) {
@@ -327,8 +329,9 @@ public final class ShardState {
       }
       case Command.ExpireOutcomes(long watermark, List<TransactionId> ids) ->
           change.metadata().addAll(outcomes.expireOutcomes(watermark, ids));
-      case Command.RecordCut record -> change.metadata().add(cutRecords.applyRecord(record, position));
- case Command.Watermark(long watermark) ->
+      case Command.RecordCut record ->
+          change.metadata().add(cutRecords.applyRecord(record, position));
+      case Command.Watermark(long watermark) ->
           change.metadata().addAll(outcomes.expireAllBelow(watermark));
     }
   }
@@ -460,10 +463,10 @@ public final class ShardState {
   }
 
   public CutRecords getCutRecords() {
- return cutRecords;
- }
+    return cutRecords;
+  }
 
- public FreshnessProofs getProofs() {
+  public FreshnessProofs getProofs() {
     return proofs;
   }
 }

@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.RecoveryEpoch;
-import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.LogGap;
 import java.util.BitSet;
@@ -90,7 +90,9 @@ public final class SharedCommits {
       participants.stream()
           .forEach(shard ->
               commitsByShard.merge(
-                  shard, commit, (old, _) -> old.idPosition() > commit.idPosition() ? old : commit));
+                  shard,
+                  commit,
+                  (old, _) -> old.idPosition() > commit.idPosition() ? old : commit));
     }
   }
 

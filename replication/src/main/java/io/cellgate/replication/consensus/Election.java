@@ -485,14 +485,16 @@ final class Election {
   }
 
   /**
-   * Returns whether {@code voter} may copy this log. If the histories differ, or only a
-   * forced recovery can restart the shard, a copy could undo the operator's choice of a history.
+   * Returns whether {@code voter} may copy this log. If the histories differ, or only a forced
+   * recovery can restart the shard, a copy could undo the operator's choice of a history.
    */
   boolean canServeLog(int voter) {
     RecoveryState ownState = replica.getPreVoteState();
     return (ownState == RecoveryState.VERIFIED || ownState == RecoveryState.UNVERIFIED)
         && !missedRecovery
-        && (reportedRecoveryStates.get(voter) == RecoveryState.EMPTY ? comparisons.containsKey(voter) : comparisons.get(voter) == HistoryComparison.CONTAINS)
+        && (reportedRecoveryStates.get(voter) == RecoveryState.EMPTY
+            ? comparisons.containsKey(voter)
+            : comparisons.get(voter) == HistoryComparison.CONTAINS)
         && !comparisons.containsValue(HistoryComparison.DIVERGES)
         && !reportedRecoveryStates.containsValue(RecoveryState.LOSS_ACCEPTED)
         && !replica

@@ -10,9 +10,10 @@ import io.cellgate.replication.consensus.RaftMessage.LogResponse;
 import io.cellgate.replication.log.EntryLog;
 
 /**
- * Extends the log of an emptied or unverified replica from a {@link LogSource} while there is no primary, so that the
- * shard's newest writes are in two sites again. The effect is that of delayed appends which are
- * never acknowledged: nothing is truncated or committed, and the replica counts as before.
+ * Extends the log of an emptied or unverified replica from a {@link LogSource} while there is no
+ * primary, so that the shard's newest writes are in two sites again. The effect is that of delayed
+ * appends which are never acknowledged: nothing is truncated or committed, and the replica counts
+ * as before.
  */
 final class LogFetcher {
   /** An election that can succeed ends sooner, and the source has heard from all its peers. */
@@ -65,7 +66,7 @@ final class LogFetcher {
   /** After an acceptance of data loss, the log must stay what the operator has seen. */
   private boolean canFetch() {
     RecoveryState state = replica.getPreVoteState();
- return (state == RecoveryState.EMPTY || state == RecoveryState.UNVERIFIED)
+    return (state == RecoveryState.EMPTY || state == RecoveryState.UNVERIFIED)
         && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
   }
 }

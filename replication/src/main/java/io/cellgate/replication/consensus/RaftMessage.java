@@ -345,7 +345,10 @@ public sealed interface RaftMessage extends Message {
     }
   }
 
-  /** An emptied or unverified replica that knows no primary asks for the entries after its {@code last}. */
+  /**
+   * An emptied or unverified replica that knows no primary asks for the entries after its {@code
+   * last}.
+   */
   record LogRequest(long term, EntryId last) implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {

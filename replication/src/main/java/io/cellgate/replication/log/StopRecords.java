@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The {@link StopRecord}s of a node's replicas that have not been verified since. They are stored
- * beside the log, and beside the {@link RollbackRecord}, which must not verify those replicas alone.
+ * beside the log, and beside the {@link RollbackRecord}, which must not verify those replicas
+ * alone.
  */
 public final class StopRecords {
   private static final Logger LOGGER = LoggerFactory.getLogger(StopRecords.class);

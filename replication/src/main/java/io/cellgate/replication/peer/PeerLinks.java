@@ -78,7 +78,7 @@ public final class PeerLinks {
             case HealthReport _ -> Kind.HEALTH_REPORT;
             case ClosedPositionBatch _ -> Kind.CLOSED_POSITIONS;
             case Ping _ -> Kind.PING;
- case RejoinMessage _ -> Kind.REJOIN;
+            case RejoinMessage _ -> Kind.REJOIN;
             default -> Kind.CONSENSUS;
           };
       message.writeTo(writer.writeEnum(kind));
@@ -280,8 +280,10 @@ public final class PeerLinks {
         case HEALTH_REPORT ->
             receiver.onHealthReport(sender, readBody(message, HealthReport::readFrom, position));
         case PING -> receiver.onPing(sender, readBody(message, Ping::readFrom, position));
-        case REJOIN -> receiver.onRejoinMessage(sender, readBody(message, RejoinMessage::readFrom, position));
- case CLOSED_POSITIONS -> closedPositions.receiveBatch(readBody(message, closedPositions::readBatch, position));
+        case REJOIN ->
+            receiver.onRejoinMessage(sender, readBody(message, RejoinMessage::readFrom, position));
+        case CLOSED_POSITIONS ->
+            closedPositions.receiveBatch(readBody(message, closedPositions::readBatch, position));
       }
     }
 

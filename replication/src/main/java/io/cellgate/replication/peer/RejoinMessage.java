@@ -2,8 +2,8 @@ package io.cellgate.replication.peer;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
-import io.cellgate.transport.Message;
 import io.cellgate.replication.log.StopRecord;
+import io.cellgate.transport.Message;
 
 /** The messages between a replica that has a {@link StopRecord} and its witnesses. */
 public sealed interface RejoinMessage extends Message {

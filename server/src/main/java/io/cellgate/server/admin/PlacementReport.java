@@ -28,13 +28,15 @@ public record PlacementReport(
     List<Integer> primaryShards,
     List<ReplicaSpec> retiredReplicas,
     List<Snapshot> snapshots,
-    @Nullable List<History> retiredHistories, @Nullable List<RecordedCut> recordedCuts) {
+    @Nullable List<History> retiredHistories,
+    @Nullable List<RecordedCut> recordedCuts) {
   /** A named cut, and the nodes that had one shard's part of it when they last answered. */
   public record RecordedCut(long id, List<String> holderNodeIds) {}
 
   public List<RecordedCut> listRecordedCuts() {
     return recordedCuts == null ? List.of() : recordedCuts;
   }
+
   public record History(ReplicaSpec replica, CommittedHistory history) {}
 
   public List<History> listHistories() {

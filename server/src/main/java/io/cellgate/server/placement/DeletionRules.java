@@ -1,5 +1,4 @@
 package io.cellgate.server.placement;
-import java.util.Collections;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.server.admin.PlacementExchange;
@@ -7,6 +6,7 @@ import io.cellgate.server.admin.PlacementReport;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.ProcessConfig;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -67,16 +67,18 @@ public final class DeletionRules {
   }
 
   /**
-   * Returns the named and export cuts that some of {@code reports} hold, or record for a silent node, but
-   * none holds for one of the shards. A node that is down may have that part.
+   * Returns the named and export cuts that some of {@code reports} hold, or record for a silent
+   * node, but none holds for one of the shards. A node that is down may have that part.
    */
   public static List<Long> findUnheldCutIds(
       ClusterConfig config, Map<String, PlacementReport> reports) {
     Map<Long, Set<Integer>> shardsByCutId = new TreeMap<>();
-List<String> silentIds = config.getProcessIds().stream().filter(id -> !reports.containsKey(id)).toList();
-reports.values().stream().flatMap(report -> report.listRecordedCuts().stream())
-.filter(cut -> !Collections.disjoint(cut.holderNodeIds(), silentIds))
-.forEach(cut -> shardsByCutId.put(cut.id(), new HashSet<>()));
+    List<String> silentIds =
+        config.getProcessIds().stream().filter(id -> !reports.containsKey(id)).toList();
+    reports.values().stream()
+        .flatMap(report -> report.listRecordedCuts().stream())
+        .filter(cut -> !Collections.disjoint(cut.holderNodeIds(), silentIds))
+        .forEach(cut -> shardsByCutId.put(cut.id(), new HashSet<>()));
     reports.values().stream()
         .flatMap(report -> report.snapshots().stream())
         .filter(snapshot -> snapshot.isDurable() && !snapshot.isBound())

@@ -1,9 +1,9 @@
 package io.cellgate.server.process;
-import io.cellgate.node.NodeStatus;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.node.NodeStatus;
 import java.util.List;
 
 /**
@@ -17,7 +17,7 @@ final class InitialCounters {
           "node_prepares_total",
           "node_fences_total",
           "node_rebuilds_total",
- NodeStatus.PARTIAL_TRANSACTIONS_COUNTER,
+          NodeStatus.PARTIAL_TRANSACTIONS_COUNTER,
           "node_outcome_horizons_total",
           "node_resolve_report_requests_total",
           "node_recovered_transactions_total",

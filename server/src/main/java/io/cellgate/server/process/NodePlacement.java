@@ -52,7 +52,9 @@ final class NodePlacement {
       boolean isComplete,
       List<ReplicaSpec> specs,
       Map<Integer, PlacementMap.Shard> primaryShards,
-      List<PlacementReport.Snapshot> snapshots, List<PlacementReport.RecordedCut> recordedCuts, boolean isSlow) {}
+      List<PlacementReport.Snapshot> snapshots,
+      List<PlacementReport.RecordedCut> recordedCuts,
+      boolean isSlow) {}
 
   NodePlacement(ProcessContext context, NettyEventLoop loop, Node node, HostedReplicas hosted) {
     this.loop = loop;
@@ -117,7 +119,8 @@ final class NodePlacement {
             .toList(),
         retired,
         survey.snapshots(),
-        collectHistories(retired), survey.recordedCuts());
+        collectHistories(retired),
+        survey.recordedCuts());
   }
 
   /**
@@ -208,7 +211,7 @@ final class NodePlacement {
   private Survey collectSurvey(boolean isComplete, List<ReplicaSpec> specs) {
     Map<Integer, PlacementMap.Shard> primaryShards = new HashMap<>();
     List<PlacementReport.Snapshot> snapshots = new ArrayList<>();
- List<PlacementReport.RecordedCut> recordedCuts = new ArrayList<>();
+    List<PlacementReport.RecordedCut> recordedCuts = new ArrayList<>();
     for (ReplicaSpec spec : specs) {
       Replica replica = node.getReplicas().get(spec.id());
       if (replica == null) {
@@ -218,7 +221,10 @@ final class NodePlacement {
       if (configuration != null) {
         primaryShards.put(
             spec.shard(), PlacementMap.Shard.create(replica.getRecoveryEpoch(), configuration));
- replica.listRecordedCuts().forEach(cut -> recordedCuts.add(new PlacementReport.RecordedCut(cut.id(), cut.holderNodeIds())));
+        replica
+            .listRecordedCuts()
+            .forEach(cut ->
+                recordedCuts.add(new PlacementReport.RecordedCut(cut.id(), cut.holderNodeIds())));
       }
       for (RetainedSnapshotStatus status : replica.getRetainedSnapshots()) {
         snapshots.add(

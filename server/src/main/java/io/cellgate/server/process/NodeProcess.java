@@ -1,10 +1,4 @@
 package io.cellgate.server.process;
-import java.util.function.Supplier;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.CompletableFuture;
 
 import static io.cellgate.server.process.ReplicaStarter.MAX_REBUILD_COUNT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -50,8 +44,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,7 +69,7 @@ public final class NodeProcess {
   private static final long CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long STARTING_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
-  private static final Supplier<Future<?>> NO_OPEN_LOG = () -> CompletableFuture.completedFuture(null);
+  
 
   private final ProcessContext context;
   private final Path stateDirectory;
@@ -84,8 +84,8 @@ public final class NodeProcess {
 
   private @Nullable NodeReplication openReplication;
 
-  /** Starts {@link NodeReplication#recordCleanStop} on the log that was last opened. */
-  private volatile Supplier<Future<?>> cleanStop = NO_OPEN_LOG;
+  /** Starts {@link NodeReplication#recordCleanStop} on the open log; null without one. */
+  private volatile @Nullable Supplier<Future<?>> cleanStop;
 
   /** The replicas that had an engine when the log was last opened. */
   private List<ReplicaSpec> storedSpecs = List.of();
@@ -267,8 +267,9 @@ public final class NodeProcess {
   }
 
   private void recordCleanStop() {
-    try {
-      cleanStop.get().get(CLEAN_STOP_TIMEOUT_SECONDS, SECONDS);
+    Supplier<Future<?>> stop = cleanStop;
+ if (stop == null) { return; }
+ try { stop.get().get(CLEAN_STOP_TIMEOUT_SECONDS, SECONDS);
     } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
       LOGGER.warn("Cannot record this stop as clean: {}", e.toString());
     } catch (InterruptedException _) {
@@ -277,7 +278,7 @@ public final class NodeProcess {
   }
 
   private void closeResources(EventLoops loops, NodeEngines engines) throws IOException {
-    cleanStop = NO_OPEN_LOG;
+    cleanStop = null;
     loops.close();
     engines.close();
     if (openReplication != null) {

@@ -200,7 +200,8 @@ final class ProcessController {
         List.of(),
         List.of(),
         List.of(),
-        List.of(), List.of());
+        List.of(),
+        List.of());
   }
 
   private @Nullable PlacementMap findMapUnless(long digest) {

@@ -109,7 +109,9 @@ class DeletionRulesTest {
         false,
         new ArrayList<>(),
         new ArrayList<>(),
-        new ArrayList<>(), List.of(), new ArrayList<>());
+        new ArrayList<>(),
+        List.of(),
+        new ArrayList<>());
   }
 
   private PlacementReport getReport(ReplicaSpec replica) {

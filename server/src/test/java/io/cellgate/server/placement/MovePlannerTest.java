@@ -233,7 +233,9 @@ class MovePlannerTest {
                     List.of(),
                     snapshots.stream()
                         .filter(snapshot -> snapshot.replica().nodeId().equals(node.id()))
-                        .toList(), List.of(), List.of())));
+                        .toList(),
+                    List.of(),
+                    List.of())));
     for (int shard = 0; shard < config.getTopology().getShardCount(); shard++) {
       String primaryNodeId =
           config.getReplicas(shard).stream()

@@ -3,10 +3,10 @@ package io.cellgate.simulation.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
-import java.util.Collections;
 import io.cellgate.replication.EntryId;
 import io.cellgate.simulation.replication.SimulatedReplica.Backup;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -105,10 +105,9 @@ final class CleanRebootTest {
     Backup backup = stopped.createBackup();
     partition.cancel();
     Cancellable linkFailure =
-        shard.network.partition(
-            (from, to) ->
-                List.of(from, to).contains(stopped.machine)
-                    && List.of(from.getSite(), to.getSite()).contains("b"));
+        shard.network.partition((from, to) ->
+            List.of(from, to).contains(stopped.machine)
+                && List.of(from.getSite(), to.getSite()).contains("b"));
     shard.waitUntil("the failback", () -> shard.getPrimaryIndex() == 0);
     stopped.start();
     shard.waitUntil("the verification", stopped::isVerified);
@@ -135,7 +134,10 @@ final class CleanRebootTest {
   @Test
   void randomStopsAndRestoredCopiesLoseNoCommit() {
     long rejoinCount =
-        LongStream.range(0, Long.getLong("seeds", 40)).parallel().map(CleanRebootTest::runSeed).sum();
+        LongStream.range(0, Long.getLong("seeds", 40))
+            .parallel()
+            .map(CleanRebootTest::runSeed)
+            .sum();
 
     assertThat(rejoinCount).isPositive();
   }
@@ -161,7 +163,10 @@ final class CleanRebootTest {
           // The target moves between the two pairs, or they swap a member, or all are connected.
           partition.cancel();
           Collections.rotate(others, random.nextInt(5) == 0 ? 1 : 2);
-          partition = action == 0 && random.nextBoolean() ? Cancellable.NONE : shard.isolate(others.subList(0, 2));
+          partition =
+              action == 0 && random.nextBoolean()
+                  ? Cancellable.NONE
+                  : shard.isolate(others.subList(0, 2));
         } else if (action < 7) {
           target.stopCleanly();
           backups.add(target.createBackup());

@@ -86,7 +86,8 @@ final class NamedCutScenarioTest extends Scenario {
     assertThat(cluster.getCounters().getCounter("node_cuts_received_total").sum()).isZero();
   }
 
-  @Test void everySiteKeepsEveryCutWhileAllHoldersMove() {
+  @Test
+  void everySiteKeepsEveryCutWhileAllHoldersMove() {
     for (int index = 1; index < 30; index++) {
       retainCut(cutId + index, "cut" + index, holders);
     }

@@ -1,12 +1,10 @@
 package io.cellgate.simulation.scenario;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.cellgate.node.NodeStatus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.IsolationLevel;
+import io.cellgate.node.NodeStatus;
 import io.cellgate.simulation.cluster.DataDirectory;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Member;
@@ -22,6 +20,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All replicas of shard 0 start again while a router holds a cut. */
@@ -180,7 +180,8 @@ final class RestoredShardScenarioTest extends Scenario {
     restoreNodes(nodes, Stream.concat(olderBackups.stream(), newerBackups.stream()).toList());
     runForMillis(20_000);
 
-    assertThat(cluster.getCounters().getCounter(NodeStatus.PARTIAL_TRANSACTIONS_COUNTER).sum() > 0).isEqualTo(isPartial);
+    assertThat(cluster.getCounters().getCounter(NodeStatus.PARTIAL_TRANSACTIONS_COUNTER).sum() > 0)
+        .isEqualTo(isPartial);
   }
 
   private static final class PartialTransactionException extends RuntimeException {
