@@ -69,8 +69,6 @@ public final class NodeProcess {
   private static final long CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long STARTING_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
-  
-
   private final ProcessContext context;
   private final Path stateDirectory;
   private final int expectedReplicaCount;
@@ -268,8 +266,11 @@ public final class NodeProcess {
 
   private void recordCleanStop() {
     Supplier<Future<?>> stop = cleanStop;
- if (stop == null) { return; }
- try { stop.get().get(CLEAN_STOP_TIMEOUT_SECONDS, SECONDS);
+    if (stop == null) {
+      return;
+    }
+    try {
+      stop.get().get(CLEAN_STOP_TIMEOUT_SECONDS, SECONDS);
     } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
       LOGGER.warn("Cannot record this stop as clean: {}", e.toString());
     } catch (InterruptedException _) {
