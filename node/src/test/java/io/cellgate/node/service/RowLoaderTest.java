@@ -105,11 +105,13 @@ final class RowLoaderTest {
   @Test
   void dryRunEndsAfterAPageOfLargeRows() {
     storedValue = new byte[ROW_BYTES];
+    // ShardState has read its own keys.
+    diskReadCount = 0;
 
     startLoad(new RowLoader(context), new byte[] {1}, () -> {});
     runReadyTasks();
 
-    assertThat(diskReadCount).isBetween(2, 10);
+    assertThat(diskReadCount).isEqualTo(8);
   }
 
   @Test
