@@ -8,6 +8,8 @@ Found by a model that compared the journal with the manual, which promises that 
 
 **Fix.** Both need accounts as fresh as a replica read does, and a fetch checks the statement again if the grants have changed. K62's assertion is restored.
 
-**Open.** `REVOKE` does not wait for a router that the topology file does not list. That router applies it when its cached accounts expire.
+**Unlisted routers.** `REVOKE` waits for the routers of the replicated placement, including those that are leaving. A router leaves that list only after it has been down.
+On real processes, a router was paused, removed and resumed. It closed its connection at the first statement, both for a reader and for an administrator.
+So only a unit test shows the remainder, with a router that no placement knows (`AccountFreshnessTest.revocationAppliesOnAnUnlistedRouter`, expected to fail). A router that is removed while only its controller is cut off was not tried.
 
 **Cost.** On a router that is cut off, only `root` can finish a dump.

@@ -10,7 +10,11 @@ Found by a model tester of applications. 76 of 120 concurrent calls threw an err
 If the statement succeeds, the router then moves the snapshot there, with the usual validation. If it fails, the snapshot stays, as in InnoDB.
 The token covers the duplicate once the transaction has ended, and the router's other connections see it at once, which Sequelize needs.
 
+That left 14 of 120 calls failing, by a deadlock: two inserts whose rows share a shard locked the key's local and global entries in parallel.
+In a transaction that has read the table, an `INSERT` now locks its global unique keys before it writes.
+
 Never moving the snapshot was rejected by reading: an index entry of the snapshot could lead to the transaction's own new row.
 
 **Cost.** A program that reads and then inserts inside a retry loop gets 1062, as on MySQL, where it retried after 1213. After 1062 the snapshot lacks the duplicate, as on MySQL.
-A successful `INSERT` whose key or parent has changed since the snapshot can take one more round trip. The fix needs cluster version 8.
+A successful `INSERT` whose key or parent has changed since the snapshot can take one more round trip. So does each `INSERT` with a global unique key after such a read.
+Inserts of one key that follow no read can still deadlock, unless they are their transactions' first statements. The first part needs cluster version 8.

@@ -1,5 +1,6 @@
 package io.cellgate.cli.transactions;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -43,6 +44,31 @@ class FindOrCreateIT extends AbstractTransactionIT {
     first.execute("COMMIT", "SET read_mode = 'replica'");
     assertThat(first.run("SELECT id FROM users")).isEqualTo("1");
     assertThat(third.run("SELECT v FROM t WHERE id = 120")).isEqualTo("1");
+  }
+
+  /** Both rows are on one shard, which for most owners is not that of their global entry. */
+  @ParameterizedTest
+  @ValueSource(strings = {READ_COMMITTED, REPEATABLE_READ})
+  void simultaneousInsertsOfOneGlobalKeyDoNotDeadlock(String level) throws Exception {
+    first.execute(
+        "CREATE TABLE items (owner INT, id INT, code INT, PRIMARY KEY (owner, id), UNIQUE KEY (code))");
+    for (int owner = 1; owner <= 3; owner++) {
+      String find = "SELECT id FROM items WHERE code = 5";
+      third.execute("DELETE FROM items", "BEGIN", find + " FOR UPDATE");
+      first.begin(level);
+      first.execute(find);
+      second.begin(level);
+      second.execute(find);
+      String insert = "INSERT INTO items VALUES (" + owner + ", %d, 5)";
+      var younger = second.startBlocked(insert.formatted(2), "COMMIT");
+      var older = first.startBlocked(insert.formatted(1), "COMMIT");
+      third.execute("COMMIT");
+
+      assertThat(List.of(Client.await(older), Client.await(younger)))
+          .containsExactlyInAnyOrder("0", "error 1062");
+      first.execute("ROLLBACK");
+      second.execute("ROLLBACK");
+    }
   }
 
   @Test

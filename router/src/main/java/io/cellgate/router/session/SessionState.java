@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import io.cellgate.sql.ast.TableName;
+import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.position.PositionToken;
@@ -442,6 +444,12 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   @Override
   public long getSelectLimit() {
     return settings.selectLimit;
+  }
+
+  @Override
+  public boolean mayHaveReadTable(TableDefinition table) {
+    return transaction.hasSnapshot()
+        && transaction.catalogChecks.hasUsedTable(new TableName(table.database(), table.name()));
   }
 
   @Override

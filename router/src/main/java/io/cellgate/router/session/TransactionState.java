@@ -124,6 +124,10 @@ public final class TransactionState {
     return isPinned && transaction == null;
   }
 
+  boolean hasSnapshot() {
+    return hasSnapshot;
+  }
+
   boolean isLongSnapshot() {
     return phase.hasMode(Mode.LONG_SNAPSHOT);
   }

@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.sql.schema.IndexDefinition;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
@@ -141,6 +142,16 @@ final class InsertExecution extends WriteExecution {
     context.getTransaction().rollbackTo(savepoint);
     warnings.copyFrom(requireNonNull(evaluationWarnings));
     return true;
+  }
+
+  /**
+   * Two inserts of one global key can deadlock on its global and its local entry. The router
+   * repeats only a first statement, and a race is likeliest after a read that missed the key.
+   */
+  @Override
+  boolean locksBeforeWriting() {
+    return context.environment().mayHaveReadTable(table)
+        && table.getGlobalIndexes().stream().anyMatch(IndexDefinition::unique);
   }
 
   @Override

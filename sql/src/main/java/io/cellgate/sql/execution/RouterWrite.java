@@ -98,8 +98,9 @@ final class RouterWrite {
           volatileValues.callReplaying(
               () -> warnings.callCollecting(() -> computation.writeRows(attempt, output)));
       warnings.writeTrailer(output);
-      if (attempt.needsSeveralBatches() && attempt.hasAssumptions()) {
-        // Undoing so many writes would cost more than a round of reads.
+      // Undoing the writes of several batches would cost more than a round of reads.
+      if ((attempt.needsSeveralBatches() || execution.locksBeforeWriting())
+          && attempt.hasAssumptions()) {
         attempt.markIncomplete();
       }
       return attempt.isIncomplete()

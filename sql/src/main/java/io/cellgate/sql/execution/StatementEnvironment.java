@@ -1,5 +1,6 @@
 package io.cellgate.sql.execution;
 
+import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.core.shard.Cluster;
@@ -40,6 +41,11 @@ public interface StatementEnvironment {
 
   /** Returns whether the running statement's transaction is at SERIALIZABLE. */
   default boolean isSerializable() {
+    return false;
+  }
+
+  /** Returns whether the open transaction has used {@code table}, and has read without locks. */
+  default boolean mayHaveReadTable(TableDefinition table) {
     return false;
   }
 

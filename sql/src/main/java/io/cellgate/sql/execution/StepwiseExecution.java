@@ -64,6 +64,11 @@ abstract class StepwiseExecution implements Execution {
     return false;
   }
 
+  /** Returns whether a {@link RouterWrite} must hold its locks before it sends its writes. */
+  boolean locksBeforeWriting() {
+    return false;
+  }
+
   /** Called once before the statement fails with {@code error}. */
   void handleFailure(DatabaseException error) {}
 
