@@ -1,7 +1,5 @@
 package io.cellgate.router.session;
 
-import io.cellgate.sql.ast.TableName;
-import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.position.PositionToken;
@@ -22,6 +20,7 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
 import io.cellgate.sql.catalog.Catalog;
@@ -35,6 +34,7 @@ import io.cellgate.sql.expression.ParameterHistory;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.plan.VariableReader;
+import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.SqlType;

@@ -1,6 +1,5 @@
 package io.cellgate.sql.execution;
 
-import io.cellgate.sql.schema.IndexDefinition;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.codec.ByteReader;
@@ -16,6 +15,7 @@ import io.cellgate.sql.plan.EncodedProgram;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.InsertProgram;
 import io.cellgate.sql.program.InsertResult;
+import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.RowFormat;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.type.SqlType;

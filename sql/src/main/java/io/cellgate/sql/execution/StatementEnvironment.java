@@ -1,12 +1,12 @@
 package io.cellgate.sql.execution;
 
-import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.runtime.SharedBudget;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
 import io.cellgate.sql.expression.SessionValue;
+import io.cellgate.sql.schema.TableDefinition;
 import org.jspecify.annotations.Nullable;
 
 /** What the statements of one connection need from it and from its router. */
