@@ -1,5 +1,6 @@
 package io.cellgate.backup.archive;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -102,6 +103,21 @@ class ArchiveTest {
     assertThat(archive.listBackupIds()).containsExactly(continued, newest);
     assertThat(ArchiveMaintenance.findProblems(archive)).isEmpty();
     assertThatThrownBy(() -> archive.readSegment(head, 0)).hasMessageContaining("is missing");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R148: only a running backup with an earlier id protects segments",
+      withExceptions = DamagedFileException.class)
+  void pruningKeepsTheSegmentsOfARunningBackupWithALaterId() {
+    StreamHead head = appendSegment(createHead().withWriter(1), 100);
+    archive.writeHead(head);
+    createBackup(head.id(), 1);
+    archive.startBackup();
+
+    ArchiveMaintenance.pruneBackups(archive, 1, Instant.MAX);
+
+    assertThat(archive.readSegment(head, 0).position()).isEqualTo(100);
   }
 
   @Test

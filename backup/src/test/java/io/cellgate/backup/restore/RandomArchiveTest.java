@@ -115,6 +115,30 @@ class RandomArchiveTest {
         .isInstanceOf(BackupException.class);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "R31: the later history's first backup is above the end of the stream",
+      withExceptions = AssertionError.class)
+  void refusesTokenThatPrecedesTheFirstBackupOfALaterHistory() {
+    random.setSeed(0);
+    addState(new State(Instant.EPOCH, 1, List.of()));
+    startStream();
+    State image = history.getLast();
+    advanceTime();
+    archiveChanges();
+    runningHead = null;
+    State restored =
+        new State(
+            history.getLast().time.plusNanos(STEP_NANOS), image.position + 1, image.transactions);
+    history.clear();
+    addState(restored);
+    IntStream.range(0, 4).forEach(_ -> advanceTime());
+    startBackup().run();
+
+    assertThatThrownBy(() -> restorePoint(new RestorePoint.AtToken(restored.getToken()), null))
+        .hasMessageContaining("several histories");
+  }
+
   private void addState(State state) {
     states.add(state);
     history.add(state);

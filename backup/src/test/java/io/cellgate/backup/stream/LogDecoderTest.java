@@ -86,6 +86,20 @@ class LogDecoderTest {
         .isBetween(200L, 299L);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "K13: the cursor's last entry is in the term after the restart",
+      withExceptions = AssertionError.class)
+  void successorFindsTheRestartThatItsPredecessorHadReadAhead() {
+    appendCommit(100);
+    appendCommit(200);
+    term++;
+    appendCommit(300);
+    readLog(decoder).takeChanges(150);
+
+    assertThat(readLog(resumeAt(150)).getEndedTermPosition()).isBetween(200L, 299L);
+  }
+
   private LogDecoder readThroughRestart(int electionCount) {
     appendCommit(100);
     readLog(decoder).takeChanges(150);

@@ -1,5 +1,10 @@
 package io.cellgate.cli.backup;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.cellgate.backup.restore.RestorePoint;
+import io.cellgate.backup.archive.RestorableRange;
+import io.cellgate.backup.archive.ArchiveContents;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.cellgate.cli.backup.DisasterRecoveryIT.readNodeMetrics;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -126,6 +131,54 @@ class BackupFaultIT {
         StreamHead head = requireNonNull(files.findNewestStream());
         files.createStream(head.clusterId(), head.cursor(), head.time(), 1);
         assertThat(backup.waitForExit().requireFailure()).contains("has taken over");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R109: a table makes the new cluster look like a fork",
+      withExceptions = AssertionError.class)
+  void refusesARecreatedClusterThatHasATable() throws Exception {
+    Path archive = directory.resolve("archive");
+    try (TestCluster cluster = startCluster()) {
+      restartWithCopy(cluster, cluster.getDataDirectory(), directory.resolve("empty"));
+      executeStatement(cluster, "CREATE TABLE orders (id INT PRIMARY KEY)");
+      cluster.runCommand("backup", "--output=" + archive).requireSuccess();
+
+      restartWithCopy(cluster, directory.resolve("empty"), cluster.getDataDirectory());
+      executeStatement(cluster, "CREATE TABLE orders (id INT PRIMARY KEY)");
+
+      CommandResult result = cluster.runCommand("backup", "--output=" + archive);
+      assertThat(result.exitCode()).isNotZero();
+      assertThat(result.requireFailure()).contains("created again");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K13: changes between two restarts are dated too late",
+      withExceptions = AssertionError.class)
+  void refusesATimeBetweenTwoRestartsThatNoStreamObserved() throws Exception {
+    Path location = directory.resolve("archive");
+    try (TestCluster cluster = startCluster()) {
+      executeStatement(cluster, "CREATE TABLE orders (id INT PRIMARY KEY)");
+      archiveAllWrites(cluster, startBackup(cluster, location), location);
+      Instant earlierTime = Instant.now();
+      executeStatement(cluster, "INSERT INTO orders VALUES (0)");
+      restartWithCopy(cluster, cluster.getDataDirectory(), directory.resolve("image"));
+      executeStatement(cluster, "INSERT INTO orders VALUES (1)");
+      Instant middleTime = Instant.now();
+      restartWithCopy(cluster, cluster.getDataDirectory(), directory.resolve("image"));
+      archiveAllWrites(cluster, startBackup(cluster, location), location);
+
+      ArchiveContents contents =
+          new Archive(ObjectStore.open(location.toString(), Map.of())).readContents();
+      assertThatThrownBy(() -> new RestorePoint.AtTime(middleTime).chooseRange(contents))
+          .hasMessageContaining("restart");
+      RestorableRange range = contents.getLatestRange();
+      for (Instant time : List.of(earlierTime, range.getEndTime())) {
+        assertThat(new RestorePoint.AtTime(time).chooseRange(contents)).isEqualTo(range);
       }
     }
   }
