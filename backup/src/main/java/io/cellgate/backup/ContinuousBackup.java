@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.backup.archive.Archive;
 import io.cellgate.backup.archive.StreamHead;
+import io.cellgate.backup.archive.TimeRange;
 import io.cellgate.backup.stream.ChangeStream;
+import io.cellgate.backup.stream.RestartWindow;
 import io.cellgate.backup.stream.ShardChange;
 import io.cellgate.backup.stream.StreamCursor;
 import io.cellgate.backup.stream.StreamLostException;
@@ -37,6 +39,9 @@ public final class ContinuousBackup {
   private static final long CATCH_UP_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(10);
   private static final long REFUSAL_POLL_INTERVAL_NANOS = SECONDS.toNanos(5);
+
+  /** A smaller difference between the wall clock and the cluster's is drift. */
+  private static final Duration MIN_DOWNTIME = Duration.ofSeconds(1);
 
   /** How long replicas keep their log for a stopped process, within their disk limit. */
   private static final Duration LOG_LEASE = Duration.ofDays(1);
@@ -215,12 +220,23 @@ public final class ContinuousBackup {
     }
     // Positions stand still while the whole cluster is down, so the present clock misdates earlier
     // ones.
+    RestartWindow window = stream.getRestartWindow();
     long elapsedNanos = cursor.position() - head.cursor().position();
+    Instant continuedTime = head.time().plusNanos(elapsedNanos);
     Instant time =
-        elapsedNanos == 0 || stream.precedesRestart()
-            ? head.time().plusNanos(elapsedNanos)
+        elapsedNanos == 0 || cursor.position() <= window.firstPosition()
+            ? continuedTime
             : FullBackup.convertToTime(client, cursor.position());
-    StreamHead next = archive.appendChanges(head, changes, cursor, time);
+    StreamHead dated = head;
+    if (time.isAfter(continuedTime.plus(MIN_DOWNTIME))
+        && window.canFollow(changes, cursor.position())) {
+      // The downtime can be divided in any way among the restarts that the window allows.
+      long endPosition = Math.min(window.lastPosition(), client.getPosition());
+      dated =
+          head.withInexactTimes(
+              new TimeRange(head.time(), FullBackup.convertToTime(client, endPosition)));
+    }
+    StreamHead next = archive.appendChanges(dated, changes, cursor, time);
     stream.retainLog(head.id().hashCode(), cursor, hasBackup, LOG_LEASE);
     return next;
   }

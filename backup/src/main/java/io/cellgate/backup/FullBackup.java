@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.backup.archive.Archive;
 import io.cellgate.backup.archive.BackupManifest;
 import io.cellgate.backup.archive.DamagedFileException;
+import io.cellgate.backup.archive.RestorableRange;
 import io.cellgate.backup.archive.StreamHead;
 import io.cellgate.backup.stream.ChangeStream;
 import io.cellgate.backup.stream.StreamLostException;
@@ -26,6 +27,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.LongAdder;
@@ -69,12 +71,14 @@ public final class FullBackup {
     // In this order, a prune keeps the segments from this head on.
     String id = archive.startBackup();
     StreamHead stream = findIntactStream(archive, output);
+    archive.retainSegments(id, stream == null ? Long.MAX_VALUE : stream.segmentCount());
     DurableCut cut = retainRepairedCut(id);
     Instant time = convertToTime(client, cut.position());
     String token = PositionToken.encode(clusterId, cut.position());
     output.println("Backing up the cut " + token + ".");
     output.flush();
     try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      BackupManifest.StreamEnd streamEnd = archive.findStreamEnd();
       StreamLostException refusal = findRefusal(cut);
       if (refusal != null) {
         throw refusal;
@@ -105,7 +109,8 @@ public final class FullBackup {
               progress.getByteCount(),
               fileBytes.sum(),
               stream == null ? "" : stream.id(),
-              stream == null ? 0 : stream.segmentCount());
+              stream == null ? 0 : stream.segmentCount(),
+              streamEnd);
       archive.completeBackup(backup);
       output.println("Backup " + id + " is complete, at " + token + ".");
       output.flush();
@@ -143,10 +148,23 @@ public final class FullBackup {
       return StreamLostException.createLoadError();
     }
     Page nextTableId = reader.requestPage(RestorePrograms.createNextTableIdRequest(0)).getPage();
-    return !RestorePrograms.hasTableAllocation(new ByteReader(nextTableId.output()))
-            && archive.readContents().getRanges().stream().anyMatch(archive::hasTables)
-        ? StreamLostException.createEmptyClusterError(archive.getLocation())
-        : null;
+    Optional<Long> originId = RestorePrograms.findOriginId(new ByteReader(nextTableId.output()));
+    for (RestorableRange range : archive.readContents().getRanges()) {
+      try {
+        Optional<Long> archivedId = archive.findOriginId(range);
+        if (archivedId.isPresent()) {
+          return archivedId.equals(originId)
+              ? null
+              : StreamLostException.createOtherOriginError(archive.getLocation());
+        }
+      } catch (DamagedFileException e) {
+        // A damaged backup must not prevent the next one of a cluster with tables.
+        if (originId.isEmpty()) {
+          throw e;
+        }
+      }
+    }
+    return null;
   }
 
   private SnapshotRetainer createRetainer(String name) {

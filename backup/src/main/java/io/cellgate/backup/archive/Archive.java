@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The backups and change streams of one cluster in an {@link ObjectStore}. Thread-safe.
  *
  * <pre>
- * backups/ID/incomplete         exists while the backup is written or deleted
+ * backups/ID/incomplete         exists while the backup is written or deleted; see retainSegments
  * backups/ID/SHARD-INDEX.data   entries in key order
  * backups/ID/manifest           {@link BackupManifest}, written last
  * streams/ID/SEQUENCE-WRITER.changes   {@link ChangeSegment}
@@ -76,6 +77,19 @@ public final class Archive {
     String id = createId(BACKUPS);
     store.writeFile(getBackupFile(id, INCOMPLETE), new byte[0]);
     return id;
+  }
+
+  /** Lets a prune delete the segments below {@code firstSequence} while the backup runs. */
+  public void retainSegments(String backupId, long firstSequence) {
+    store.writeFile(
+        getBackupFile(backupId, INCOMPLETE),
+        new ByteWriter().writeLong(firstSequence).toByteArray());
+  }
+
+  /** Returns the argument of {@link #retainSegments}, or 0 if that is unknown. */
+  long readRetainedSequence(String backupId) {
+    byte[] content = store.readFile(getBackupFile(backupId, INCOMPLETE));
+    return content == null || content.length != Long.BYTES ? 0 : new ByteReader(content).readLong();
   }
 
   /** Returns the size of the file. */
@@ -152,7 +166,15 @@ public final class Archive {
   /** Starts a stream at {@code cursor}, whose position had the wall time {@code time}. */
   public StreamHead createStream(long clusterId, StreamCursor cursor, Instant time, long writerId) {
     StreamHead head =
-        new StreamHead(createId(STREAMS), clusterId, cursor, time, 0, cursor.position(), List.of())
+        new StreamHead(
+                createId(STREAMS),
+                clusterId,
+                cursor,
+                time,
+                0,
+                cursor.position(),
+                List.of(),
+                List.of())
             .withWriter(writerId);
     writeHead(head);
     confirmCluster(clusterId, () -> deleteStream(head.id()));
@@ -187,7 +209,8 @@ public final class Archive {
             time,
             head.segmentCount() + (changes.isEmpty() ? 0 : 1),
             changes.isEmpty() ? head.segmentPosition() : cursor.position(),
-            head.writers());
+            head.writers(),
+            head.inexactTimes());
     writeHead(next);
     return next;
   }
@@ -204,6 +227,18 @@ public final class Archive {
       }
     }
     return null;
+  }
+
+  /** Returns null if the newest stream's head is damaged. */
+  public BackupManifest.@Nullable StreamEnd findStreamEnd() {
+    try {
+      StreamHead head = findNewestStream();
+      return head == null
+          ? new BackupManifest.StreamEnd("", 0)
+          : new BackupManifest.StreamEnd(head.id(), head.cursor().position());
+    } catch (DamagedFileException _) {
+      return null;
+    }
   }
 
   /** Returns the head with the highest position that was written. */
@@ -261,18 +296,24 @@ public final class Archive {
     return segment;
   }
 
-  /** Returns whether the cluster has had a table at some point of {@code range}. */
-  public boolean hasTables(RestorableRange range) {
+  /**
+   * Returns the id of the cluster's origin, if it has had a table at some point of {@code range}.
+   */
+  public Optional<Long> findOriginId(RestorableRange range) {
     BackupManifest backup = range.backup();
     StreamHead head = range.head();
     // The catalog starts the first file.
-    return RestorePrograms.hasTableAllocation(readData(backup, new BackupManifest.DataFile(0, 0)))
-        || (head != null
-            && LongStream.range(backup.firstSequence(), head.segmentCount())
-                .mapToObj(sequence -> readSegment(head, sequence))
-                .flatMap(segment -> segment.changes().stream())
-                .flatMap(change -> change.writes().stream())
-                .anyMatch(write -> RestorePrograms.isTableAllocation(write.key(), write.value())));
+    Optional<Long> originId =
+        RestorePrograms.findOriginId(readData(backup, new BackupManifest.DataFile(0, 0)));
+    if (originId.isPresent() || head == null) {
+      return originId;
+    }
+    return LongStream.range(backup.firstSequence(), head.segmentCount())
+        .mapToObj(sequence -> readSegment(head, sequence))
+        .flatMap(segment -> segment.changes().stream())
+        .flatMap(change -> change.writes().stream())
+        .flatMap(write -> RestorePrograms.findOriginId(write.key(), write.value()).stream())
+        .findFirst();
   }
 
   /** Throws if another {@code backup --follow} has started a stream after {@code streamId}. */

@@ -1,7 +1,9 @@
 package io.cellgate.backup.archive;
 
 import io.cellgate.backup.BackupException;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * and restoring all decide from this. A damaged file hides only what needs it.
  */
 public final class ArchiveContents {
+  /** A position that the cluster had at {@code time}. */
+  public record Cut(long position, Instant time) {}
+
   private final Archive archive;
   private final List<String> backupIds;
   private final NavigableMap<String, RestorableRange> rangesByBackupId = new TreeMap<>();
@@ -70,6 +75,18 @@ public final class ArchiveContents {
     return List.copyOf(rangesByBackupId.reversed().values());
   }
 
+  /** Returns the cuts of backups and heads after {@code time}, oldest first. */
+  public List<Cut> listCutsAfter(Instant time) {
+    return Stream.concat(
+            getRanges().stream()
+                .map(range -> new Cut(range.backup().position(), range.backup().time())),
+            headsByStreamId.values().stream()
+                .map(head -> new Cut(head.cursor().position(), head.time())))
+        .filter(cut -> cut.time.isAfter(time))
+        .sorted(Comparator.comparing(Cut::time))
+        .toList();
+  }
+
   /** Returns null for an incomplete or unknown backup, and for one with a damaged manifest. */
   public @Nullable RestorableRange findRange(String backupId) {
     return rangesByBackupId.get(backupId);
@@ -103,8 +120,7 @@ public final class ArchiveContents {
     RestorableRange latest =
         ranges.stream()
             .filter(range -> range.head() != null)
-            .filter(
-                range -> range.equals(newest) || range.getEndTime().isAfter(newest.getEndTime()))
+            .filter(range -> range.equals(newest) || range.endsAfter(newest.backup()))
             .findFirst()
             .orElse(newest);
     boolean hasLaterHead =

@@ -82,6 +82,9 @@ public final class ArchiveMaintenance {
     }
     deletedIds.forEach(archive::deleteBackup);
     Map<String, Long> firstSequences = getFirstSequences(kept);
+    // A backup with a later id than a kept one can still have read an earlier head.
+    long runningSequence =
+        runningIds.stream().mapToLong(archive::readRetainedSequence).min().orElse(Long.MAX_VALUE);
     for (String streamId : streamIds) {
       String oldestKeptId =
           kept.reversed().stream()
@@ -95,7 +98,7 @@ public final class ArchiveMaintenance {
       }
       Long firstSequence = firstSequences.get(streamId);
       if (firstSequence != null) {
-        archive.deleteSegmentsBelow(streamId, firstSequence);
+        archive.deleteSegmentsBelow(streamId, Math.min(firstSequence, runningSequence));
       } else if (!streamId.equals(streamIds.getLast())) {
         archive.deleteStream(streamId);
       }

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a complete backup of the cut {@code position}.
@@ -14,6 +15,8 @@ import java.util.stream.IntStream;
  * @param entryBytes the size of the entries before compression
  * @param streamId the change stream that continues this backup's history, or empty
  * @param firstSequence no earlier segment of that stream has a change above {@code position}
+ * @param streamEnd that of the newest stream just after the cut; null if its head was damaged, and
+ *     in a manifest of release 7db1afcd
  */
 public record BackupManifest(
     String id,
@@ -24,7 +27,11 @@ public record BackupManifest(
     long entryBytes,
     long fileBytes,
     String streamId,
-    long firstSequence) {
+    long firstSequence,
+    @Nullable StreamEnd streamEnd) {
+
+  /** {@code streamId} is empty if the archive had no stream. */
+  public record StreamEnd(String streamId, long position) {}
 
   /** One file of a shard's entries. A shard's files are in key order. */
   public record DataFile(int shard, int index) {}
@@ -40,15 +47,19 @@ public record BackupManifest(
   }
 
   ByteWriter encode() {
-    return new ByteWriter()
-        .writeLong(clusterId)
-        .writeLong(position)
-        .writeString(time.toString())
-        .writeList(fileCounts, (count, writer) -> writer.writeVarInt(count))
-        .writeLong(entryBytes)
-        .writeLong(fileBytes)
-        .writeString(streamId)
-        .writeLong(firstSequence);
+    ByteWriter output =
+        new ByteWriter()
+            .writeLong(clusterId)
+            .writeLong(position)
+            .writeString(time.toString())
+            .writeList(fileCounts, (count, writer) -> writer.writeVarInt(count))
+            .writeLong(entryBytes)
+            .writeLong(fileBytes)
+            .writeString(streamId)
+            .writeLong(firstSequence);
+    return streamEnd == null
+        ? output
+        : output.writeString(streamEnd.streamId).writeLong(streamEnd.position);
   }
 
   static BackupManifest decode(String id, ByteReader reader) {
@@ -61,6 +72,7 @@ public record BackupManifest(
         reader.readLong(),
         reader.readLong(),
         reader.readString(),
-        reader.readLong());
+        reader.readLong(),
+        reader.getRemaining() == 0 ? null : new StreamEnd(reader.readString(), reader.readLong()));
   }
 }

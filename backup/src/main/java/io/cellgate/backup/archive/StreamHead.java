@@ -16,6 +16,8 @@ import java.util.stream.Stream;
  * @param segmentPosition that of the last segment, or the start of the stream
  * @param writers in ascending {@code firstSequence}. Each names its segments with its own id, so
  *     two processes never replace each other's
+ * @param inexactTimes the times whose positions are unknown, because the cluster was down at
+ *     unknown positions
  */
 public record StreamHead(
     String id,
@@ -24,7 +26,8 @@ public record StreamHead(
     Instant time,
     long segmentCount,
     long segmentPosition,
-    List<Writer> writers) {
+    List<Writer> writers,
+    List<TimeRange> inexactTimes) {
 
   /** A process that wrote the segments from {@code firstSequence} to that of the next one. */
   public record Writer(long firstSequence, long id) {}
@@ -40,7 +43,20 @@ public record StreamHead(
         Stream.concat(
                 writers.stream().filter(writer -> writer.firstSequence < segmentCount),
                 Stream.of(new Writer(segmentCount, writerId)))
-            .toList());
+            .toList(),
+        inexactTimes);
+  }
+
+  public StreamHead withInexactTimes(TimeRange range) {
+    return new StreamHead(
+        id,
+        clusterId,
+        cursor,
+        time,
+        segmentCount,
+        segmentPosition,
+        writers,
+        Stream.concat(inexactTimes.stream(), Stream.of(range)).toList());
   }
 
   long getWriterId(long sequence) {
@@ -60,7 +76,8 @@ public record StreamHead(
         .writeLong(segmentPosition)
         .writeList(
             writers,
-            (writer, element) -> element.writeLong(writer.firstSequence).writeLong(writer.id));
+            (writer, element) -> element.writeLong(writer.firstSequence).writeLong(writer.id))
+        .writeList(inexactTimes, TimeRange::writeTo);
   }
 
   static StreamHead decode(String id, ByteReader reader) {
@@ -71,6 +88,8 @@ public record StreamHead(
         Instant.parse(reader.readString()),
         reader.readLong(),
         reader.readLong(),
-        reader.readList(element -> new Writer(element.readLong(), element.readLong())));
+        reader.readList(element -> new Writer(element.readLong(), element.readLong())),
+        // Release 7db1afcd neither writes nor reads these.
+        reader.getRemaining() == 0 ? List.of() : reader.readList(TimeRange::readFrom));
   }
 }

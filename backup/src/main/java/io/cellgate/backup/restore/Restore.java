@@ -15,6 +15,7 @@ import io.cellgate.backup.archive.StreamHead;
 import io.cellgate.backup.restore.ChangeReader.Progress;
 import io.cellgate.backup.stream.ShardChange;
 import io.cellgate.sql.catalog.RestorePrograms.ShardState;
+import io.cellgate.sql.schema.TableDefinition;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
@@ -70,6 +71,7 @@ public final class Restore {
     if (isEmpty) {
       writer.clearEntries();
     }
+    printLockedTables(target, output);
     writer.endRestore();
     byte[] published = states.getFirst().progress();
     if (isEmpty) {
@@ -221,7 +223,17 @@ public final class Restore {
     writer.publishChanges(reader.getProgress().encode());
   }
 
+  private static void printLockedTables(TargetCluster target, PrintWriter output)
+      throws InterruptedException {
+    for (TableDefinition table : target.readCatalog().listLockedTables()) {
+      output.printf(
+          "Warning: a dump was loading table %s.%s at this point, so load it again.%n",
+          table.database(), table.name());
+    }
+  }
+
   private void finishRestore() throws InterruptedException {
+    printLockedTables(target, output);
     writer.endRestore();
     output.println(
         "The restore is complete, at "

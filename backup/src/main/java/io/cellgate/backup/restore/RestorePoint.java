@@ -4,6 +4,8 @@ import io.cellgate.backup.BackupException;
 import io.cellgate.backup.archive.ArchiveContents;
 import io.cellgate.backup.archive.BackupManifest;
 import io.cellgate.backup.archive.RestorableRange;
+import io.cellgate.backup.archive.StreamHead;
+import io.cellgate.backup.archive.TimeRange;
 import io.cellgate.core.position.PositionToken;
 import java.time.Duration;
 import java.time.Instant;
@@ -119,9 +121,10 @@ public sealed interface RestorePoint {
       if (!exactRanges.isEmpty()) {
         return exactRanges.getFirst();
       }
-      if (contents.getRanges().stream()
-          .anyMatch(
-              other -> !other.sharesStream(newest) && repeatsPosition(other, newest, position))) {
+      if (hasLaterHistory(contents, newest, position)
+          || contents.getRanges().stream()
+              .anyMatch(other ->
+                  !other.sharesStream(newest) && repeatsPosition(other, newest, position))) {
         throw new BackupException(
             "the token can be of several histories, because positions repeat after a restore of the cluster's disks. Choose the backup of its history with --backup; these cover its position: "
                 + ranges.stream()
@@ -136,13 +139,26 @@ public sealed interface RestorePoint {
 
     /** Returns whether {@code other} shows a second history that can have had {@code position}. */
     private boolean repeatsPosition(RestorableRange other, RestorableRange range, long position) {
-      // The archive does not record at which position the later of two histories began.
-      boolean isLaterHistory =
-          other.backup().time().isAfter(range.getEndTime())
-              && other.backup().position() <= range.getEndPosition();
       boolean isEarlierHistory =
           other.getEndTime().isBefore(range.backup().time()) && other.getEndPosition() >= position;
-      return isLaterHistory || isEarlierHistory || isCoveredBy(other);
+      return isEarlierHistory || isCoveredBy(other);
+    }
+
+    /** Returns whether a history that began after {@code range} can have had {@code position}. */
+    private static boolean hasLaterHistory(
+        ArchiveContents contents, RestorableRange range, long position) {
+      Instant previousTime = range.getEndTime();
+      for (ArchiveContents.Cut cut : contents.listCutsAfter(range.getEndTime())) {
+        // The archive does not record where the history of a cut began. That was after the previous
+        // cut, and positions advance with time.
+        long minStartPosition =
+            cut.position() - Duration.between(previousTime, cut.time()).toNanos();
+        if (cut.position() <= range.getEndPosition() || minStartPosition <= position) {
+          return true;
+        }
+        previousTime = cut.time();
+      }
+      return false;
     }
   }
 
@@ -156,6 +172,31 @@ public sealed interface RestorePoint {
     @Override
     public long computePosition(long clusterId, long position, Instant time) {
       return position + Duration.between(time, wallTime).toNanos();
+    }
+
+    @Override
+    public RestorableRange chooseRange(ArchiveContents contents) {
+      return requireExactTime(RestorePoint.super.chooseRange(contents));
+    }
+
+    @Override
+    public RestorableRange chooseRange(ArchiveContents contents, String backupId) {
+      return requireExactTime(RestorePoint.super.chooseRange(contents, backupId));
+    }
+
+    private RestorableRange requireExactTime(RestorableRange range) {
+      StreamHead head = range.head();
+      if (head == null || wallTime.equals(range.backup().time())) {
+        return range;
+      }
+      for (TimeRange inexact : head.inexactTimes()) {
+        if (inexact.contains(wallTime)) {
+          throw new BackupException(
+              "the states between %s and %s have no exact times, because the cluster can have had several restarts while 'backup --follow' was stopped; restore to one of those two times, or use --to-token"
+                  .formatted(inexact.start(), inexact.end()));
+        }
+      }
+      return range;
     }
   }
 }

@@ -27,6 +27,7 @@ public final class ChangeStream {
   private final List<LogSource> sources;
   private final Duration timeout;
   private long position;
+  private RestartWindow restartWindow = new RestartWindow(0, 0);
   private long lastProgressNanoTime = System.nanoTime();
 
   /** Entries that only unreachable replicas may still have count as lost after {@code timeout}. */
@@ -116,10 +117,10 @@ public final class ChangeStream {
     } else if (System.nanoTime() - lastProgressNanoTime > timeout.toNanos()) {
       sources.forEach(LogSource::requireUnpurged);
     }
-    long endedTermPosition = getEndedTermPosition();
+    restartWindow = RestartWindow.of(decoders);
     position =
-        position < endedTermPosition
-            ? Math.min(resolvedPosition, endedTermPosition)
+        position < restartWindow.firstPosition()
+            ? Math.min(resolvedPosition, restartWindow.firstPosition())
             : resolvedPosition;
     return decoders.stream()
         .flatMap(decoder -> decoder.takeChanges(position).stream())
@@ -128,16 +129,10 @@ public final class ChangeStream {
   }
 
   /**
-   * Returns whether the last batch precedes any restart of the whole cluster since the first
-   * cursor. Such a restart ends every shard's term, so a batch never spans the last entry of those
-   * terms.
+   * Returns the window above the start of the last batch, which does not span its first position.
    */
-  public boolean precedesRestart() {
-    return position <= getEndedTermPosition();
-  }
-
-  private long getEndedTermPosition() {
-    return decoders.stream().mapToLong(LogDecoder::getEndedTermPosition).max().orElseThrow();
+  public RestartWindow getRestartWindow() {
+    return restartWindow;
   }
 
   private void readShard(int shard) throws InterruptedException {

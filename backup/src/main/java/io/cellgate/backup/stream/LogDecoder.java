@@ -11,7 +11,9 @@ import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.transport.protocol.PrimaryRequest;
 import io.cellgate.transport.protocol.TransactionId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,6 +22,9 @@ import java.util.stream.Stream;
 final class LogDecoder {
   /** {@code resumeIndex} precedes the first entry of the command that has the writes. */
   private record Logged(ShardChange change, long resumeIndex) {}
+
+  /** {@code resumeIndex} precedes the first entry of the new term, which has {@code position}. */
+  private record TermChange(long previousPosition, long position, long resumeIndex) {}
 
   private final int shard;
   private final HistoryCheck historyCheck;
@@ -33,8 +38,12 @@ final class LogDecoder {
   private long takenPosition;
   private long closedPosition;
   private EntryId last;
-  private final long startTerm;
-  private long endedTermPosition;
+
+  /** Those above {@code takenPosition}, oldest first. */
+  private final Deque<TermChange> termChanges = new ArrayDeque<>();
+
+  /** The position of the last entry read if a replica has applied a later term, or 0. */
+  private long unreadTermPosition;
 
   /** {@code commandEndIndex <= readIndex}; they differ inside a fragmented command. */
   private long commandEndIndex;
@@ -46,7 +55,6 @@ final class LogDecoder {
     historyCheck = new HistoryCheck(shard);
     takenPosition = cursor.position();
     last = cursor.shards().get(shard).last();
-    startTerm = last.term();
     readIndex = cursor.shards().get(shard).resumeIndex();
     commandEndIndex = readIndex;
   }
@@ -61,7 +69,18 @@ final class LogDecoder {
 
   /** Returns the position of the last entry read from the cursor's term if that has ended, or 0. */
   long getEndedTermPosition() {
-    return endedTermPosition;
+    return termChanges.isEmpty() ? unreadTermPosition : termChanges.getFirst().previousPosition;
+  }
+
+  /**
+   * Returns the position at which the shard's newest term began: 0 if that is the cursor's term,
+   * and {@link Long#MAX_VALUE} if the log was not read that far.
+   */
+  long getNewestTermPosition() {
+    if (unreadTermPosition > 0) {
+      return Long.MAX_VALUE;
+    }
+    return termChanges.isEmpty() ? 0 : termChanges.getLast().position;
   }
 
   /** Returns whether the log was read through the last entry that the stream has seen. */
@@ -75,13 +94,19 @@ final class LogDecoder {
    */
   void addPage(LogPage page, long clockPosition) {
     historyCheck.requireSameHistory(last, page, clockPosition);
-    for (LogEntry entry : page.entries()) {
-      addEntry(entry);
-      if (entry.term() <= startTerm && page.applied().term() > startTerm) {
-        endedTermPosition = entry.position();
-      }
+    EntryId previous = page.previous();
+    if (previous == null) {
+      return;
     }
-    if (page.previous() != null && readIndex == page.applied().index()) {
+    for (LogEntry entry : page.entries()) {
+      if (entry.term() > previous.term() && entry.position() > takenPosition) {
+        termChanges.add(new TermChange(previous.position(), entry.position(), commandEndIndex));
+      }
+      addEntry(entry);
+      previous = entry.getId();
+    }
+    unreadTermPosition = page.applied().term() > previous.term() ? previous.position() : 0;
+    if (readIndex == page.applied().index()) {
       closedPosition = Math.max(closedPosition, page.closedPosition());
     }
   }
@@ -169,16 +194,18 @@ final class LogDecoder {
             .toList();
     committed.removeIf(logged -> logged.change.position() <= position);
     committedBytes -= changes.stream().mapToLong(ShardChange::getMemoryBytes).sum();
+    termChanges.removeIf(change -> change.position <= position);
     takenPosition = position;
     return changes;
   }
 
-  /** Returns where to resume after the changes that were taken. */
+  /** Returns where to resume after the changes and terms that were taken. */
   StreamCursor.Shard getCursor() {
+    long termIndex = termChanges.isEmpty() ? commandEndIndex : termChanges.getFirst().resumeIndex;
     return new StreamCursor.Shard(
         Stream.concat(prepared.values().stream(), committed.stream())
             .mapToLong(Logged::resumeIndex)
-            .reduce(commandEndIndex, Math::min),
+            .reduce(termIndex, Math::min),
         last);
   }
 }

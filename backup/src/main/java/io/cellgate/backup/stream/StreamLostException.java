@@ -19,10 +19,10 @@ public final class StreamLostException extends BackupException {
         "'cellgate restore' is loading the cluster, which can be backed up once its tables are visible");
   }
 
-  /** The topology file is a cluster's only identity, so its id does not show this. */
-  public static StreamLostException createEmptyClusterError(String location) {
+  /** A cluster that is created again from its topology file has the same cluster id. */
+  public static StreamLostException createOtherOriginError(String location) {
     return new StreamLostException(
-        "the cluster has never had a table, unlike the one in %s, so it was created again; restore into it, or back it up to a new archive"
+        "the cluster lacks the first table that the one in %s had, so it was created again; restore into it before it has a table, or back it up to a new archive"
             .formatted(location));
   }
 

@@ -1,6 +1,5 @@
 package io.cellgate.backup.archive;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveTest {
   @TempDir private Path directory;
@@ -106,9 +107,6 @@ class ArchiveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R148: only a running backup with an earlier id protects segments",
-      withExceptions = DamagedFileException.class)
   void pruningKeepsTheSegmentsOfARunningBackupWithALaterId() {
     StreamHead head = appendSegment(createHead().withWriter(1), 100);
     archive.writeHead(head);
@@ -118,6 +116,35 @@ class ArchiveTest {
     ArchiveMaintenance.pruneBackups(archive, 1, Instant.MAX);
 
     assertThat(archive.readSegment(head, 0).position()).isEqualTo(100);
+  }
+
+  @Test
+  void pruningDeletesTheSegmentsThatARunningBackupDoesNotNeed() {
+    StreamHead head = appendSegment(createHead().withWriter(1), 100);
+    archive.writeHead(head);
+    createBackup(head.id(), 1);
+    archive.retainSegments(archive.startBackup(), 1);
+
+    ArchiveMaintenance.pruneBackups(archive, 1, Instant.MAX);
+
+    assertThatThrownBy(() -> archive.readSegment(head, 0)).hasMessageContaining("is missing");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-600, 600})
+  void latestStateDoesNotDependOnTheClockOfTheStream(int skewSeconds) {
+    Instant streamTime = Instant.ofEpochSecond(skewSeconds);
+    StreamHead head = createHead();
+    String continued = createBackup(head.id(), 0);
+    head = archive.appendChanges(head, List.of(), new StreamCursor(10, List.of()), streamTime);
+    String id = archive.startBackup();
+    archive.completeBackup(
+        new BackupManifest(
+            id, 1, 20, Instant.EPOCH, List.of(), 0, 0, "", 0, archive.findStreamEnd()));
+    assertThat(archive.readContents().getLatestRange().backup().id()).isEqualTo(id);
+
+    archive.appendChanges(head, List.of(), new StreamCursor(30, List.of()), streamTime);
+    assertThat(archive.readContents().getLatestRange().backup().id()).isEqualTo(continued);
   }
 
   @Test
@@ -139,7 +166,7 @@ class ArchiveTest {
     String first = createBackup("", 0);
     archive.writeData(overlapping, new BackupManifest.DataFile(0, 0), new ByteWriter());
     BackupManifest manifest =
-        new BackupManifest(overlapping, 2, 0, Instant.EPOCH, List.of(1), 0, 0, "", 0);
+        new BackupManifest(overlapping, 2, 0, Instant.EPOCH, List.of(1), 0, 0, "", 0, null);
 
     assertThatThrownBy(() -> archive.completeBackup(manifest))
         .hasMessageContaining("another cluster");
@@ -157,7 +184,7 @@ class ArchiveTest {
     new ArchiveFiles(store)
         .writeFile(
             "backups/" + id + "/manifest",
-            new BackupManifest(id, 2, 0, Instant.EPOCH, List.of(), 0, 0, "", 0).encode());
+            new BackupManifest(id, 2, 0, Instant.EPOCH, List.of(), 0, 0, "", 0, null).encode());
 
     assertThat(ArchiveMaintenance.findProblems(archive))
         .singleElement()
@@ -192,14 +219,16 @@ class ArchiveTest {
         Instant.EPOCH,
         head.segmentCount() + 1,
         position,
-        head.writers());
+        head.writers(),
+        head.inexactTimes());
   }
 
   private String createBackup(String streamId, long firstSequence) {
     String id = archive.startBackup();
     archive.writeData(id, new BackupManifest.DataFile(0, 0), new ByteWriter());
     archive.completeBackup(
-        new BackupManifest(id, 1, 0, Instant.EPOCH, List.of(1), 0, 0, streamId, firstSequence));
+        new BackupManifest(
+            id, 1, 0, Instant.EPOCH, List.of(1), 0, 0, streamId, firstSequence, null));
     return id;
   }
 }

@@ -28,7 +28,7 @@ class ChangeReaderTest {
     String backupId = archive.startBackup();
     archive.writeData(backupId, new BackupManifest.DataFile(0, 0), new ByteWriter());
     archive.completeBackup(
-        new BackupManifest(backupId, 1, 5, Instant.EPOCH, List.of(1), 0, 0, streamId, 0));
+        new BackupManifest(backupId, 1, 5, Instant.EPOCH, List.of(1), 0, 0, streamId, 0, null));
     RestorePoint point = new RestorePoint.Latest();
     RestorableRange intactRange = point.chooseRange(archive.readContents());
     store.writeFile("streams/" + streamId + "/head", new byte[3]);

@@ -116,9 +116,6 @@ class RandomArchiveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R31: the later history's first backup is above the end of the stream",
-      withExceptions = AssertionError.class)
   void refusesTokenThatPrecedesTheFirstBackupOfALaterHistory() {
     random.setSeed(0);
     addState(new State(Instant.EPOCH, 1, List.of()));
@@ -215,7 +212,9 @@ class RandomArchiveTest {
   private Runnable startBackup() {
     String id = archive.startBackup();
     StreamHead before = runningHead;
+    archive.retainSegments(id, before == null ? Long.MAX_VALUE : before.segmentCount());
     advanceTime();
+    BackupManifest.StreamEnd streamEnd = archive.findStreamEnd();
     State cut = history.getLast();
     archive.writeData(
         id,
@@ -236,7 +235,8 @@ class RandomArchiveTest {
                 0,
                 0,
                 before == null ? "" : before.id(),
-                before == null ? 0 : before.segmentCount()));
+                before == null ? 0 : before.segmentCount(),
+                streamEnd));
   }
 
   private void completeDelayedSteps() {

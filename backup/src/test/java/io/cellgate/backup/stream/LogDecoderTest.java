@@ -13,7 +13,6 @@ import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogDecoderTest {
   private static final Command.WriteSet WRITES =
@@ -78,18 +77,16 @@ class LogDecoderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K13: no entry tells an election from a restart of the whole cluster",
-      withExceptions = AssertionError.class)
-  void findsTheLastEntryBeforeARestartThatFollowsAnElection() {
-    assertThat(readThroughRestart(/* electionCount= */ 1).getEndedTermPosition())
-        .isBetween(200L, 299L);
+  void onlyAChangeBetweenTwoTermChangesCanPrecedeAnUnknownRestart() {
+    LogDecoder reader = readThroughRestart(/* electionCount= */ 1);
+    RestartWindow window = RestartWindow.of(List.of(reader));
+
+    assertThat(window.firstPosition()).isBetween(100L, 199L);
+    assertThat(window.canFollow(reader.takeChanges(250), 250)).isTrue();
+    assertThat(window.canFollow(reader.takeChanges(400), 400)).isFalse();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K13: the cursor's last entry is in the term after the restart",
-      withExceptions = AssertionError.class)
   void successorFindsTheRestartThatItsPredecessorHadReadAhead() {
     appendCommit(100);
     appendCommit(200);

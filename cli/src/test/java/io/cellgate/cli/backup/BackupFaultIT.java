@@ -1,19 +1,18 @@
 package io.cellgate.cli.backup;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.cellgate.backup.restore.RestorePoint;
-import io.cellgate.backup.archive.RestorableRange;
-import io.cellgate.backup.archive.ArchiveContents;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.cellgate.cli.backup.DisasterRecoveryIT.readNodeMetrics;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.backup.ContinuousBackup;
 import io.cellgate.backup.FullBackup;
 import io.cellgate.backup.archive.Archive;
+import io.cellgate.backup.archive.ArchiveContents;
 import io.cellgate.backup.archive.ChangeSegment;
+import io.cellgate.backup.archive.RestorableRange;
 import io.cellgate.backup.archive.StreamHead;
+import io.cellgate.backup.restore.RestorePoint;
 import io.cellgate.backup.store.ObjectStore;
 import io.cellgate.cli.export.ClusterExports;
 import io.cellgate.cli.harness.CommandResult;
@@ -136,9 +135,6 @@ class BackupFaultIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R109: a table makes the new cluster look like a fork",
-      withExceptions = AssertionError.class)
   void refusesARecreatedClusterThatHasATable() throws Exception {
     Path archive = directory.resolve("archive");
     try (TestCluster cluster = startCluster()) {
@@ -156,9 +152,6 @@ class BackupFaultIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K13: changes between two restarts are dated too late",
-      withExceptions = AssertionError.class)
   void refusesATimeBetweenTwoRestartsThatNoStreamObserved() throws Exception {
     Path location = directory.resolve("archive");
     try (TestCluster cluster = startCluster()) {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
  * transaction can have 4 MiB on each.
  */
 class StandbyIT {
+  private static final int TABLE_LOCKED = 1027;
   private static final int READ_ONLY_SERVER = 1290;
 
   /** Their definitions have 2 MB, which every shard stores. */
@@ -40,7 +41,8 @@ class StandbyIT {
     try (TestCluster source = TestCluster.start(options.withShardCount(1));
         TestCluster target = TestCluster.start(options.withShardCount(16));
         Connection writer = source.connect("a");
-        Connection lockHolder = source.connect("a")) {
+        Connection lockHolder = source.connect("a");
+        Connection loader = source.connect("a")) {
       restartNodesWithSmallHeaps(target);
       createTables(writer);
       try (RunningCommand backup =
@@ -60,13 +62,23 @@ class StandbyIT {
           Queries.execute(lockHolder, "BEGIN", "SELECT * FROM orders WHERE id = 1 FOR UPDATE");
           Thread.startVirtualThread(() -> changeKey(source));
           Waiting.waitUntil("the job runs", () -> readJobs(source).equals(List.of("RUNNING")));
+          Queries.execute(
+              loader,
+              "SET @old_unique_checks = 1, @old_foreign_key_checks = 1",
+              "SET unique_checks = 0, foreign_key_checks = 0",
+              "LOCK TABLES wide_0 WRITE",
+              "INSERT INTO wide_0 (id) VALUES (1)");
           backup.terminateProcess().requireSuccess();
           try (Connection reader = target.connect("a")) {
             assertThat(Queries.executeForCode(reader, "DELETE FROM orders"))
                 .isEqualTo(READ_ONLY_SERVER);
+            Waiting.waitUntil(
+                "the standby hides the table that a dump is loading",
+                () -> Queries.executeForCode(reader, "SELECT * FROM wide_0") == TABLE_LOCKED);
             assertReadersKeepNoLocks(reader);
           }
-          restore.terminateProcess().requireSuccess();
+          assertThat(restore.terminateProcess().requireSuccess())
+              .contains("a dump was loading table app.wide_0");
         }
       }
       assertThat(target.runCommand("restore", "--end").requireFailure())
@@ -75,6 +87,7 @@ class StandbyIT {
       try (Connection reader = target.connect("a")) {
         Queries.execute(reader, "SET read_mode = 'strong'");
         assertThat(Queries.queryRows(reader, "SHOW TABLES")).hasSize(WIDE_TABLE_COUNT + 2);
+        assertThat(Queries.queryRows(reader, "SELECT id FROM wide_0")).containsExactly("1");
         String query =
             "SELECT id, email FROM buyers FORCE INDEX (email) WHERE email > '' ORDER BY id";
         assertThat(Queries.queryRows(reader, query)).isEqualTo(Queries.queryRows(writer, query));

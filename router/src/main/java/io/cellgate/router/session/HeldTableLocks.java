@@ -94,7 +94,10 @@ final class HeldTableLocks {
           throw TableLock.createNotLockedError(table.definition().name());
         }
       } else if (lock != null) {
-        removeIfExpired(lock);
+        // A standby follows the locks of its source, whose positions it does not share.
+        if (!catalog.isReadOnly()) {
+          removeIfExpired(lock);
+        }
         throw TableLock.createLockedError(table.definition().name());
       }
     }

@@ -290,7 +290,7 @@ public final class Catalog {
     return objects.statistics.get(tableId);
   }
 
-  boolean isReadOnly() {
+  public boolean isReadOnly() {
     return objects.isReadOnly;
   }
 
@@ -311,6 +311,13 @@ public final class Catalog {
 
   public boolean hasLocks() {
     return !objects.locks.isEmpty();
+  }
+
+  public List<TableDefinition> listLockedTables() {
+    return objects.tables.values().stream()
+        .map(CatalogTable::definition)
+        .filter(table -> objects.locks.containsKey(table.id()))
+        .toList();
   }
 
   public @Nullable TableLock findLock(long tableId) {

@@ -3,6 +3,7 @@ package io.cellgate.sql.catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,6 +52,9 @@ final class CatalogEditor {
   }
 
   long allocateTableId() {
+    if (objects.nextTableId == 1 && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+      objects.originId = generation;
+    }
     return objects.nextTableId++;
   }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * 00 'g'                      generation, which each DDL transaction raises
- * 00 'o' 'n'                  the next table id
+ * 00 'o' 'n'                  the next table id, and the origin id unless that is 0
  * 00 'o' 'd' name             database
  * 00 'o' 't' table id         table
  * 00 'o' 'u' user             account

@@ -21,6 +21,12 @@ final class CatalogObjects {
   final NavigableMap<Long, TableStatistics> statistics = new TreeMap<>();
   long nextTableId = 1;
 
+  /**
+   * The generation that allocated the first table id, or 0 if version 8 was not active then. It
+   * tells a cluster from one that was created again with the same topology. A restore keeps it.
+   */
+  long originId;
+
   /** Only {@link RestorePrograms} write this, and no DDL commits while it is set. */
   boolean isReadOnly;
 
@@ -33,6 +39,7 @@ final class CatalogObjects {
     copy.locks.putAll(locks);
     copy.statistics.putAll(statistics);
     copy.nextTableId = nextTableId;
+    copy.originId = originId;
     copy.isReadOnly = isReadOnly;
     return copy;
   }
@@ -41,7 +48,10 @@ final class CatalogObjects {
   void addEntry(byte[] key, byte[] value, Catalog known) {
     ByteReader reader = CatalogKeys.openValue(value);
     switch (CatalogKeys.getObjectType(key)) {
-      case CatalogKeys.NEXT_TABLE_ID -> nextTableId = reader.readVarLong();
+      case CatalogKeys.NEXT_TABLE_ID -> {
+        nextTableId = reader.readVarLong();
+        originId = reader.getRemaining() == 0 ? 0 : reader.readVarLong();
+      }
       case CatalogKeys.DATABASE -> putDatabase(Database.readFrom(reader));
       case CatalogKeys.TABLE -> putTable(shareTable(CatalogTable.readFrom(reader), value, known));
       case CatalogKeys.VIEW -> putView(shareView(View.readFrom(reader), value, known));
@@ -92,7 +102,9 @@ final class CatalogObjects {
     NavigableMap<byte[], byte[]> entries = new TreeMap<>(KeyRange.KEY_ORDER);
     entries.put(
         CatalogKeys.startObjectKey(CatalogKeys.NEXT_TABLE_ID).toByteArray(),
-        CatalogKeys.encodeNumber(nextTableId));
+        originId == 0
+            ? CatalogKeys.encodeNumber(nextTableId)
+            : encodeValue(writer -> writer.writeVarLong(nextTableId).writeVarLong(originId)));
     databases.forEach((name, database) ->
         entries.put(
             CatalogKeys.startObjectKey(CatalogKeys.DATABASE).writeString(name).toByteArray(),

@@ -16,6 +16,7 @@ import io.cellgate.sql.SqlError;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,24 +116,30 @@ public final class RestorePrograms {
     return CatalogKeys.decodeNumber(reader.readNullableBytes());
   }
 
-  /** Returns a request whose output {@link #hasTableAllocation} takes. */
+  /** Returns a request whose output {@link #findOriginId(ByteReader)} takes. */
   public static ShardRequest createNextTableIdRequest(int shard) {
     return createScanRequest(shard, KeyRange.ofKey(getNextTableIdKey()));
   }
 
-  /** Returns whether one of the encoded {@code entries} is an {@link #isTableAllocation}. */
-  public static boolean hasTableAllocation(ByteReader entries) {
-    while (entries.getRemaining() > 0) {
-      if (isTableAllocation(entries.readBytes(), entries.readNullableBytes())) {
-        return true;
-      }
+  /** Returns the first {@link #findOriginId(byte[], byte[])} of the encoded {@code entries}. */
+  public static Optional<Long> findOriginId(ByteReader entries) {
+    Optional<Long> originId = Optional.empty();
+    while (originId.isEmpty() && entries.getRemaining() > 0) {
+      originId = findOriginId(entries.readBytes(), entries.readNullableBytes());
     }
-    return false;
+    return originId;
   }
 
-  /** Returns whether the entry shows that its cluster has had a table. */
-  public static boolean isTableAllocation(byte[] key, byte @Nullable [] value) {
-    return Arrays.equals(key, getNextTableIdKey()) && CatalogKeys.decodeNumber(value) > 1;
+  /**
+   * Returns {@link CatalogObjects#originId} if the entry shows that its cluster has had a table.
+   */
+  public static Optional<Long> findOriginId(byte[] key, byte @Nullable [] value) {
+    if (value == null || !Arrays.equals(key, getNextTableIdKey())) {
+      return Optional.empty();
+    }
+    CatalogObjects objects = new CatalogObjects();
+    objects.addEntry(key, value, Catalog.createInitial());
+    return objects.nextTableId > 1 ? Optional.of(objects.originId) : Optional.empty();
   }
 
   private static byte[] getNextTableIdKey() {
@@ -367,8 +374,19 @@ public final class RestorePrograms {
   private static void allowWrites(ShardView view) {
     if (view.getForUpdate(CatalogKeys.READ_ONLY_KEY) != null) {
       view.delete(CatalogKeys.READ_ONLY_KEY);
+      deleteTableLocks(view);
       long generation = CatalogKeys.decodeNumber(view.getForUpdate(CatalogKeys.GENERATION_KEY));
       view.put(CatalogKeys.GENERATION_KEY, CatalogKeys.encodeNumber(generation + 1));
+    }
+  }
+
+  /** Their owners are connections of the source cluster. */
+  private static void deleteTableLocks(ShardView view) {
+    byte[] prefix = CatalogKeys.startObjectKey(CatalogKeys.TABLE_LOCK).toByteArray();
+    try (Cursor cursor = view.scan(KeyRange.ofPrefix(prefix), false)) {
+      while (cursor.advance()) {
+        view.delete(cursor.getKey());
+      }
     }
   }
 

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The entries under {@link CatalogKeys} that a restore has read from its source cluster, and which
- * of them the target cluster lacks. Locks, job checkpoints and recovery epochs are not restored, so
- * a schema job that was running starts again. Not thread-safe.
+ * of them the target cluster lacks. Named locks, job checkpoints and recovery epochs are not
+ * restored, so a schema job that was running starts again. Not thread-safe.
  */
 public final class RestoredCatalog {
   /** Holds how far a restore has come whose tables are visible already. */
@@ -190,8 +190,7 @@ public final class RestoredCatalog {
 
   /** Returns whether the entry has a meaning only in the cluster that stored it. */
   private static boolean isClusterStateKey(byte[] key) {
-    return isObjectKey(key, CatalogKeys.TABLE_LOCK)
-        || CatalogKeys.NAMED_LOCK_RANGE.contains(key)
+    return CatalogKeys.NAMED_LOCK_RANGE.contains(key)
         || CatalogKeys.CHECKPOINT_RANGE.contains(key)
         || Stream.of(
                 CatalogKeys.REPAIRED_EPOCH_KEY,
