@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -39,9 +40,6 @@ public final class ContinuousBackup {
   private static final long CATCH_UP_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(10);
   private static final long REFUSAL_POLL_INTERVAL_NANOS = SECONDS.toNanos(5);
-
-  /** A smaller difference between the wall clock and the cluster's is drift. */
-  private static final Duration MIN_DOWNTIME = Duration.ofSeconds(1);
 
   /** How long replicas keep their log for a stopped process, within their disk limit. */
   private static final Duration LOG_LEASE = Duration.ofDays(1);
@@ -222,19 +220,22 @@ public final class ContinuousBackup {
     // ones.
     RestartWindow window = stream.getRestartWindow();
     long elapsedNanos = cursor.position() - head.cursor().position();
-    Instant continuedTime = head.time().plusNanos(elapsedNanos);
-    Instant time =
-        elapsedNanos == 0 || cursor.position() <= window.firstPosition()
-            ? continuedTime
-            : FullBackup.convertToTime(client, cursor.position());
+    Instant time = head.time().plusNanos(elapsedNanos);
     StreamHead dated = head;
-    if (time.isAfter(continuedTime.plus(MIN_DOWNTIME))
-        && window.canFollow(changes, cursor.position())) {
-      // The downtime can be divided in any way among the restarts that the window allows.
-      long endPosition = Math.min(window.lastPosition(), client.getPosition());
-      dated =
-          head.withInexactTimes(
-              new TimeRange(head.time(), FullBackup.convertToTime(client, endPosition)));
+    if (elapsedNanos > 0 && cursor.position() > window.firstPosition()) {
+      Instant presentTime = FullBackup.convertToTime(client, cursor.position());
+      OptionalLong inexactEnd =
+          window.findInexactEnd(
+              changes.isEmpty() ? cursor.position() : changes.getFirst().position(),
+              Duration.between(time, presentTime),
+              client.getPosition());
+      time = presentTime;
+      if (inexactEnd.isPresent()) {
+        dated =
+            head.withInexactTimes(
+                new TimeRange(
+                    head.time(), FullBackup.convertToTime(client, inexactEnd.getAsLong())));
+      }
     }
     StreamHead next = archive.appendChanges(dated, changes, cursor, time);
     stream.retainLog(head.id().hashCode(), cursor, hasBackup, LOG_LEASE);

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -128,6 +129,25 @@ public final class Archive {
     for (BackupManifest.DataFile file : backup.listFiles()) {
       if (!names.contains(getDataName(file))) {
         throw files.createMissingError(getBackupFile(backup.id(), getDataName(file)));
+      }
+    }
+  }
+
+  /** Throws an error that names the first segment of {@code range} that is missing. */
+  void requireSegments(RestorableRange range) {
+    StreamHead head = range.head();
+    if (head == null) {
+      return;
+    }
+    Set<String> names =
+        store.listNames(STREAMS + "/" + head.id()).stream()
+            .map(name -> getStreamFile(head.id(), name))
+            .collect(Collectors.toSet());
+    for (long sequence = range.backup().firstSequence();
+        sequence < head.segmentCount();
+        sequence++) {
+      if (!names.contains(getSegmentFile(head, sequence))) {
+        throw files.createMissingError(getSegmentFile(head, sequence));
       }
     }
   }

@@ -69,6 +69,9 @@ public final class ArchiveMaintenance {
     }
     List<BackupManifest> kept = selectKeptBackups(contents, keptCount, keptTime);
     kept.forEach(archive::requireDataFiles);
+    contents.getRanges().stream()
+        .filter(range -> kept.contains(range.backup()))
+        .forEach(archive::requireSegments);
     List<String> deletedIds = new ArrayList<>();
     List<String> runningIds = new ArrayList<>();
     for (String id : contents.getBackupIds().reversed()) {

@@ -192,7 +192,7 @@ public sealed interface RestorePoint {
       for (TimeRange inexact : head.inexactTimes()) {
         if (inexact.contains(wallTime)) {
           throw new BackupException(
-              "the states between %s and %s have no exact times, because the cluster can have had several restarts while 'backup --follow' was stopped; restore to one of those two times, or use --to-token"
+              "the states between %s and %s have no exact times, because the cluster can have had a restart that 'backup --follow' did not observe; restore to one of those two times, or use --to-token"
                   .formatted(inexact.start(), inexact.end()));
         }
       }

@@ -27,7 +27,7 @@ public final class ChangeStream {
   private final List<LogSource> sources;
   private final Duration timeout;
   private long position;
-  private RestartWindow restartWindow = new RestartWindow(0, 0);
+  private RestartWindow restartWindow = new RestartWindow(0, 0, 0);
   private long lastProgressNanoTime = System.nanoTime();
 
   /** Entries that only unreachable replicas may still have count as lost after {@code timeout}. */

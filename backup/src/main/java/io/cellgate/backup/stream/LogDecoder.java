@@ -73,6 +73,13 @@ final class LogDecoder {
   }
 
   /**
+   * Returns the position at which the first term after the cursor's began, or 0 if none was read.
+   */
+  long getNextTermPosition() {
+    return termChanges.isEmpty() ? 0 : termChanges.getFirst().position;
+  }
+
+  /**
    * Returns the position at which the shard's newest term began: 0 if that is the cursor's term,
    * and {@link Long#MAX_VALUE} if the log was not read that far.
    */

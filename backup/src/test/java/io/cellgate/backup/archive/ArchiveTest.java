@@ -119,6 +119,19 @@ class ArchiveTest {
   }
 
   @Test
+  void pruningDeletesNothingIfAKeptBackupLacksASegment() {
+    StreamHead head = appendSegment(appendSegment(createHead().withWriter(1), 100), 200);
+    archive.writeHead(head);
+    createBackup(head.id(), 1);
+    createBackup(head.id(), 0);
+    archive.deleteSegmentsBelow(head.id(), 1);
+
+    assertThatThrownBy(() -> ArchiveMaintenance.pruneBackups(archive, 1, Instant.MAX))
+        .hasMessageContaining(".changes is missing");
+    assertThat(archive.listBackupIds()).hasSize(2);
+  }
+
+  @Test
   void pruningDeletesTheSegmentsThatARunningBackupDoesNotNeed() {
     StreamHead head = appendSegment(createHead().withWriter(1), 100);
     archive.writeHead(head);

@@ -10,6 +10,7 @@ import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.TransactionId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.Test;
 class LogDecoderTest {
   private static final Command.WriteSet WRITES =
       new Command.WriteSet(List.of(new Write(new byte[] {1}, new byte[40])), List.of());
+
+  private static final Duration DOWNTIME = Duration.ofMinutes(1);
 
   private final List<LogEntry> log = new ArrayList<>();
   private long term = 1;
@@ -82,8 +85,29 @@ class LogDecoderTest {
     RestartWindow window = RestartWindow.of(List.of(reader));
 
     assertThat(window.firstPosition()).isBetween(100L, 199L);
-    assertThat(window.canFollow(reader.takeChanges(250), 250)).isTrue();
-    assertThat(window.canFollow(reader.takeChanges(400), 400)).isFalse();
+    assertThat(window.findInexactEnd(250, DOWNTIME, 400)).hasValue(300);
+    assertThat(window.findInexactEnd(350, DOWNTIME, 400)).isEmpty();
+  }
+
+  @Test
+  void restartWithoutLostTimeIsInexactUnlessItIsReadAtOnce() {
+    RestartWindow window = RestartWindow.of(List.of(readThroughRestart(/* electionCount= */ 0)));
+    long clockPosition = DOWNTIME.toNanos();
+
+    assertThat(window.findInexactEnd(350, Duration.ZERO, clockPosition)).hasValue(clockPosition);
+    assertThat(window.findInexactEnd(350, Duration.ZERO, 400)).isEmpty();
+  }
+
+  @Test
+  void electionOnOneOfTwoShardsIsNoRestart() {
+    LogDecoder idle =
+        new LogDecoder(0, new StreamCursor(0, List.of(new StreamCursor.Shard(0, EntryId.NONE))));
+    RestartWindow window =
+        RestartWindow.of(List.of(readThroughRestart(/* electionCount= */ 1), idle));
+
+    for (Duration downtime : List.of(Duration.ZERO, DOWNTIME)) {
+      assertThat(window.findInexactEnd(250, downtime, DOWNTIME.toNanos())).isEmpty();
+    }
   }
 
   @Test

@@ -20,7 +20,9 @@ import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.cli.local.LocalCluster;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.export.cut.NodeClient;
+import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -157,16 +159,15 @@ class BackupFaultIT {
     try (TestCluster cluster = startCluster()) {
       executeStatement(cluster, "CREATE TABLE orders (id INT PRIMARY KEY)");
       archiveAllWrites(cluster, startBackup(cluster, location), location);
-      Instant earlierTime = Instant.now();
-      executeStatement(cluster, "INSERT INTO orders VALUES (0)");
-      restartWithCopy(cluster, cluster.getDataDirectory(), directory.resolve("image"));
+      Archive archive = new Archive(ObjectStore.open(location.toString(), Map.of()));
+      Instant earlierTime = archive.readContents().getLatestRange().getEndTime();
+      rebootCluster(cluster);
       executeStatement(cluster, "INSERT INTO orders VALUES (1)");
       Instant middleTime = Instant.now();
-      restartWithCopy(cluster, cluster.getDataDirectory(), directory.resolve("image"));
+      rebootCluster(cluster);
       archiveAllWrites(cluster, startBackup(cluster, location), location);
 
-      ArchiveContents contents =
-          new Archive(ObjectStore.open(location.toString(), Map.of())).readContents();
+      ArchiveContents contents = archive.readContents();
       assertThatThrownBy(() -> new RestorePoint.AtTime(middleTime).chooseRange(contents))
           .hasMessageContaining("restart");
       RestorableRange range = contents.getLatestRange();
@@ -248,6 +249,18 @@ class BackupFaultIT {
           Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
         }
       }
+    }
+    Thread.sleep(DOWNTIME);
+    cluster.startStopped();
+    cluster.waitUntilServing();
+  }
+
+  /** Without their rollback records, the nodes' clocks stand still while they are down. */
+  private static void rebootCluster(TestCluster cluster) throws Exception {
+    cluster.kill(cluster.getConfig().getProcessIds().toArray(String[]::new));
+    for (ReplicaSpec replica : cluster.getConfig().getTopology().getReplicas()) {
+      DurableFiles.deleteTree(
+          new DataDirectory(cluster.getConfig(), replica.nodeId()).createRollbackRecordDirectory());
     }
     Thread.sleep(DOWNTIME);
     cluster.startStopped();

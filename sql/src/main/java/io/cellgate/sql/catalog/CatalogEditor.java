@@ -19,27 +19,40 @@ final class CatalogEditor {
   /** Bounds the size of a catalog read, and of the transaction that drops a database. */
   static final int MAX_OBJECTS_PER_KIND = 4096;
 
+  private static final long MAX_GENERATION_STEP = 1 << 24;
+
   private final Catalog original;
   private final CatalogObjects objects;
   private final long generation;
+  private final long position;
   private final int shardCount;
   private final Set<Long> copyIds = new HashSet<>();
   private final Map<Long, Long> counterSourceIds = new HashMap<>();
   private final Set<Long> resetCounterIds = new HashSet<>();
 
   /**
-   * The new generation is at least {@code minGeneration}, which is a recent position. So it differs
-   * from one that a forced recovery lost, but that a router still has in its cache.
+   * The new generation is above {@code highestGeneration}, and depends on {@code position}, which
+   * is recent. So it differs from one that a forced recovery lost, but that a router still has in
+   * its cache.
    */
-  CatalogEditor(Catalog original, long minGeneration, int shardCount) {
+  CatalogEditor(Catalog original, long highestGeneration, long position, int shardCount) {
     this.shardCount = shardCount;
-    this.generation = Math.max(original.getGeneration() + 1, minGeneration);
+    this.position = position;
+    // A restored catalog has the generation of its source, whose positions can be far ahead.
+    this.generation =
+        position > highestGeneration
+            ? position
+            : highestGeneration + 1 + position % MAX_GENERATION_STEP;
     this.original = original;
     this.objects = original.copyObjects();
   }
 
   long getGeneration() {
     return generation;
+  }
+
+  long getPosition() {
+    return position;
   }
 
   CatalogObjects getObjects() {

@@ -182,7 +182,10 @@ final class CatalogRepair {
     }
     CatalogEditor editor =
         new CatalogEditor(
-            newest, Math.max(cached.getGeneration() + 1, transaction.getPosition()), shardCount);
+            newest,
+            Math.max(cached.getGeneration(), newest.getGeneration()),
+            transaction.getPosition(),
+            shardCount);
     List<SchemaJob> jobs = new ArrayList<>();
     for (CatalogTable table : List.copyOf(editor.getObjects().tables.values())) {
       TableBuilder builder = new TableBuilder(table);

@@ -406,7 +406,8 @@ public final class DdlExecutor {
     Catalog locked = stored.newest();
     cache.publishCatalog(locked);
     CatalogEditor editor =
-        new CatalogEditor(locked, transaction.getPosition(), cluster.getShardCount());
+        new CatalogEditor(
+            locked, locked.getGeneration(), transaction.getPosition(), cluster.getShardCount());
     T result;
     try {
       result = edit.apply(editor);

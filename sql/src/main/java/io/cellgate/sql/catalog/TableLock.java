@@ -30,7 +30,7 @@ public record TableLock(long tableId, long ownerId, long expiryPosition) {
   /** Applies {@code change}. {@code tables} are the tables that it names. */
   static void applyChange(
       DdlStatement.ChangeTableLocks change, List<CatalogTable> tables, CatalogEditor editor) {
-    long position = editor.getGeneration();
+    long position = editor.getPosition();
     for (TableLock lock : List.copyOf(editor.getObjects().locks.values())) {
       boolean isReleased =
           lock.ownerId == change.ownerId() ? tables.isEmpty() : lock.expiryPosition <= position;
