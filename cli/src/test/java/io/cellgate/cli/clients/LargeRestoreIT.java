@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Dumps of a table that exceeds the size limit of a transaction. */
 class LargeRestoreIT {
@@ -36,9 +35,6 @@ class LargeRestoreIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F60: --no-autocommit loads each table in one transaction",
-      withExceptions = TransactionLimitException.class)
   void dumpWithoutAutocommitRestores() throws Exception {
     dumpAndRestore("--no-autocommit");
   }

@@ -1,15 +1,21 @@
 package io.cellgate.router.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.DdlStatement.ChangeTableLocks.Action;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.catalog.EmptyTableScan;
 import io.cellgate.sql.catalog.TableLock;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.program.GuardedTable;
+import io.cellgate.sql.schema.TableDefinition;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +24,22 @@ import org.jspecify.annotations.Nullable;
 final class HeldTableLocks {
   private static final long RENEWAL_INTERVAL_NANOS = TableLock.LEASE.toNanos() / 3;
 
+  /**
+   * A dump without autocommit loads a table in one transaction, which can exceed any limit. The
+   * lock hides the table, so its rows are stored in parts. See journal/dump-table-locks.md.
+   */
+  private enum LoadPhase {
+    NONE,
+    /** The table had rows before the open transaction, which so cannot be undone by emptying it. */
+    UNDIVIDED,
+    /** The lock is {@link TableLock#isLoading}, or a request for that has been sent. */
+    LOADING,
+    /** The transaction has not committed, and its lock is being released. */
+    ROLLED_BACK
+  }
+
   private final SessionState state;
+  private LoadPhase loadPhase = LoadPhase.NONE;
   private List<TableName> tables = List.of();
   private long ownerId;
   private long renewalNanos;
@@ -51,11 +72,11 @@ final class HeldTableLocks {
     Consumer<DatabaseException> onFailure =
         error -> {
           if (error.hasCode(ClusterError.OUTCOME_UNKNOWN)) {
-            changeLocks(List.of(), false, Callback.of(_ -> {}, _ -> {}));
+            changeLocks(List.of(), Action.ACQUIRE, Callback.of(_ -> {}, _ -> {}));
           }
           callback.onFailure(error);
         };
-    changeLocks(qualifiedNames, false, Callback.of(onLocked, onFailure));
+    changeLocks(qualifiedNames, Action.ACQUIRE, Callback.of(onLocked, onFailure));
   }
 
   boolean isRenewalDue() {
@@ -63,7 +84,7 @@ final class HeldTableLocks {
   }
 
   void renew(Callback<Long> callback) {
-    changeLocks(tables, true, callback);
+    changeLocks(tables, Action.RENEW, callback);
   }
 
   void release(Callback<Long> callback) {
@@ -72,13 +93,93 @@ final class HeldTableLocks {
       return;
     }
     tables = List.of();
-    changeLocks(tables, false, callback);
+    loadPhase = LoadPhase.NONE;
+    changeLocks(tables, Action.ACQUIRE, callback);
   }
 
   /** If this fails, the locks expire. */
   void releaseInBackground() {
     if (!tables.isEmpty()) {
       release(Callback.of(_ -> {}, _ -> {}));
+    }
+  }
+
+  /** Returns whether {@link #storePart} must precede the next INSERT of a dump. */
+  boolean needsPart() {
+    return tables.size() == 1
+        && (loadPhase == LoadPhase.NONE || loadPhase == LoadPhase.LOADING)
+        && state.transaction.canCommitPart()
+        && state.namedLocks.isEmpty()
+        && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
+  }
+
+  /** Stores the open transaction's writes, if its rollback can still undo them afterwards. */
+  void storePart(Responder responder, Runnable next) {
+    Callback<Long> resume = responder.continueWith(_ -> next.run());
+    Callback<Long> resumeOrRollBack =
+        Callback.of(
+            resume::onSuccess,
+            error ->
+                resume.onFailure(
+                    ClusterError.CONFLICT.toException(
+                        "Transaction was rolled back, because its earlier rows could not be stored (%d: %s)"
+                            .formatted(error.getCode(), error.getMessage()))));
+    if (loadPhase == LoadPhase.LOADING) {
+      state.transaction.commitPart(resumeOrRollBack);
+      return;
+    }
+    Catalog catalog = state.getCatalog();
+    long tableId =
+        catalog.listLockedTables().stream()
+            .map(TableDefinition::id)
+            .filter(id -> requireNonNull(catalog.findLock(id)).ownerId() == ownerId)
+            .findFirst()
+            .orElseThrow(() -> TableLock.createNotLockedError(tables.getFirst().name()));
+    Consumer<Boolean> beginLoad =
+        isEmpty -> {
+          loadPhase = isEmpty ? LoadPhase.LOADING : LoadPhase.UNDIVIDED;
+          if (isEmpty) {
+            changeLocks(tables, Action.BEGIN_LOAD, resumeOrRollBack);
+          } else {
+            next.run();
+          }
+        };
+    EmptyTableScan.start(
+        state.loop.cluster,
+        catalog,
+        tableId,
+        Math.max(state.getPosition(), catalog.getPosition()),
+        responder.continueUnlessAbandoned(beginLoad));
+  }
+
+  boolean isLoading() {
+    return loadPhase == LoadPhase.LOADING;
+  }
+
+  /** Commits the transaction that {@link #isLoading}, once its last part is stored. */
+  void commitLoad(Callback<Long> callback) {
+    changeLocks(
+        tables,
+        Action.COMMIT_LOAD,
+        Callback.of(
+            position -> {
+              loadPhase = LoadPhase.NONE;
+              callback.onSuccess(position);
+            },
+            error ->
+                callback.onFailure(
+                    ClusterError.OUTCOME_UNKNOWN.toException(
+                        "The table has all rows of the transaction or none (%d: %s)"
+                            .formatted(error.getCode(), error.getMessage())))));
+  }
+
+  /** Discards the parts of a transaction that has ended without {@link #commitLoad}. */
+  void endTransaction() {
+    if (loadPhase == LoadPhase.UNDIVIDED) {
+      loadPhase = LoadPhase.NONE;
+    } else if (loadPhase == LoadPhase.LOADING) {
+      loadPhase = LoadPhase.ROLLED_BACK;
+      changeLocks(List.of(), Action.ACQUIRE, Callback.of(_ -> {}, _ -> {}));
     }
   }
 
@@ -90,7 +191,7 @@ final class HeldTableLocks {
     for (GuardedTable table : plan.tables()) {
       TableLock lock = catalog.findLock(table.definition().id());
       if (!tables.isEmpty()) {
-        if (lock == null || lock.ownerId() != ownerId) {
+        if (lock == null || lock.ownerId() != ownerId || loadPhase == LoadPhase.ROLLED_BACK) {
           throw TableLock.createNotLockedError(table.definition().name());
         }
       } else if (lock != null) {
@@ -108,15 +209,15 @@ final class HeldTableLocks {
     if (!isRemovingExpiredLocks && lock.expiryPosition() <= state.loop.cluster.chooseCut(0)) {
       isRemovingExpiredLocks = true;
       Runnable onEnd = () -> isRemovingExpiredLocks = false;
-      changeLocks(List.of(), false, Callback.of(_ -> onEnd.run(), _ -> onEnd.run()));
+      changeLocks(List.of(), Action.ACQUIRE, Callback.of(_ -> onEnd.run(), _ -> onEnd.run()));
     }
   }
 
-  private void changeLocks(List<TableName> names, boolean isRenewal, Callback<Long> callback) {
+  private void changeLocks(List<TableName> names, Action action, Callback<Long> callback) {
     renewalNanos = state.loop.loop.nanoTime() + RENEWAL_INTERVAL_NANOS;
     new DdlExecutor(state.loop.cluster, state.loop.loop, state.server.catalogs)
         .execute(
-            new DdlStatement.ChangeTableLocks(ownerId, names, isRenewal),
+            new DdlStatement.ChangeTableLocks(ownerId, names, action),
             null,
             state.getUser(),
             Callback.of(result -> callback.onSuccess(result.position()), callback::onFailure));

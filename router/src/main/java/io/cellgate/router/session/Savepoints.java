@@ -39,6 +39,10 @@ final class Savepoints {
     return startId;
   }
 
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
   void setStartId(int id) {
     startId = id;
   }

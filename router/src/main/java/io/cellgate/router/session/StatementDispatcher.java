@@ -223,6 +223,8 @@ final class StatementDispatcher {
               queries.run(
                   omitsSystemDatabase() ? StatementTemplate.of(SHOW_USER_DATABASES) : template,
                   parameters));
+      case Statement.Insert _ when state.tableLocks.needsPart() && isRestoringDump() ->
+          state.tableLocks.storePart(responder, () -> runStatement(template, parameters));
       default -> queries.run(template, parameters);
     }
   }

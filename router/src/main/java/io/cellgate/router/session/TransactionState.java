@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.BudgetReservation;
@@ -578,7 +580,7 @@ public final class TransactionState {
 
   private void sendCommit(Step request, TransactionCharacteristics next, Callback<Long> callback) {
     applyEvent(request);
-    Consumer<Long> onCommit =
+    Consumer<Long> finishCommit =
         position -> {
           state.raisePosition(position);
           endTransaction(Step.FINISH_COMMIT);
@@ -592,6 +594,10 @@ public final class TransactionState {
           }
           callback.onFailure(error);
         };
+    Consumer<Long> onCommit =
+        state.tableLocks.isLoading()
+            ? _ -> state.tableLocks.commitLoad(Callback.of(finishCommit, onFailure))
+            : finishCommit;
     Transaction current = transaction;
     // The connection may have taken a named lock after its last write.
     Consumer<Callback<Boolean>> fence = hasUncommittedWrites() ? findFence() : null;
@@ -604,6 +610,25 @@ public final class TransactionState {
       current.beginStatement(Footprint.LOCK);
       fence.accept(Callback.of(_ -> current.commit(Callback.of(onCommit, onFailure)), onFailure));
     }
+  }
+
+  boolean canCommitPart() {
+    return transaction != null
+        && phase instanceof Active active
+        && active.hasWrites()
+        && active.earlierRollback() == null
+        && savepoints.isEmpty();
+  }
+
+  /** Commits the session, and keeps the client's transaction open. See {@link HeldTableLocks}. */
+  void commitPart(Callback<Long> callback) {
+    Consumer<Long> onCommit =
+        position -> {
+          state.raisePosition(position);
+          closeSession();
+          callback.onSuccess(position);
+        };
+    requireNonNull(transaction).commit(Callback.of(onCommit, callback::onFailure));
   }
 
   void rollBack() {
@@ -628,6 +653,7 @@ public final class TransactionState {
     hasSharedLocks = false;
     savepoints.clear();
     catalogChecks.endTransaction();
+    state.tableLocks.endTransaction();
     if (heldPermits != null) {
       heldPermits.releaseAll();
       heldPermits = null;

@@ -139,9 +139,18 @@ public sealed interface DdlStatement extends Statement {
   /** Has no effect, except that it commits the open transaction. */
   record UpdateHistogram() implements DdlStatement {}
 
-  /** Takes or renews the locks on {@code tables}, or releases the owner's locks if it is empty. */
-  record ChangeTableLocks(long ownerId, List<TableName> tables, boolean isRenewal)
-      implements DdlStatement {}
+  /** Changes the locks on {@code tables}, or releases the owner's locks if it is empty. */
+  record ChangeTableLocks(long ownerId, List<TableName> tables, Action action)
+      implements DdlStatement {
+    /** All but the first need the locks, and renew them. */
+    public enum Action {
+      ACQUIRE,
+      RENEW,
+      /** The tables are empty, and a release of their locks now empties them again. */
+      BEGIN_LOAD,
+      COMMIT_LOAD
+    }
+  }
 
   /** ANALYZE TABLE. The parser gives no {@code statistics}; the router measures them first. */
   record AnalyzeTables(List<TableName> tables, List<TableStatistics> statistics)

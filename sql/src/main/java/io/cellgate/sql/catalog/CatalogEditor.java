@@ -2,6 +2,7 @@ package io.cellgate.sql.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
@@ -88,10 +89,29 @@ final class CatalogEditor {
       objects.putStatistics(
           new TableStatistics(copyId, statistics.rowCount(), statistics.distinctCounts()));
     }
+    TableLock lock = objects.locks.remove(tableId);
+    if (lock != null) {
+      objects.putLock(
+          new TableLock(copyId, lock.ownerId(), lock.expiryPosition(), lock.isLoading()));
+    }
     if (!resetCounterIds.contains(tableId)) {
       counterSourceIds.put(copyId, tableId);
     }
     copyIds.add(copyId);
+  }
+
+  /**
+   * Empties a table. Unlike TRUNCATE, this keeps its AUTO_INCREMENT counter, as a rollback does.
+   */
+  void discardRows(long tableId) {
+    for (SchemaJob job : requireNonNull(objects.tables.get(tableId)).getRunningJobs()) {
+      failJob(
+          job,
+          ClusterError.INTERRUPTED.toException(
+              "The load of a dump into the table was rolled back during its schema job"));
+    }
+    objects.statistics.remove(tableId);
+    replaceByCopy(tableId, allocateCopyId(tableId));
   }
 
   boolean replacesTableByCopy() {

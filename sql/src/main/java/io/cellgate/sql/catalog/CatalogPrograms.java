@@ -33,7 +33,8 @@ public final class CatalogPrograms {
     END_RESTORE_STEP(RestorePrograms::endStep),
     REQUIRE_NO_DATA_LOSS(CatalogRepair::requireNoDataLoss),
     FIND_ENTRIES(RestorePrograms::findEntries),
-    REPEAT_LOST_COPY(LostCopy::copyPage);
+    REPEAT_LOST_COPY(LostCopy::copyPage),
+    FIND_ROW(EmptyTableScan::scanPage);
 
     @SuppressWarnings("ImmutableEnumChecker") // A ShardProgram is immutable by contract.
     private final ShardProgram program;

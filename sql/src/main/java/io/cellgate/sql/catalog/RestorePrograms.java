@@ -374,18 +374,28 @@ public final class RestorePrograms {
   private static void allowWrites(ShardView view) {
     if (view.getForUpdate(CatalogKeys.READ_ONLY_KEY) != null) {
       view.delete(CatalogKeys.READ_ONLY_KEY);
-      deleteTableLocks(view);
+      releaseTableLocks(view);
       long generation = CatalogKeys.decodeNumber(view.getForUpdate(CatalogKeys.GENERATION_KEY));
       view.put(CatalogKeys.GENERATION_KEY, CatalogKeys.encodeNumber(generation + 1));
     }
   }
 
-  /** Their owners are connections of the source cluster. */
-  private static void deleteTableLocks(ShardView view) {
+  /**
+   * Their owners are connections of the source cluster. A lock that hides uncommitted rows only
+   * expires, so that the next statement on its table discards those.
+   */
+  private static void releaseTableLocks(ShardView view) {
     byte[] prefix = CatalogKeys.startObjectKey(CatalogKeys.TABLE_LOCK).toByteArray();
     try (Cursor cursor = view.scan(KeyRange.ofPrefix(prefix), false)) {
       while (cursor.advance()) {
-        view.delete(cursor.getKey());
+        TableLock lock = TableLock.readFrom(CatalogKeys.openValue(cursor.getValue()));
+        if (lock.isLoading()) {
+          ByteWriter value = CatalogKeys.startValue();
+          new TableLock(lock.tableId(), lock.ownerId(), 0, true).writeTo(value);
+          view.put(cursor.getKey(), value.toByteArray());
+        } else {
+          view.delete(cursor.getKey());
+        }
       }
     }
   }

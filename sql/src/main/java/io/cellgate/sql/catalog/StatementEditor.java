@@ -106,8 +106,7 @@ final class StatementEditor {
       case DdlStatement.Grant grant -> accounts.grantLevel(grant);
       case DdlStatement.Revoke revoke -> accounts.revokeLevel(revoke);
       case DdlStatement.ChangeTableLocks change ->
-          TableLock.applyChange(
-              change, change.tables().stream().map(this::getTable).toList(), editor);
+          TableLock.applyChange(change, this::getTable, editor);
       case DdlStatement.AnalyzeTables analyze ->
           analyze.statistics().forEach(objects::putStatistics);
       case DdlStatement.FlushPrivileges _, DdlStatement.UpdateHistogram _ -> {}

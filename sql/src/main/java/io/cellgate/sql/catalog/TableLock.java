@@ -5,16 +5,21 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.DdlStatement.ChangeTableLocks.Action;
+import io.cellgate.sql.ast.TableName;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * The write lock of LOCK TABLES. It holds for as long as it is in the catalog. Taking or removing
  * it changes the table's version, so a router with an older catalog cannot bypass it.
  *
  * @param expiryPosition the position from which any connection may remove the lock
+ * @param isLoading whether all rows of the table belong to the owner's open transaction, which
+ *     stores them in parts. Removing such a lock discards them. Needs cluster version 8
  */
-public record TableLock(long tableId, long ownerId, long expiryPosition) {
+public record TableLock(long tableId, long ownerId, long expiryPosition, boolean isLoading) {
   public static final Duration LEASE = Duration.ofSeconds(60);
 
   public static DatabaseException createLockedError(String table) {
@@ -27,42 +32,61 @@ public record TableLock(long tableId, long ownerId, long expiryPosition) {
         "Table '%s' was not locked with LOCK TABLES, or its lock has expired".formatted(table));
   }
 
-  /** Applies {@code change}. {@code tables} are the tables that it names. */
   static void applyChange(
-      DdlStatement.ChangeTableLocks change, List<CatalogTable> tables, CatalogEditor editor) {
+      DdlStatement.ChangeTableLocks change,
+      Function<TableName, CatalogTable> getTable,
+      CatalogEditor editor) {
     long position = editor.getPosition();
     for (TableLock lock : List.copyOf(editor.getObjects().locks.values())) {
       boolean isReleased =
-          lock.ownerId == change.ownerId() ? tables.isEmpty() : lock.expiryPosition <= position;
+          lock.ownerId == change.ownerId()
+              ? change.tables().isEmpty()
+              : lock.expiryPosition <= position;
       CatalogTable table = editor.getObjects().tables.get(lock.tableId);
       if (isReleased && table != null) {
         editor.getObjects().locks.remove(lock.tableId);
         editor.raiseVersion(lock.tableId);
+        if (lock.isLoading) {
+          editor.discardRows(lock.tableId);
+        }
       }
     }
-    for (CatalogTable table : tables) {
+    for (CatalogTable table : change.tables().stream().map(getTable).toList()) {
       long tableId = table.definition().id();
       TableLock held = editor.getObjects().locks.get(tableId);
       if (held != null && held.ownerId != change.ownerId()) {
         throw createLockedError(table.definition().name());
       }
-      if (held == null && change.isRenewal()) {
+      if (held == null && change.action() != Action.ACQUIRE) {
         throw createNotLockedError(table.definition().name());
       }
       if (held == null) {
         editor.raiseVersion(tableId);
       }
+      boolean isLoading =
+          switch (change.action()) {
+            case ACQUIRE, RENEW -> held != null && held.isLoading;
+            case BEGIN_LOAD -> true;
+            case COMMIT_LOAD -> false;
+          };
       editor
           .getObjects()
-          .putLock(new TableLock(tableId, change.ownerId(), position + LEASE.toNanos()));
+          .putLock(new TableLock(tableId, change.ownerId(), position + LEASE.toNanos(), isLoading));
     }
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(tableId).writeLong(ownerId).writeVarLong(expiryPosition);
+    if (isLoading) {
+      writer.writeBoolean(true);
+    }
   }
 
   static TableLock readFrom(ByteReader reader) {
-    return new TableLock(reader.readVarLong(), reader.readLong(), reader.readVarLong());
+    return new TableLock(
+        reader.readVarLong(),
+        reader.readLong(),
+        reader.readVarLong(),
+        reader.getRemaining() > 0 && reader.readBoolean());
   }
 }

@@ -35,7 +35,8 @@ class RestoredGenerationTest {
     statements.applyStatement(
         (DdlStatement) Parser.parse("CREATE TABLE t (id INT PRIMARY KEY)").statement());
     statements.applyStatement(
-        new DdlStatement.ChangeTableLocks(1, List.of(new TableName("app", "t")), false));
+        new DdlStatement.ChangeTableLocks(
+            1, List.of(new TableName("app", "t")), DdlStatement.ChangeTableLocks.Action.ACQUIRE));
 
     assertThat(editor.getObjects().locks.values())
         .extracting(TableLock::expiryPosition)

@@ -6,6 +6,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogPrograms;
+import io.cellgate.sql.catalog.EmptyTableScan;
 import io.cellgate.sql.catalog.StatisticsScan;
 import io.cellgate.sql.catalog.TableStatistics;
 import io.cellgate.sql.program.PageLimits;
@@ -88,6 +89,8 @@ final class ProgramBoundsTest {
     }
     analyzeTable("files");
     assertCallsAreBounded("ANALYZE TABLE");
+    assertThat(isTableEmpty("files")).isFalse();
+    assertCallsAreBounded("the search for a row");
     repairLostKeyChange();
 
     assertCallsAreBounded("the repair of a lost key change");
@@ -222,6 +225,19 @@ final class ProgramBoundsTest {
         Callback.of(statistics::complete, statistics::completeExceptionally));
     database.loop.runUntil(statistics::isDone);
     assertThat(statistics).isCompleted();
+  }
+
+  private boolean isTableEmpty(String name) {
+    Catalog catalog = database.catalogCache.getCatalog();
+    CompletableFuture<Boolean> isEmpty = new CompletableFuture<>();
+    EmptyTableScan.start(
+        cluster,
+        catalog,
+        catalog.findTable("app", name).id(),
+        0,
+        Callback.of(isEmpty::complete, isEmpty::completeExceptionally));
+    database.loop.runUntil(isEmpty::isDone);
+    return isEmpty.join();
   }
 
   private List<String> listUnusedKinds() {
