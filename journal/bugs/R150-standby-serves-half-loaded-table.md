@@ -2,7 +2,7 @@
 
 Verdict: fixed. Test: `StandbyIT`
 
-Found by a model tester of archives, by reading. The source answered 1027, while a standby returned part of the rows, and a restore to that point did not mention them.
+Found by reading, and shown on real processes by a model tester of the operator's tools. The source answered 1027, while a standby returned and exported part of the rows, and a restore to that point did not mention them.
 
 **Cause.** A restore dropped table locks, as state of the source cluster.
 

@@ -5,6 +5,7 @@ import io.cellgate.backup.ParallelTasks;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +29,14 @@ public final class ArchiveMaintenance {
     if (backups.isEmpty() && problems.isEmpty()) {
       throw archive.createEmptyError();
     }
+    addFileProblems(archive, backups, problems);
+    return List.copyOf(problems);
+  }
+
+  /** Reads the data files and segments of {@code backups}. {@code problems} is thread-safe. */
+  private static void addFileProblems(
+      Archive archive, List<BackupManifest> backups, Set<String> problems)
+      throws InterruptedException {
     List<Runnable> checks = new ArrayList<>();
     backups.forEach(backup ->
         backup.listFiles().forEach(file -> checks.add(() -> archive.readData(backup, file))));
@@ -42,7 +51,6 @@ public final class ArchiveMaintenance {
                 problems));
     ParallelTasks.runForAll(
         checks, Math.max(1, Archive.getFileConcurrency() / 4), check -> runCheck(check, problems));
-    return List.copyOf(problems);
   }
 
   private static void runCheck(Runnable check, Set<String> problems) {
@@ -57,16 +65,12 @@ public final class ArchiveMaintenance {
    * Keeps the newest {@code keptCount} backups, and what a restore to {@code keptTime} or later
    * needs. Returns the ids of the deleted backups.
    */
-  public static List<String> pruneBackups(Archive archive, int keptCount, Instant keptTime) {
+  public static List<String> pruneBackups(Archive archive, int keptCount, Instant keptTime)
+      throws InterruptedException {
     // Listed first: a stream that is not the newest now gets no further backup.
     List<String> streamIds = archive.listStreamIds();
     ArchiveContents contents = archive.readContents();
-    List<String> problems = contents.listProblems();
-    if (!problems.isEmpty()) {
-      throw new BackupException(
-          "nothing was deleted, because %s. Repair the archive, or delete the directory of each affected backup"
-              .formatted(String.join(", and ", problems)));
-    }
+    requireNoProblems(contents.listProblems());
     List<BackupManifest> kept = selectKeptBackups(contents, keptCount, keptTime);
     kept.forEach(archive::requireDataFiles);
     contents.getRanges().stream()
@@ -82,6 +86,12 @@ public final class ArchiveMaintenance {
       } else if (range == null || !kept.contains(range.backup())) {
         deletedIds.add(id);
       }
+    }
+    if (!deletedIds.isEmpty()) {
+      // One of those could otherwise be the last intact backup.
+      Set<String> problems = new ConcurrentSkipListSet<>();
+      addFileProblems(archive, List.of(contents.getLatestRange().backup()), problems);
+      requireNoProblems(problems);
     }
     deletedIds.forEach(archive::deleteBackup);
     Map<String, Long> firstSequences = getFirstSequences(kept);
@@ -107,6 +117,14 @@ public final class ArchiveMaintenance {
       }
     }
     return deletedIds;
+  }
+
+  private static void requireNoProblems(Collection<String> problems) {
+    if (!problems.isEmpty()) {
+      throw new BackupException(
+          "nothing was deleted, because %s. Repair the archive, or delete the directory of each affected backup"
+              .formatted(String.join(", and ", problems)));
+    }
   }
 
   /** Returns at least one backup, newest first. */

@@ -107,7 +107,7 @@ class ArchiveTest {
   }
 
   @Test
-  void pruningKeepsTheSegmentsOfARunningBackupWithALaterId() {
+  void pruningKeepsTheSegmentsOfARunningBackupWithALaterId() throws Exception {
     StreamHead head = appendSegment(createHead().withWriter(1), 100);
     archive.writeHead(head);
     createBackup(head.id(), 1);
@@ -116,6 +116,16 @@ class ArchiveTest {
     ArchiveMaintenance.pruneBackups(archive, 1, Instant.MAX);
 
     assertThat(archive.readSegment(head, 0).position()).isEqualTo(100);
+  }
+
+  @Test
+  void pruningKeepsTheLastIntactBackup() {
+    createBackup("", 0);
+    store.writeFile("backups/" + createBackup("", 0) + "/0000-000000.data", new byte[1]);
+
+    assertThatThrownBy(() -> ArchiveMaintenance.pruneBackups(archive, 1, Instant.MAX))
+        .hasMessageContaining("corrupted");
+    assertThat(archive.listBackupIds()).hasSize(2);
   }
 
   @Test
@@ -132,7 +142,7 @@ class ArchiveTest {
   }
 
   @Test
-  void pruningDeletesTheSegmentsThatARunningBackupDoesNotNeed() {
+  void pruningDeletesTheSegmentsThatARunningBackupDoesNotNeed() throws Exception {
     StreamHead head = appendSegment(createHead().withWriter(1), 100);
     archive.writeHead(head);
     createBackup(head.id(), 1);
@@ -161,7 +171,7 @@ class ArchiveTest {
   }
 
   @Test
-  void latestStateIsInAnEndedStreamWhileTheNewestHasNoBackup() {
+  void latestStateIsInAnEndedStreamWhileTheNewestHasNoBackup() throws Exception {
     StreamHead head = createHead();
     String continued = createBackup(head.id(), 0);
     createBackup("", 0);

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A client program that the tests do not build. .ci/install installs them all. */
-enum ExternalProgram {
+public enum ExternalProgram {
   JAVA(System.getProperty("java.home") + "/bin/java", "--version"),
   MARIADB("mariadb", "--version"),
   MARIADB_DUMP("mariadb-dump", "--version"),
@@ -42,7 +42,7 @@ enum ExternalProgram {
   }
 
   /** Runs the program, expects exit code 0, and returns its standard output. */
-  byte[] run(List<String> arguments, byte[] input) throws IOException, InterruptedException {
+  public byte[] run(List<String> arguments, byte[] input) throws IOException, InterruptedException {
     Result result = tryRun(arguments, input);
     assertThat(result.exitCode())
         .as("%s %s: %s%s", this, arguments, result.errors(), new String(result.output(), UTF_8))

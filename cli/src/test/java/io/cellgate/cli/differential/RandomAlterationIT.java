@@ -2,10 +2,10 @@ package io.cellgate.cli.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.cli.clients.ExternalProgram;
 import io.cellgate.cli.harness.MySqlServer;
 import io.cellgate.cli.harness.ProtocolClient;
 import io.cellgate.cli.harness.TestCluster;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -40,7 +40,7 @@ class RandomAlterationIT {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void tableAgreesWithMySql(long seed) throws IOException {
+  void tableAgreesWithMySql(long seed) throws Exception {
     Random random = new Random(seed * 1_000_003);
     TestCluster cluster = TestCluster.getShared();
     String database = "alterations_" + seed;
@@ -90,8 +90,26 @@ class RandomAlterationIT {
         }
       }
       assertThat(history).as("accepted statements").isNotEmpty();
+      dumpAndLoad(cluster, database);
+      cellgate.requireSuccess("SET read_mode = 'strong'");
+      assertThat(cellgate.requireSuccess("SELECT * FROM t ORDER BY id").rows())
+          .as("the loaded dump after %s", history)
+          .isEqualTo(mysql.requireSuccess("SELECT * FROM t ORDER BY id").rows());
       servers.forEach(server -> server.requireSuccess("DROP DATABASE " + database));
     }
+  }
+
+  private static void dumpAndLoad(TestCluster cluster, String database) throws Exception {
+    List<String> arguments =
+        List.of(
+            "--no-defaults",
+            "-h127.0.0.1",
+            "-P" + cluster.getPort("a"),
+            "-uroot",
+            "--password=" + cluster.getPassword(),
+            database);
+    ExternalProgram.MARIADB.run(
+        arguments, ExternalProgram.MARIADB_DUMP.run(arguments, new byte[0]));
   }
 
   private static String generateClauses(Random random, ProtocolClient mysql) {

@@ -54,9 +54,12 @@ record StatementJob(
     return state == State.COMPLETED && job.copiesRows();
   }
 
-  /** Returns false if the statement had bytes that are not UTF-8, which {@code text} has lost. */
+  /**
+   * Returns false if the statement had bytes that are not UTF-8, which {@code text} has lost, or if
+   * it alters a temporary table, and so has no text.
+   */
   boolean isResumable() {
-    return text.indexOf('\uFFFD') < 0;
+    return !text.isEmpty() && text.indexOf('\uFFFD') < 0;
   }
 
   DdlStatement.AlterTable parseStatement() {

@@ -2,8 +2,10 @@ package io.cellgate.sql.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.program.PageLimits;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The index of a string expression holds 768 characters. MySQL refuses such an index. */
 class LongKeyExpressionTest {
@@ -22,6 +24,21 @@ class LongKeyExpressionTest {
         "INSERT IGNORE INTO t VALUES (1, '') ON DUPLICATE KEY UPDATE url = '%sb'"
             .formatted(LONGEST),
         1406);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R38: ADD KEY accepts excess trailing spaces, which the INSERT of a dump cannot load",
+      withExceptions = DatabaseException.class)
+  void rowThatAnIndexBuildAcceptedCanBeInsertedAgain() {
+    database.run("CREATE TABLE t (id INT PRIMARY KEY, url VARCHAR(2048))");
+    database.run("INSERT INTO t VALUES (1, '%s  ')".formatted(LONGEST));
+    database.run("ALTER TABLE t ADD KEY k ((LOWER(url)))");
+    database.run("CREATE TABLE copy LIKE t");
+
+    database.run("INSERT INTO copy SELECT * FROM t");
+
+    assertThat(database.run("SELECT LENGTH(url) FROM copy")).containsExactly("770");
   }
 
   @Test
