@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 /** One node's {@link SharedLog} on a simulated disk, with no consensus above it. */
 final class SimulatedLog {
   static final long CLUSTER_ID = 7;
+  private static final int MAX_READ_COUNT = 100_000;
 
   final Scheduler scheduler = new Scheduler(null);
   final SplittableRandom random;
@@ -159,8 +160,10 @@ final class SimulatedLog {
     EntryLog log = getLog(shard);
     EntryReader reader = log.createReader();
     long index = firstIndex;
+    int readCount = 0;
     while (index > log.getRetainedIndex() && index <= log.getLast().index()) {
       if (!reader.hasEntry(index)) {
+        assertThat(++readCount).as("reads up to entry %d", index).isLessThan(MAX_READ_COUNT);
         reader.startRead(index);
         runFor(1);
         continue;
