@@ -7,4 +7,20 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>cellgate-core</artifactId>
+
+  <build>
+    <plugins>
+      <!-- The tests of other modules use KnownBugException. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -11,6 +11,13 @@
   <dependencies>
     <dependency>
       <groupId>io.cellgate</groupId>
+      <artifactId>cellgate-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.cellgate</groupId>
       <artifactId>cellgate-transport</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -13,6 +13,13 @@
       <groupId>io.cellgate</groupId>
       <artifactId>cellgate-core</artifactId>
       <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.cellgate</groupId>
+      <artifactId>cellgate-core</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -1,17 +1,18 @@
 package io.cellgate.cli.differential;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.MySqlServer;
 import io.cellgate.cli.harness.ProtocolClient;
 import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.core.KnownBugException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Differences from MySQL 8.4.2 that remain. */
 class OpenDifferenceIT {
@@ -25,7 +26,6 @@ class OpenDifferenceIT {
     MySqlServer.getShared();
   }
 
-  /** Outside the test methods, so that a failed setup is not taken for the expected failure. */
   @BeforeEach
   void createTables() throws Exception {
     TestCluster cluster = TestCluster.getShared();
@@ -49,7 +49,7 @@ class OpenDifferenceIT {
   }
 
   @Test
-  @ExpectedToFail(value = "F149: error 1235", withExceptions = AssertionFailedError.class)
+  @ExpectedToFail(value = "F149: error 1235", withExceptions = KnownBugException.class)
   void malformedIdOrNonLeadingIndexColumnAgrees() throws Exception {
     for (ProtocolClient client : List.of(mysql, cellgate)) {
       client.requireSuccess(
@@ -57,8 +57,11 @@ class OpenDifferenceIT {
               + " title TEXT, KEY (tenant, uuid))");
       client.requireSuccess("INSERT INTO tenant_files VALUES (1, 0, '3e2f9c1a', 'report')");
     }
-    checkAgreement(
-        "SELECT title FROM tenant_files WHERE id = ? OR uuid = '3e2f9c1a' with STRING:3e2f9c1a");
+    runCheck(
+        "but was: .*1235",
+        () ->
+            checkAgreement(
+                "SELECT title FROM tenant_files WHERE id = ? OR uuid = '3e2f9c1a' with STRING:3e2f9c1a"));
   }
 
   @Test
@@ -69,16 +72,23 @@ class OpenDifferenceIT {
   }
 
   @Test
-  @ExpectedToFail(value = "R100: error 1242", withExceptions = AssertionFailedError.class)
+  @ExpectedToFail(value = "R100: error 1242", withExceptions = KnownBugException.class)
   void uncorrelatedSubqueryBehindTrueConditionAgrees() {
-    checkAgreement("SELECT id FROM documents WHERE 1 = 1 OR id = (SELECT 1 UNION SELECT 2)");
+    runCheck(
+        "but was: .*1242",
+        () ->
+            checkAgreement(
+                "SELECT id FROM documents WHERE 1 = 1 OR id = (SELECT 1 UNION SELECT 2)"));
   }
 
   @Test
-  @ExpectedToFail(value = "R100: error 1690", withExceptions = AssertionFailedError.class)
+  @ExpectedToFail(value = "R100: error 1690", withExceptions = KnownBugException.class)
   void derivedColumnOfUnmatchedRowAgrees() {
-    checkAgreement(
-        "SELECT e.total FROM documents d LEFT JOIN (SELECT id, id + 9223372036854775807 AS total FROM documents) e ON e.id = d.id + 1");
+    runCheck(
+        "but was: .*1690",
+        () ->
+            checkAgreement(
+                "SELECT e.total FROM documents d LEFT JOIN (SELECT id, id + 9223372036854775807 AS total FROM documents) e ON e.id = d.id + 1"));
   }
 
   @Test

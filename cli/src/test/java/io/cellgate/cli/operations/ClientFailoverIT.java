@@ -2,12 +2,14 @@ package io.cellgate.cli.operations;
 
 import static io.cellgate.cli.harness.Queries.execute;
 import static io.cellgate.cli.harness.Waiting.waitUntil;
+import static io.cellgate.core.KnownBugException.runCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.local.PortAllocator;
+import io.cellgate.core.KnownBugException;
 import io.cellgate.server.config.ProcessConfig;
 import java.io.IOException;
 import java.io.StringReader;
@@ -116,7 +118,7 @@ class ClientFailoverIT {
   @Test
   @ExpectedToFail(
       value = "R80: each new connection waits 5 s for the handshake of a hung router",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void poolFillsBesideAnUnresponsiveRouter() throws Exception {
     Properties settings = createCredentials();
     settings.load(new StringReader(readDocumentedBlock("properties")));
@@ -127,7 +129,8 @@ class ClientFailoverIT {
     try (HikariDataSource pool = new HikariDataSource(new HikariConfig(settings))) {
       Thread.sleep(Duration.ofSeconds(12));
 
-      assertThat(pool.getHikariPoolMXBean().getTotalConnections()).isEqualTo(10);
+      int connectionCount = pool.getHikariPoolMXBean().getTotalConnections();
+      runCheck("expected: 10 but was: \\d$", () -> assertThat(connectionCount).isEqualTo(10));
     }
   }
 

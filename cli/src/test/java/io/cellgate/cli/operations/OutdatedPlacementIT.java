@@ -1,11 +1,13 @@
 package io.cellgate.cli.operations;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.cli.local.ProcessLauncher;
+import io.cellgate.core.KnownBugException;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.PlacementView;
@@ -28,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Nodes with empty or restored disks start replicas that have left their shard. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -95,7 +96,7 @@ class OutdatedPlacementIT {
   @Test
   @ExpectedToFail(
       value = "K15: a process accepts the changes that any host relays",
-      withExceptions = AssertionFailedError.class)
+      withExceptions = KnownBugException.class)
   void hostCannotStartTheRemovalOfAnother() {
     try (ClusterAdmin host =
             new ClusterAdmin(
@@ -107,8 +108,10 @@ class OutdatedPlacementIT {
                   List.of(initialConfig.getProcess("node-c-0")), PlacementMap.State.LEAVING));
       host.getExchange().exchange(initialNodeIds);
 
-      assertThat(operator.refreshConfig().getState("node-c-0"))
-          .isEqualTo(PlacementMap.State.ACTIVE);
+      PlacementMap.State state = operator.refreshConfig().getState("node-c-0");
+      runCheck(
+          "but was: (leaving|removed)",
+          () -> assertThat(state).isEqualTo(PlacementMap.State.ACTIVE));
     }
   }
 

@@ -1,10 +1,12 @@
 package io.cellgate.cli.transactions;
 
 import static io.cellgate.cli.transactions.Client.await;
+import static io.cellgate.core.KnownBugException.runCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
+import io.cellgate.core.KnownBugException;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.type.SqlType;
 import java.sql.SQLException;
@@ -99,12 +101,15 @@ class StatementCutIT extends AbstractTransactionIT {
   @Test
   @ExpectedToFail(
       value = "R15: the subquery of ON DUPLICATE KEY UPDATE also runs if there is no duplicate",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void upsertWithoutADuplicateIgnoresTheErrorOfItsSubquery() throws Exception {
-    assertThat(
-            first.run(
-                "INSERT INTO t VALUES (1, 0, 0) ON DUPLICATE KEY UPDATE v = (SELECT 1 UNION SELECT 2)"))
-        .isEqualTo("1");
+    runCheck(
+        "but was: .*1242",
+        () ->
+            assertThat(
+                    first.run(
+                        "INSERT INTO t VALUES (1, 0, 0) ON DUPLICATE KEY UPDATE v = (SELECT 1 UNION SELECT 2)"))
+                .isEqualTo("1"));
   }
 
   /** The router raises the first error, and a node the second. */
@@ -186,21 +191,27 @@ class StatementCutIT extends AbstractTransactionIT {
   }
 
   @Test
-  @ExpectedToFail(value = ONLY_LOCKED_REASON, withExceptions = AssertionError.class)
+  @ExpectedToFail(value = ONLY_LOCKED_REASON, withExceptions = KnownBugException.class)
   void updateOfSeveralPagesPassesARowThatIsOnlyLocked() throws Exception {
-    assertUpdatePasses("SELECT n FROM items WHERE id = %2$d FOR UPDATE");
+    runCheck(
+        "expected: \"1\" but was: .*1205",
+        () -> assertUpdatePasses("SELECT n FROM items WHERE id = %2$d FOR UPDATE"));
   }
 
   @Test
-  @ExpectedToFail(value = ONLY_LOCKED_REASON, withExceptions = AssertionError.class)
+  @ExpectedToFail(value = ONLY_LOCKED_REASON, withExceptions = KnownBugException.class)
   void updateOfSeveralPagesPassesARangeThatIsOnlyLocked() throws Exception {
-    assertUpdatePasses("SELECT n FROM items WHERE id < %2$d + 100 FOR UPDATE");
+    runCheck(
+        "expected: \"1\" but was: .*1205",
+        () -> assertUpdatePasses("SELECT n FROM items WHERE id < %2$d + 100 FOR UPDATE"));
   }
 
   @Test
-  @ExpectedToFail(value = ONLY_LOCKED_REASON, withExceptions = AssertionError.class)
+  @ExpectedToFail(value = ONLY_LOCKED_REASON, withExceptions = KnownBugException.class)
   void updateOfSeveralPagesPassesARowThatIsOnlyLockedForShare() throws Exception {
-    assertUpdatePasses("SELECT n FROM items WHERE id = %2$d FOR SHARE");
+    runCheck(
+        "expected: \"1\" but was: .*1205",
+        () -> assertUpdatePasses("SELECT n FROM items WHERE id = %2$d FOR SHARE"));
   }
 
   @Test

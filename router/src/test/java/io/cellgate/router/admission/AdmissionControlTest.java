@@ -1,9 +1,11 @@
 package io.cellgate.router.admission;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.testing.TestLoop;
 import java.util.stream.IntStream;
@@ -87,10 +89,11 @@ class AdmissionControlTest {
   @Test
   @ExpectedToFail(
       value = "B15: during a recovery, reads queue for up to 2 s instead of getting 9002",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void shedsLastingOverloadOfPooledClientsDuringARecovery() {
     isRecovering = true;
-    assertThat(runOverloadOfPooledClients()).isLessThan(300);
+    runCheck(
+        "300 to be less than: 300", () -> assertThat(runOverloadOfPooledClients()).isLessThan(300));
   }
 
   /** Runs 40 batches of 300 reads that take 5 ms each, and returns how many the last admitted. */

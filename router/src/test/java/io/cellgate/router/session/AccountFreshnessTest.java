@@ -1,5 +1,6 @@
 package io.cellgate.router.session;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static io.cellgate.router.session.Sql.assertFails;
 import static io.cellgate.router.session.Sql.assertRolledBack;
 import static io.cellgate.router.session.Sql.execute;
@@ -9,6 +10,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Cancellable;
 import java.sql.Connection;
@@ -367,13 +369,13 @@ class AccountFreshnessTest extends SessionFixture {
   @Test
   @ExpectedToFail(
       value = "K16: REVOKE does not wait for a router that the topology file does not list",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void revocationAppliesOnAnUnlistedRouter() throws SQLException {
     for (int round = 0; round < 20; round++) {
       execute(connection, "GRANT ALL ON *.* TO ann");
       execute(client, TOTAL);
       execute(otherRouter, "REVOKE ALL ON *.* FROM ann");
-      assertFails(client, TOTAL, 1142);
+      runCheck("Expecting code to raise a throwable", () -> assertFails(client, TOTAL, 1142));
     }
   }
 

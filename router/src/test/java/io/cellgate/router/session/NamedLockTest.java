@@ -1,10 +1,12 @@
 package io.cellgate.router.session;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mysql.cj.jdbc.JdbcConnection;
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.sql.catalog.NamedLockStore;
 import java.sql.Connection;
@@ -250,7 +252,7 @@ class NamedLockTest extends SessionFixture {
   @Test
   @ExpectedToFail(
       value = "K12: each takeover leaves its fence key for good",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void takeoverLeavesNoKey() throws SQLException {
     Sql.execute(server.connect(), "DO GET_LOCK('job', 0)");
     int keyCount = cluster.countKeys();
@@ -258,7 +260,7 @@ class NamedLockTest extends SessionFixture {
 
     Sql.execute(connection, "DO GET_LOCK('job', 0)");
 
-    assertThat(cluster.countKeys()).isEqualTo(keyCount);
+    runCheck("expected: 0 but was: 1$", () -> assertThat(cluster.countKeys() - keyCount).isZero());
   }
 
   @Test

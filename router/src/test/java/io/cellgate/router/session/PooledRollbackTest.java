@@ -1,14 +1,15 @@
 package io.cellgate.router.session;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static io.cellgate.router.session.Sql.assertFails;
 import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.Sql.queryRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.error.ClusterError;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLTransactionRollbackException;
 import java.sql.Statement;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -28,9 +29,10 @@ class PooledRollbackTest extends SessionFixture {
   @Test
   @ExpectedToFail(
       value = "F38: a later write looks like a queued write of the failed transaction",
-      withExceptions = SQLTransactionRollbackException.class)
+      withExceptions = KnownBugException.class)
   void autocommitWriteSucceedsWithoutPing() throws SQLException {
-    execute(connectAndCauseConflict(), INCREMENT);
+    Connection client = connectAndCauseConflict();
+    runCheck("SQLTransactionRollbackException", () -> execute(client, INCREMENT));
     assertThat(queryRow(connection, TOTAL)).isEqualTo("61");
   }
 

@@ -1,8 +1,10 @@
 package io.cellgate.simulation.scenario;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static io.cellgate.simulation.workload.ScriptedSql.OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.simulation.fault.CommitStep;
@@ -47,11 +49,13 @@ final class DdlInDoubtScenarioTest extends Scenario {
   @Test
   @ExpectedToFail(
       value = "F131: DDL in doubt blocks the catalog's generation key on every shard",
-      withExceptions = DatabaseException.class)
+      withExceptions = KnownBugException.class)
   void catalogLoadsWhileDdlOnAnotherTableIsInDoubt() {
     leaveDdlInDoubt();
 
-    assertThat(loadCatalog().findTable("app", "orders")).isNotNull();
+    runCheck(
+        "holds a row of the read in an undecided transaction",
+        () -> assertThat(loadCatalog().findTable("app", "orders")).isNotNull());
   }
 
   @Test

@@ -1,8 +1,10 @@
 package io.cellgate.simulation.scenario;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static io.cellgate.simulation.workload.ScriptedSql.OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.node.NodeLimits;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.workload.ScriptedSql;
@@ -49,14 +51,11 @@ final class LargeDropScenarioTest extends Scenario {
   @Test
   @ExpectedToFail(
       value = "X-schema-large-drop: DROP DATABASE is one transaction, which gets error 1197",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void dropsDatabaseWithManyTables() {
     String result = admin.startDdl("DROP DATABASE shop").await();
-    if (!result.equals(OK) && !result.equals("error 1197")) {
-      throw new IllegalStateException("DROP DATABASE returned " + result);
-    }
 
-    assertThat(result).isEqualTo(OK);
+    runCheck("error 1197", () -> assertThat(result).isEqualTo(OK));
   }
 
   private void runDdl(String sql) {

@@ -1,10 +1,12 @@
 package io.cellgate.simulation.scenario;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static io.cellgate.core.shard.IsolationLevel.READ_COMMITTED;
 import static io.cellgate.core.shard.IsolationLevel.REPEATABLE_READ;
 import static io.cellgate.simulation.workload.ScriptedSql.OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.workload.ScriptedSql;
@@ -115,31 +117,37 @@ final class LockScopeScenarioTest extends Scenario {
   @Test
   @ExpectedToFail(
       value = "R89: a sorted row does not tell its entry",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void sortThroughAGlobalIndexKeepsOnlyMatchingRows() throws InterruptedException {
     createJobs();
 
-    assertLockedJobs(
-        READ_COMMITTED,
-        "SELECT id FROM jobs WHERE queue = 1 AND tag < 3 ORDER BY tag FOR UPDATE",
-        1,
-        2);
+    runCheck(
+        "locked after .* but some elements were not expected",
+        () ->
+            assertLockedJobs(
+                READ_COMMITTED,
+                "SELECT id FROM jobs WHERE queue = 1 AND tag < 3 ORDER BY tag FOR UPDATE",
+                1,
+                2));
   }
 
   @Test
   @ExpectedToFail(
       value = "W6: a join keeps the inner rows of its surplus locked",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void limitOfAJoinKeepsOnlyItsInnerRows() throws InterruptedException {
     createJobs();
     runDdl("CREATE TABLE details (id INT PRIMARY KEY)");
     commit("INSERT INTO details VALUES (1), (2), (3), (4), (5), (6), (7), (8)");
 
-    assertLockedJobs(
-        READ_COMMITTED,
-        "SELECT j.id FROM details d LEFT JOIN jobs j ON d.id = j.id ORDER BY d.id LIMIT 2 FOR UPDATE",
-        1,
-        2);
+    runCheck(
+        "locked after .* but some elements were not expected",
+        () ->
+            assertLockedJobs(
+                READ_COMMITTED,
+                "SELECT j.id FROM details d LEFT JOIN jobs j ON d.id = j.id ORDER BY d.id LIMIT 2 FOR UPDATE",
+                1,
+                2));
   }
 
   @Test

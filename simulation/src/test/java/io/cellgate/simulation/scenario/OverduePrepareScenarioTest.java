@@ -1,10 +1,12 @@
 package io.cellgate.simulation.scenario;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static io.cellgate.core.shard.IsolationLevel.READ_COMMITTED;
 import static io.cellgate.simulation.scenario.ScriptedTransaction.COMMITTED;
 import static io.cellgate.simulation.workload.CounterProgram.Action.PUT_LARGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.node.NodeLimits;
 import io.cellgate.simulation.cluster.ClusterConfig;
@@ -87,7 +89,7 @@ final class OverduePrepareScenarioTest extends Scenario {
   @Test
   @ExpectedToFail(
       value = "X-nodes-prepares-in-doubt: PREPAREs in doubt stay in memory, which is limited",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void twoLargePreparesInDoubtLeaveTheBudgetToHealthyShards() {
     for (int shard = 2; shard <= 3; shard++) {
       ScriptedTransaction transaction = writeValues(shard, shard);
@@ -95,7 +97,7 @@ final class OverduePrepareScenarioTest extends Scenario {
       transaction.commit();
     }
 
-    assertThat(writeValues(0, 1).commit()).isEqualTo(COMMITTED);
+    runCheck("error 9002", () -> assertThat(writeValues(0, 1).commit()).isEqualTo(COMMITTED));
   }
 
   private ScriptedTransaction writeValues(int index, int otherShard) {

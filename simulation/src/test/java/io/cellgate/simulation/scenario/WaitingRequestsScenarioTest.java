@@ -1,10 +1,12 @@
 package io.cellgate.simulation.scenario;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static io.cellgate.core.shard.IsolationLevel.READ_COMMITTED;
 import static io.cellgate.simulation.workload.CounterProgram.Action.INCREMENT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.transport.protocol.NodeLink;
@@ -47,7 +49,7 @@ final class WaitingRequestsScenarioTest extends Scenario {
   @Test
   @ExpectedToFail(
       value = "T4: a router sends each deadlock probe to every shard that has not answered",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void probeGoesToNoShardWithoutALockWait() {
     ScriptedTransaction holder = beginTransaction();
     ScriptedTransaction waiter = beginTransaction();
@@ -74,7 +76,7 @@ final class WaitingRequestsScenarioTest extends Scenario {
     waiter.close();
     holder.close();
 
-    assertThat(probeCount).hasValue(0);
+    runCheck("to have value: 0", () -> assertThat(probeCount).hasValue(0));
   }
 
   private ScriptedTransaction beginTransaction() {

@@ -1,10 +1,11 @@
 package io.cellgate.sql.execution;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.sql.catalog.Catalog;
@@ -189,12 +190,16 @@ class CatalogRepairTest {
   @Test
   @ExpectedToFail(
       value = "K44: these writes read every column of the old row",
-      withExceptions = DatabaseException.class)
+      withExceptions = KnownBugException.class)
   void rowThatFailsItsConversionCanBeCorrected() {
     recoverRowsThatFailTheirConversion("code INT UNIQUE");
 
-    database.run("DELETE FROM u WHERE id >= 15");
-    database.run("UPDATE u SET amount = 1");
+    runCheck(
+        "Incorrect integer value: 'none' for column 'amount'",
+        () -> {
+          database.run("DELETE FROM u WHERE id >= 15");
+          database.run("UPDATE u SET amount = 1");
+        });
 
     assertThat(database.run("SELECT SUM(amount) FROM u")).containsExactly("15");
   }
@@ -413,14 +418,16 @@ class CatalogRepairTest {
   @Test
   @ExpectedToFail(
       value = "R11: the rows that the key change moved to the shard exist nowhere",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void keepsTheRowsThatALostKeyChangeMovedToTheShard() {
     createKeyChangeRows();
     database.run("ALTER TABLE t PARTITION BY KEY (code)");
 
     recoverShardAndIndexes(1);
 
-    assertThat(database.run("SELECT COUNT(*) FROM t")).containsExactly("3000");
+    runCheck(
+        "actual: \\[\"2\\d{3}\"\\]",
+        () -> assertThat(database.run("SELECT COUNT(*) FROM t")).containsExactly("3000"));
   }
 
   @Test

@@ -1,8 +1,10 @@
 package io.cellgate.sql.execution;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
@@ -262,13 +264,15 @@ class IdCounterTest {
   @Test
   @ExpectedToFail(
       value = "F130: a locked id near the column's maximum is not claimed",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void lockedIdNearColumnMaximumIsNotGenerated() {
     createTableWithUniqueBuyer();
     database.run("INSERT IGNORE INTO u VALUES (2147483001, 1)", database.beginTransaction());
     database.run("INSERT INTO u VALUES (2147483000, 2)");
 
-    assertThat(allocateNextId()).isNotEqualTo(2147483001);
+    runCheck(
+        "not to be equal to: 2147483001",
+        () -> assertThat(allocateNextId()).isNotEqualTo(2147483001));
   }
 
   @Test
@@ -318,12 +322,16 @@ class IdCounterTest {
   @Test
   @ExpectedToFail(
       value = "F109: a restarted primary refuses the range until the counter is read",
-      withExceptions = DatabaseException.class)
+      withExceptions = KnownBugException.class)
   void insertOnRestartedPrimaryNeedsNoCounter() {
     long tableId = database.catalogCache.getCatalog().findTable("app", "t").id();
     database.run("INSERT INTO t (buyer) VALUES (0)");
     database.cluster.restartPrimary(Math.floorMod(tableId + 1, SHARD_COUNT));
-    database.run("INSERT INTO t (buyer) VALUES (1), (2), (3), (4), (5), (6), (7), (8), (9), (10)");
+    runCheck(
+        "A primary has restarted since the AUTO_INCREMENT counter was read",
+        () ->
+            database.run(
+                "INSERT INTO t (buyer) VALUES (1), (2), (3), (4), (5), (6), (7), (8), (9), (10)"));
   }
 
   @Test

@@ -1,7 +1,9 @@
 package io.cellgate.sql.execution;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.sql.operator.TreeProfile;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.PageLimits;
@@ -53,18 +55,17 @@ class JoinGrowthTest {
   @Test
   @ExpectedToFail(
       value = "R67: an OR with an operand that has no equality makes a cross join",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void orOperandWithoutEqualityMakesNoCrossJoin() {
     TestStatement statement =
         database.create(
             "SELECT COUNT(*) FROM t a JOIN t b ON b.parent = a.parent OR (a.parent IS NULL AND b.parent IS NULL)",
             null);
-    List<String> rows = database.finish(statement);
-    if (!rows.equals(List.of("800"))) {
-      throw new IllegalStateException("COUNT(*) returned " + rows + " instead of 800");
-    }
+    assertThat(database.finish(statement)).containsExactly("800");
 
-    assertThat(listOperators(statement)).doesNotContain("cross join");
+    runCheck(
+        "but found .*cross join",
+        () -> assertThat(listOperators(statement)).doesNotContain("cross join"));
   }
 
   private static List<String> listOperators(TestStatement statement) {

@@ -1,8 +1,10 @@
 package io.cellgate.sql.execution;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.program.PageLimits;
@@ -120,12 +122,14 @@ class LargeRowsTest {
   @Test
   @ExpectedToFail(
       value = "F128: one request computes the whole sort key of a row, however large",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void sortKeyOfALargeRowTakesSeveralRequests() {
     database.resources =
         new QueryResources(PageLimits.ON_REPLICAS, PageLimits.ON_PRIMARIES, 256 << 20, 256 << 20);
 
-    assertThat(countSortRequests(15)).isGreaterThan(countSortRequests(2));
+    runCheck(
+        "actual: (\\d+) to be greater than: \\1\\b",
+        () -> assertThat(countSortRequests(15)).isGreaterThan(countSortRequests(2)));
   }
 
   private int countSortRequests(int valueMegabytes) {
