@@ -64,6 +64,15 @@ The count comes from the placement and not from which hosts answer, since two re
 The other called a node within the 20 ms after a refused clock request, and now repeats the call for that long. The suite's 200 seeds also passed once with the exception below narrowed to three hosts in such sites.
 That oracle was not kept, because a move can change the count during a read.
 
+Its cost was measured with `benchmarks/main_job.py --buyers 300000`, changed to start three nodes per site, in alternating runs on an idle 32-core machine. Each run includes a site kill and an export.
+
+| Build | Reads per CPU second | Point read p50, ms | Read-only transaction p50 | Single-shard write p50 |
+|---|---|---|---|---|
+| 8a17d98e | 6,502; 6,629; 6,431 | 5.6; 3.8; 4.4 | 23.0; 15.9; 18.1 | 102; 98; 100 |
+| 101e8d76, with this rule | 6,851; 6,289; 6,287 | 6.1; 4.9; 4.8 | 24.5; 19.8; 19.7 | 103; 101; 101 |
+
+By the medians that is 3% of the reads per CPU second, within the spread of the runs, and 0.6 ms for a point read. Every shard wrote again after 1.1 to 1.3 s, and the other sites refused no read.
+
 Accounts and named locks follow the rule too ([M604](bugs/M604-resumed-router-accepts-revoked-account.md)). A position jump that both hosts have missed is covered by the node ([M603](bugs/M603-position-jump-hides-suspension.md)). One narrower case remains:
 
 - **Containers with addresses of their own** on one machine count as several hosts. Two names or addresses of the router's machine do not ([K7](bugs/K7-two-names-of-one-machine.md)).
