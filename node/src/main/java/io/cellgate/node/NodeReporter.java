@@ -86,7 +86,7 @@ final class NodeReporter {
     return new Connection.Handler() {
       @Override
       public void onMessage(ByteReader received) {
-        clock.observe(decodeMessage(received, ByteReader::readLong));
+        clock.observe(decodeMessage(received, PositionClock::readPosition));
       }
 
       @Override

@@ -139,6 +139,28 @@ class MalformedMessageIT {
     Notes.assertServing(() -> cluster.connect("a"));
   }
 
+  /** A clock that adopted this position would overflow. */
+  @Test
+  void routerRefusesAValidReportWithTheLargestPosition() throws Exception {
+    Notes.createTable(() -> cluster.connect("a"));
+    sendReportsUntilRefused(/* clockPosition= */ Long.MAX_VALUE, encodeReport(0, 99, 0));
+
+    Notes.assertServing(() -> cluster.connect("a"));
+  }
+
+  @Test
+  void nodeRefusesAValidRequestWithTheLargestPosition() throws Exception {
+    Notes.createTable(() -> cluster.connect("a"));
+    NettyNetwork network =
+        new NettyNetwork(loop, config.createCredentials(Credentials.OPERATOR_ID));
+    ByteWriter frame = new ByteWriter();
+    new NodeLink.Frame(1, Long.MAX_VALUE, new SnapshotRequest.ListSnapshots()).writeTo(frame);
+    sendUntilClosed(openEndpoint(network), REPLICA_ID, Service.SHARD, frame.toByteArray());
+
+    Notes.assertServing(() -> cluster.connect("a"));
+    assertThat(cluster.getLauncher().findPids(config.getProcessIds())).isEqualTo(pids);
+  }
+
   private static byte[] encodeReport(int shard, int replicaNumber, int primaryNumber) {
     ByteWriter report = new ByteWriter().writeVarInt(shard).writeVarInt(replicaNumber);
     new ReplicaReport(true, 1000, primaryNumber, 1, 1, 1, 0).writeTo(report);
@@ -164,7 +186,8 @@ class MalformedMessageIT {
             connection -> {
               for (byte[] report : reports) {
                 if (isSendingReports) {
-                  connection.send(writer -> writer.writeLong(clockPosition).writeRaw(report));
+                  connection.send(
+                      writer -> writer.writeLong(clockPosition).writeLong(0).writeRaw(report));
                 }
               }
               return createHandler(() -> {});

@@ -1,5 +1,6 @@
 package io.cellgate.core.position;
 
+import io.cellgate.core.codec.ByteReader;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -16,6 +17,9 @@ public final class PositionClock {
    * their reports for 800 ms more. The rest is the time in which a jump reaches their primaries.
    */
   private static final long JUMP_PROPAGATION_NANOS = 7_000_000_000L;
+
+  /** Leaves 73 years until an overflow. A position reaches it in 2189. */
+  private static final long MAX_POSITION = Long.MAX_VALUE / 4 * 3;
 
   private final LongSupplier nanoTime;
   private final long initialPosition;
@@ -37,6 +41,19 @@ public final class PositionClock {
     this.jumpPropagatedNanoTime = initialPosition - initialOffset;
     this.offset = new AtomicLong(initialOffset);
     this.wallClockSteps = new WallClockSteps(nanoTime, wallNanos);
+  }
+
+  /**
+   * Reads the position of a sender's clock. Throws for one that no clock can have, since every
+   * process would adopt it and overflow.
+   */
+  public static long readPosition(ByteReader reader) {
+    long position = reader.readLong();
+    if (position < 0 || position > MAX_POSITION) {
+      throw new IllegalArgumentException(
+          "position %d is not between 0 and %d".formatted(position, MAX_POSITION));
+    }
+    return position;
   }
 
   /** Returns a position at or above every position returned or observed before. */

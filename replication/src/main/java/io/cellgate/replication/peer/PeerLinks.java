@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.ReplicationEnvironment;
@@ -268,7 +269,7 @@ public final class PeerLinks {
 
     private void deliverMessage(int sender, ByteReader message) {
       ClosedPositionExchange closedPositions = environment.closedPositions();
-      long position = decodeMessage(message, ByteReader::readLong);
+      long position = decodeMessage(message, PositionClock::readPosition);
       switch (decodeMessage(message, reader -> reader.readEnum(KINDS))) {
         case CONSENSUS -> {
           RaftMessage received = readBody(message, RaftMessage::readFrom, position);

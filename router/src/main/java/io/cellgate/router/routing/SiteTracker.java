@@ -141,7 +141,7 @@ final class SiteTracker {
   /** Decodes a batch that a node or a tracker sent, and returns its closed position, or 0. */
   static long readBatch(
       ByteReader batch, int shardCount, PositionClock clock, ReportListener listener) {
-    long position = decodeMessage(batch, ByteReader::readLong);
+    long position = decodeMessage(batch, PositionClock::readPosition);
     long closedPosition = decodeMessage(batch, ByteReader::readLong);
     List<NumberedReport> reports = new ArrayList<>();
     while (batch.getRemaining() > 0) {

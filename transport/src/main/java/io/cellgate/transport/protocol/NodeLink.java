@@ -33,7 +33,7 @@ public final class NodeLink implements Connection.Handler {
   /** The start of a {@link Frame}. Its position is valid only if the body can be decoded too. */
   public record Envelope(long requestId, long position) {
     public static Envelope readFrom(ByteReader reader) {
-      return new Envelope(reader.readVarLong(), reader.readLong());
+      return new Envelope(reader.readVarLong(), PositionClock.readPosition(reader));
     }
   }
 
