@@ -54,7 +54,7 @@ Its cleanup probably signalled a pid that had been reused, since pids wrapped ev
 | The launcher signalled the pid of a held lock file unchecked. One that a container or another machine wrote can be an unrelated process here | The process must have `--id ID` in its command line |
 
 Comparing `/proc/PID/fd` with the lock file would be exact, but needs Linux and the right to trace the process.
-A process of another cluster with the same id and the same pid therefore still passes the check.
+[K83](bugs/K83-launcher-signals-another-cluster.md) added it where those are available.
 
 ## A race that only a fast machine lost
 

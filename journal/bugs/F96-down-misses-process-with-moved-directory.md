@@ -13,6 +13,9 @@ That also killed the processes of another cluster, until [F116](F116-down-kills-
 
 **Rejected.** A second lock file beside the directory moves with the whole `DATA_DIR`. A process that stops when its lock file is gone does not notice that while it is paused, and adds a way for healthy nodes to stop.
 
-**Not covered.** A process without a lock file that was started by hand with `--data-dir`, a relative `--config` or the form `--id=ID`, or that `replace-node` has given another host.
+**Processes started by hand.** The scan missed a relative `--config` and the form `--id=ID`, so `cluster down` still exited with 0. It now reads both forms of an option, and resolves the file against `/proc/PID/cwd`
+(`downReportsProcessWithoutClusterIdAndSendsNoSignal`). `node` and `router` have no option `--data-dir`, which was suspected too.
+
+**Not covered.** A process without a lock file that `replace-node` has given another host, or whose relative `--config` lies in the moved directory.
 
 **Cost.** One scan of the process table for each `cluster down`.

@@ -7,4 +7,5 @@ rollback-detection record in `/dev/shm`, refused it because its owner differed f
 
 A start now deletes the directory that it has just created and refuses, and names the user to start as. The test runs only as root. No cost.
 
-By reading, if the service account's directory already exists in `/dev/shm`, root's start succeeds, and creates data files that need a `chown` afterwards.
+If the service account's directory already existed in `/dev/shm`, root's start succeeded, and created data files that needed a `chown`. [F97](F97-root-start-after-crash-blocks-service-account.md) fixed that:
+`DataDirectory.acquire` refuses root before it writes any file, whatever `/dev/shm` holds (`DataDirectoryTest.rootWritesNoFileForAProcessOfAnotherUser`).

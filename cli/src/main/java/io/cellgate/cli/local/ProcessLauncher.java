@@ -278,6 +278,8 @@ public final class ProcessLauncher {
         .flatMap(entry ->
             ProcessHandle.of(entry.getValue())
                 .filter(handle -> hasIdOption(handle, entry.getKey()))
+                .filter(
+                    handle -> new DataDirectory(config, entry.getKey()).mayBeHeldBy(handle.pid()))
                 .stream())
         .toList();
   }

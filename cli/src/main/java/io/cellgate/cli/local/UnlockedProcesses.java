@@ -31,7 +31,7 @@ final class UnlockedProcesses {
     return ProcessHandle.allProcesses()
         .filter(handle -> {
           List<String> arguments = handle.info().arguments().map(List::of).orElse(List.of());
-          return isProcessOf(arguments, config, ids)
+          return isProcessOf(handle.pid(), arguments, config, ids)
               && hasClusterId(handle.pid(), arguments, config);
         })
         .toList();
@@ -53,17 +53,15 @@ final class UnlockedProcesses {
   }
 
   private static boolean isProcessOf(
-      List<String> arguments, ClusterConfig config, Collection<String> ids) {
+      long pid, List<String> arguments, ClusterConfig config, Collection<String> ids) {
     String id = getOptionValue(arguments, "--id");
     if (!ids.contains(id) || !getOptionValue(arguments, "-jar").endsWith("/cellgate.jar")) {
       return false;
     }
     ProcessConfig process = config.getProcess(id);
-    Path file = Path.of(getOptionValue(arguments, "--config"));
     try (Socket socket = new Socket()) {
       if (!arguments.contains(process.getKind())
-          || !file.isAbsolute()
-          || !Files.isSameFile(file, config.getFile())) {
+          || !Files.isSameFile(getTopologyFile(pid, arguments), config.getFile())) {
         return false;
       }
       // An earlier cluster at the same path can have the same command line, but other ports.
@@ -75,8 +73,21 @@ final class UnlockedProcesses {
     }
   }
 
+  /** Without /proc, the result for a relative path does not exist. */
+  private static Path getTopologyFile(long pid, List<String> arguments) {
+    return Path.of("/proc", Long.toString(pid), "cwd")
+        .resolve(getOptionValue(arguments, "--config"));
+  }
+
   private static String getOptionValue(List<String> arguments, String option) {
     int index = arguments.indexOf(option) + 1;
-    return index > 0 && index < arguments.size() ? arguments.get(index) : "";
+    if (index > 0 && index < arguments.size()) {
+      return arguments.get(index);
+    }
+    return arguments.stream()
+        .filter(argument -> argument.startsWith(option + "="))
+        .map(argument -> argument.substring(option.length() + 1))
+        .findFirst()
+        .orElse("");
   }
 }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.local.PortAllocator;
 import io.cellgate.cli.local.ProcessLauncher;
 import io.cellgate.server.config.DataDirectory;
+import io.cellgate.server.config.ProcessConfig;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -67,20 +69,32 @@ class MovedDirectoryIT {
     try (TestCluster cluster = TestCluster.start(1)) {
       String id = "router-a-0";
       cluster.kill(id);
-      String file = cluster.getConfig().getFile().toString();
-      Process process =
-          ProcessLauncher.createCommand("router", "--config", file, "--id", id)
-              .redirectErrorStream(true)
-              .redirectOutput(Redirect.DISCARD)
-              .start();
-      try {
-        waitUntil("the router listens", new DataDirectory(cluster.getConfig(), id)::isListening);
-        assertThat(runDownWithoutDirectory(cluster, id).requireFailure())
-            .contains("pid " + process.pid() + " still runs as " + id);
-        assertThat(process.isAlive()).isTrue();
-      } finally {
-        process.destroyForcibly();
-      }
+      Path file = cluster.getConfig().getFile();
+      assertDownReportsProcess(cluster, id, "router", "--config", file.toString(), "--id", id);
+      assertDownReportsProcess(
+          cluster, id, "router", "--config=" + file.getFileName(), "--id=" + id);
+    }
+  }
+
+  private static void assertDownReportsProcess(TestCluster cluster, String id, String... arguments)
+      throws IOException {
+    DataDirectory directory = new DataDirectory(cluster.getConfig(), id);
+    ProcessConfig router = cluster.getConfig().getProcess(id);
+    // A killed process releases its directory's lock before its sockets.
+    waitUntil("the port is free", () -> PortAllocator.isFree(router.port()));
+    Process process =
+        ProcessLauncher.createCommand(arguments)
+            .directory(cluster.getDataDirectory().toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.DISCARD)
+            .start();
+    try {
+      waitUntil("the router listens", directory::isListening);
+      assertThat(runDownWithoutDirectory(cluster, id).requireFailure())
+          .contains("pid " + process.pid() + " still runs as " + id);
+      assertThat(process.isAlive()).isTrue();
+    } finally {
+      process.destroyForcibly().onExit().join();
     }
   }
 

@@ -37,6 +37,24 @@ class ProcessSignalIT {
   }
 
   @Test
+  void processOfAnotherClusterWithTheSameIdAndPidGetsNoSignal() throws Exception {
+    Path lockFile = cluster.getProcessDirectory("node-c-0").resolve("lock");
+    String originalText = Files.readString(lockFile);
+    Process otherProcess =
+        new ProcessBuilder("bash", "-c", "echo; read", "node", "--id", "node-c-0").start();
+    try {
+      assertThat(otherProcess.getInputStream().read()).isEqualTo('\n');
+      Files.writeString(lockFile, Long.toString(otherProcess.pid()));
+
+      assertThat(cluster.getLauncher().isRunningHere("node-c-0")).isFalse();
+    } finally {
+      Files.writeString(lockFile, originalText);
+      otherProcess.destroyForcibly();
+    }
+    assertThat(cluster.getLauncher().isRunningHere("node-c-0")).isTrue();
+  }
+
+  @Test
   void nodeLogsItsTermination() {
     cluster.getLauncher().stopProcesses(List.of("node-b-0"));
 

@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.cellgate.server.CommandException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -204,6 +206,33 @@ public final class DataDirectory {
       } catch (IOException e) {
         throw new CommandException("cannot read " + getLockFile() + ": " + e, e);
       }
+    }
+  }
+
+  /**
+   * Returns false if process {@code pid} of this machine does not have the lock file open. Returns
+   * true if its descriptors cannot be inspected, as without /proc or the right to trace it.
+   */
+  public boolean mayBeHeldBy(long pid) {
+    try (DirectoryStream<Path> descriptors =
+        Files.newDirectoryStream(Path.of("/proc", Long.toString(pid), "fd"))) {
+      for (Path descriptor : descriptors) {
+        if (isLockFile(descriptor)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException | DirectoryIteratorException _) {
+      return true;
+    }
+  }
+
+  private boolean isLockFile(Path descriptor) throws IOException {
+    try {
+      return Files.isSameFile(descriptor, getLockFile());
+    } catch (NoSuchFileException _) {
+      // The process has closed the descriptor.
+      return false;
     }
   }
 
