@@ -23,7 +23,7 @@ gets more from a reserve of an eighth, and all accounts without rights together 
 | Read cache | `router_cache_mib`, at most heap / 4 | Before storing | Eviction |
 | Catalog | 4,096 objects of a kind, 128 KiB for a table; one refresh over 16 KiB at a time | | The refresh waits |
 | Connections | 20,000, heap / 40 KiB, and the descriptors; a 64th for accounts without rights | At accept, and at login | One that has not logged in for 1 s is closed; else 1040, 1226 |
-| Files of cursors | 8 GiB, and a quarter of the descriptors; not divided by account | Before opening and writing | 1114 |
+| Files of cursors | 8 GiB, shared, and a quarter of the descriptors, whose last 16th is for small shares | Before opening and writing | 1114 |
 | Read-write transactions, long snapshots | 10,000 and 16, shared | Before the first request | 9002 |
 | Records of the read log | 131,072 queued; two files of 1 GiB | Before queueing | Dropped |
 

@@ -19,3 +19,13 @@ Listing [the router's resources](../router-allocations.md) showed two more that 
 | Keep the 16 KiB limit for accounts without rights | A router learns of a GRANT up to 1 s late, and would close such a connection for an ordinary command |
 
 **Cost.** Each budget can be exceeded by an eighth. A large payload is copied as it grows. Nine accounts with rights can still use up a budget and its reserve together.
+That stays: eight of them then hold only their shares, and no finite reserve has a share for any number of accounts.
+
+## Temporary files
+
+Found by a model, by reading. One account could take all 8 GiB of cursor files, all descriptors for such files, or all 32 GiB of spill files, and other accounts got 1114.
+
+Both kinds of space are now a `SharedBudget`. The last 16th of the descriptors for cursor files is for accounts that hold under a 64th.
+`CursorShareTest` and `SpillShareTest` show it with small capacities; the default sizes were not filled.
+
+**Cost.** The files can take an eighth more disk: 9 and 36 GiB. Accounts without rights together get 128 and 512 MiB.

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.core.runtime.Callback;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class ChunkFile {
   private final CursorStorage storage;
   private final Executor loop;
+  private final long owner;
+  private final BudgetReservation space;
   private final Queue<Integer> chunkLengths = new ArrayDeque<>();
   private long writeOffset;
   private long readOffset;
@@ -35,8 +38,11 @@ final class ChunkFile {
     byte[] run() throws IOException;
   }
 
-  ChunkFile(CursorStorage storage, Executor loop) {
+  /** The file and its bytes count for {@code owner}, the budget owner of the connection. */
+  ChunkFile(CursorStorage storage, Executor loop, long owner) {
     this.storage = storage;
+    this.owner = owner;
+    this.space = storage.createReservation(() -> owner);
     this.loop = loop;
   }
 
@@ -45,7 +51,7 @@ final class ChunkFile {
   }
 
   void addChunk(byte[] chunk, Callback<byte[]> callback) {
-    if (!storage.tryReserve(chunk.length)) {
+    if (!space.tryReserve(chunk.length)) {
       callback.onFailure(storage.createFullError());
       return;
     }
@@ -78,12 +84,12 @@ final class ChunkFile {
   /** Deletes the file. Idempotent. */
   void close() {
     if (writeOffset > 0) {
-      storage.release(writeOffset);
+      space.releaseAll();
       writeOffset = 0;
       runOperation(
           () -> {
             if (file != null) {
-              storage.descriptors.releaseForFile();
+              storage.descriptors.releaseForFile(owner);
               file.close();
             }
             return new byte[0];
@@ -94,7 +100,7 @@ final class ChunkFile {
 
   private FileChannel openFile() throws IOException {
     if (file == null) {
-      if (!storage.descriptors.tryAcquireForFile()) {
+      if (!storage.descriptors.tryAcquireForFile(owner)) {
         throw new IOException(storage.descriptors.describeLimit());
       }
       try {
@@ -105,7 +111,7 @@ final class ChunkFile {
                 WRITE,
                 DELETE_ON_CLOSE);
       } catch (IOException e) {
-        storage.descriptors.releaseForFile();
+        storage.descriptors.releaseForFile(owner);
         throw e;
       }
     }

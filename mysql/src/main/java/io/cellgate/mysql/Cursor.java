@@ -34,7 +34,11 @@ final class Cursor {
   Cursor(MysqlConnection connection, ServerSettings settings, ResultColumns columns) {
     this.connection = connection;
     this.memoryBudget = connection.getMemoryBudget();
-    this.file = new ChunkFile(settings.cursorStorage(), connection.getChannel().eventLoop());
+    this.file =
+        new ChunkFile(
+            settings.cursorStorage(),
+            connection.getChannel().eventLoop(),
+            connection.getBudgetOwner());
     this.columns = columns;
   }
 

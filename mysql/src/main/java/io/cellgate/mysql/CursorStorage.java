@@ -1,9 +1,11 @@
 package io.cellgate.mysql;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.BudgetReservation;
+import io.cellgate.core.runtime.SharedBudget;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /** Where the cursors of a server keep the rows that clients have not fetched. Thread-safe. */
 public final class CursorStorage {
@@ -15,27 +17,22 @@ public final class CursorStorage {
   final DescriptorBudget descriptors;
 
   private final long capacityBytes;
-  private final AtomicLong reservedBytes = new AtomicLong();
+  private final SharedBudget space;
 
   public CursorStorage(
       Path directory, long capacityBytes, DescriptorBudget descriptors, Executor executor) {
     this.descriptors = descriptors;
     this.directory = directory;
     this.capacityBytes = capacityBytes;
+    this.space = new SharedBudget("cursor files", capacityBytes);
     this.executor = executor;
   }
 
-  /** Returns false, and reserves nothing, if {@code byteCount} exceeds the free capacity. */
-  boolean tryReserve(long byteCount) {
-    if (reservedBytes.addAndGet(byteCount) > capacityBytes) {
-      release(byteCount);
-      return false;
-    }
-    return true;
-  }
-
-  void release(long byteCount) {
-    reservedBytes.addAndGet(-byteCount);
+  /**
+   * Returns an empty reservation of disk space for the {@link SharedBudget} owner {@code owner}.
+   */
+  BudgetReservation createReservation(LongSupplier owner) {
+    return new BudgetReservation(space, owner);
   }
 
   DatabaseException createFullError() {

@@ -1,8 +1,11 @@
 package io.cellgate.mysql;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.cellgate.core.runtime.SharedBudget;
 import java.io.File;
 import java.lang.management.ManagementFactory;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
@@ -24,6 +27,8 @@ public final class DescriptorBudget {
 
   /** Of {@link #acquiredCount}, those for files. */
   private int fileCount;
+
+  private final Map<Long, Integer> fileCountsByOwner = new HashMap<>();
 
   /** {@code openCount} counts all descriptors of the process, or returns -1 if it cannot. */
   DescriptorBudget(LongSupplier limit, IntSupplier openCount) {
@@ -76,18 +81,30 @@ public final class DescriptorBudget {
     return Math.max(0, getCapacity() - fileCount);
   }
 
-  synchronized boolean tryAcquireForFile() {
+  /** The last files are for {@link SharedBudget} owners that hold less than a small share. */
+  synchronized boolean tryAcquireForFile(long owner) {
     long capacity = getCapacity();
+    long maxFileCount = capacity / DESCRIPTORS_PER_FILE;
+    boolean hasSmallShare =
+        fileCountsByOwner.getOrDefault(owner, 0)
+            < Math.ceilDiv(maxFileCount, SharedBudget.SMALL_SHARES_PER_CAPACITY);
     boolean isGranted =
-        fileCount < capacity / DESCRIPTORS_PER_FILE
+        (hasSmallShare
+                ? fileCount < maxFileCount
+                : owner != SharedBudget.RESTRICTED_OWNER
+                    && fileCount < maxFileCount - computeLoginReserve(maxFileCount))
             && acquiredCount < capacity - computeLoginReserve(capacity)
             && tryAcquire();
-    fileCount += isGranted ? 1 : 0;
+    if (isGranted) {
+      fileCount++;
+      fileCountsByOwner.merge(owner, 1, Integer::sum);
+    }
     return isGranted;
   }
 
-  synchronized void releaseForFile() {
+  synchronized void releaseForFile(long owner) {
     fileCount--;
+    fileCountsByOwner.computeIfPresent(owner, (_, count) -> count == 1 ? null : count - 1);
     release();
   }
 

@@ -499,7 +499,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private long getBudgetOwner() {
+  long getBudgetOwner() {
     return getHandler().getBudgetOwner();
   }
 

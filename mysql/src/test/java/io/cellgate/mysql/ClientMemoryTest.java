@@ -176,8 +176,8 @@ class ClientMemoryTest {
     for (int count = 0; count < 59; count++) {
       assertThat(descriptors.tryAcquire()).isTrue();
     }
-    assertThat(descriptors.tryAcquireForFile()).isTrue();
-    assertThat(descriptors.tryAcquireForFile()).isFalse();
+    assertThat(descriptors.tryAcquireForFile(1)).isTrue();
+    assertThat(descriptors.tryAcquireForFile(1)).isFalse();
     assertThat(descriptors.getConnectionCapacity()).isEqualTo(63);
   }
 

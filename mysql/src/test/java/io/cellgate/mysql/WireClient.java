@@ -49,6 +49,10 @@ final class WireClient {
 
   /** {@code batchExecutor} runs the stages of the connection's {@link ClientBatch}. */
   WireClient(boolean requireTls, Executor batchExecutor) {
+    this(requireTls, batchExecutor, CURSOR_BYTES);
+  }
+
+  private WireClient(boolean requireTls, Executor batchExecutor, int cursorBytes) {
     ServerSettings settings =
         new ServerSettings(
             "8.0.36",
@@ -63,7 +67,7 @@ final class WireClient {
             bufferBudget,
             new CursorStorage(
                 Path.of(System.getProperty("java.io.tmpdir")),
-                CURSOR_BYTES,
+                cursorBytes,
                 new DescriptorBudget(() -> descriptorLimit, () -> 0),
                 Runnable::run));
     MysqlConnection connection =
@@ -79,7 +83,11 @@ final class WireClient {
   }
 
   static WireClient connect(int extraCapabilities) {
-    WireClient client = new WireClient();
+    return connect(extraCapabilities, CURSOR_BYTES);
+  }
+
+  static WireClient connect(int extraCapabilities, int cursorBytes) {
+    WireClient client = new WireClient(false, Runnable::run, cursorBytes);
     client.sendLogin(
         extraCapabilities,
         45,

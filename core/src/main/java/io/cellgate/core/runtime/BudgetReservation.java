@@ -17,6 +17,11 @@ public final class BudgetReservation {
     this.ownerSupplier = ownerSupplier;
   }
 
+  /** Returns an empty reservation of the same owner in {@code otherBudget}. */
+  public BudgetReservation createReservationIn(SharedBudget otherBudget) {
+    return new BudgetReservation(otherBudget, ownerSupplier);
+  }
+
   public long getBytes() {
     return reservedBytes;
   }

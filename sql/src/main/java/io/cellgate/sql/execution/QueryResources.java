@@ -6,7 +6,6 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.program.PageLimits;
 import io.cellgate.sql.spill.QueryMemory;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /** The page sizes and the query memory of one router. Thread-safe. */
@@ -25,9 +24,9 @@ public final class QueryResources {
   private final long queryMemoryBytes;
   private final SharedBudget budget;
   private final long totalMemoryBytes;
-  private final AtomicLong spilledBytes = new AtomicLong();
   private Path spillDirectory = Path.of(System.getProperty("java.io.tmpdir"));
   private long statementSpillBytes = 16L << 30;
+  private SharedBudget spillBudget = createSpillBudget(statementSpillBytes);
 
   /** {@code totalMemoryBytes} limits all statements together, and {@code queryMemoryBytes} each. */
   public QueryResources(
@@ -63,7 +62,12 @@ public final class QueryResources {
   public QueryResources setSpillLimit(Path directory, long byteLimit) {
     spillDirectory = directory;
     statementSpillBytes = byteLimit;
+    spillBudget = createSpillBudget(byteLimit);
     return this;
+  }
+
+  private static SharedBudget createSpillBudget(long statementBytes) {
+    return new SharedBudget("temporary files", 2 * statementBytes);
   }
 
   public long getQueryMemoryBytes() {
@@ -81,22 +85,21 @@ public final class QueryResources {
 
   /** Returns the size of the temporary files of running statements. */
   public long getSpilledBytes() {
-    return spilledBytes.get();
+    return spillBudget.getUsedBytes();
   }
 
-  /** Lets a statement's file of {@code fileBytes} grow by {@code addedBytes}, or throws. */
-  public void reserveSpillBytes(long fileBytes, int addedBytes) {
-    if (spilledBytes.addAndGet(addedBytes) > 2 * statementSpillBytes
-        || fileBytes + addedBytes > statementSpillBytes) {
-      releaseSpillBytes(addedBytes);
+  /** Returns a reservation for the temporary file of the statement that holds {@code memory}. */
+  public BudgetReservation createSpillSpace(BudgetReservation memory) {
+    return memory.createReservationIn(spillBudget);
+  }
+
+  /** Lets {@code space}, from {@link #createSpillSpace}, grow by {@code addedBytes}, or throws. */
+  public void reserveSpillBytes(BudgetReservation space, int addedBytes) {
+    if (space.getBytes() + addedBytes > statementSpillBytes || !space.tryReserve(addedBytes)) {
       throw SqlError.SPILL_FAILED.toException(
           "The temporary file is full: a statement may spill %d bytes, and a router twice that"
               .formatted(statementSpillBytes));
     }
-  }
-
-  public void releaseSpillBytes(long byteCount) {
-    spilledBytes.addAndGet(-byteCount);
   }
 
   PageLimits getPageLimits(int shardCount, boolean onPrimaries) {

@@ -93,7 +93,8 @@ public final class QueryMemory {
    * The calling thread may block from now on. Each use of the disk runs {@code checkNotAborted}.
    */
   public void enableSpilling(Runnable checkNotAborted) {
-    root.spillFile = new SpillFile(resources, checkNotAborted);
+    root.spillFile =
+        new SpillFile(resources, resources.createSpillSpace(reservation), checkNotAborted);
   }
 
   /** Returns whether an operator that holds {@code operatorBytes} must move them to disk. */

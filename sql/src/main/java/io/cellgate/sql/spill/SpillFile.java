@@ -3,6 +3,7 @@ package io.cellgate.sql.spill;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.BudgetReservation;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.execution.QueryResources;
 import java.io.IOException;
@@ -18,11 +19,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpillFile {
   private final QueryResources resources;
+  private final BudgetReservation space;
   private final Runnable checkNotAborted;
   private @Nullable FileChannel channel;
   private long size;
 
-  SpillFile(QueryResources resources, Runnable checkNotAborted) {
+  SpillFile(QueryResources resources, BudgetReservation space, Runnable checkNotAborted) {
+    this.space = space;
     this.checkNotAborted = checkNotAborted;
     this.resources = resources;
   }
@@ -30,7 +33,7 @@ final class SpillFile {
   /** Appends {@code bytes}, and returns their offset. */
   long append(byte[] bytes) {
     checkNotAborted.run();
-    resources.reserveSpillBytes(size, bytes.length);
+    resources.reserveSpillBytes(space, bytes.length);
     long offset = size;
     size += bytes.length;
     try {
@@ -71,7 +74,7 @@ final class SpillFile {
   }
 
   void close() {
-    resources.releaseSpillBytes(size);
+    space.releaseAll();
     try {
       if (channel != null) {
         channel.close();
