@@ -9,6 +9,6 @@ Found by a model tester of the fix of [F85](F85-queued-writes-commit-after-rollb
 **Fix.** While autocommit writes are refused, so is their `PREPARE`.
 
 **What that cannot cover.** A write that follows `ROLLBACK` looks like any other. Until [F135](F135-write-follows-rollback.md) it arose if the application chained it to a read. It still arises if the first error keeps the transaction, as 1205 does.
-With autocommit off, `PREPARE` is not refused, since a retry without `ROLLBACK` would never succeed. The manual again says to await each statement.
+With autocommit off, `PREPARE` is not refused, since a retry without `ROLLBACK` would never succeed. The manual again says to await each statement. MySQL 8.4 commits such a write too (`ClientDefectIT`).
 
 **Cost.** [F38](F38-pooled-connection-refuses-writes.md) now includes `PREPARE` of a write.

@@ -11,6 +11,6 @@ After 1235 or 9002, writes that were queued behind that statement committed one 
 **Fix.** With autocommit on, every `BEGIN` or `START TRANSACTION` that fails and leaves no transaction open starts the refusal. That includes a snapshot's account check, and `READ ONLY` after 9004.
 With mysql2 on a cluster, the queued write committed in 3 of 3 runs before, and in 0 of 3 after.
 
-**Not covered.** The router never runs a `BEGIN` that has a syntax error, whose `PREPARE` failed, or that follows a failed statement in one packet. By reading, later writes then run under autocommit, as in MySQL.
+**Not covered.** The router never runs a `BEGIN` that has a syntax error, whose `PREPARE` failed, or that follows a failed statement in one packet. Later writes then run under autocommit, as in MySQL 8.4. `ClientDefectIT` shows all three on both servers.
 
 **Cost.** [F38](F38-pooled-connection-refuses-writes.md) now follows a failed snapshot too.

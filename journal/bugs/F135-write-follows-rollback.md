@@ -14,6 +14,7 @@ Six tests read a table during the refusal. They now expect 1213, or read after `
 
 **What no server can cover.** A write that arrives after `ROLLBACK` has the bytes of a new statement. An application still sends one if it chains the write to a timer, another service or a query without a table, or if the first error keeps the transaction.
 MySQL 8.4 has that too: after a deadlock, a credit behind a timer committed alone in 3 of 3 runs, as on cellgate. But cellgate returns 1213 in more cases.
+`ClientDefectIT.writeThatFollowsRollbackCommitsWithoutItsTransaction` shows the late write on both servers, with autocommit on and off.
 
 **Rejected.** With autocommit off, reads still succeed, since a retry without `ROLLBACK` would otherwise [never succeed](N14-batch-continues-after-rollback.md). A late write there commits with the connection's next transaction.
 

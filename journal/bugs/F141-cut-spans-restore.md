@@ -12,6 +12,7 @@ After a restart without a restore, the replicas start verified and serve the cut
 **Rejected by argument.** Refusing only the cuts between the end of the stored log and a term that follows it directly: a replica with a shorter backup first receives the other replicas' entries, and so sees no such gap.
 
 **What that cannot cover.** A restored replica that is verified and then restarts again while the cut is still in its history, and three machines that are reverted with their memory. Both need the trigger of L2.
+`StartPositionScenarioTest.secondRestartServesNoCutOfTheAbandonedHistory` shows the first, and is expected to fail.
 
 **Cost.** After a reboot, a rebuild or `cluster down`, a replica refuses such cuts too. The router asks the other replicas, or raises a cut that is not fixed yet.
 

@@ -14,7 +14,8 @@ The router reads the counter and repeats the statement. If the counter's primary
 Comparing the counter with the range fails once another router has reserved the same values. A reset, as after a forced recovery, would scan each table after every cold start.
 
 **What that cannot cover.** If only the counter's shard is restored, its counter falls below rows of other shards; that is L2. The check relies on the router's monotonic clock, so it can miss a restore
-during which the machines of all routers were suspended. The tester's script found that the catalog follows the restore. Cached rows did not; see [F159](F159-cache-spans-restore.md).
+during which the machines of all routers were suspended. The expected failure `StartPositionScenarioTest.startPositionsExceedTheAbandonedHistoryAfterAllRoutersWereSuspended`
+shows that the start positions then lie below the abandoned history. It reads a cut, since the simulator generates no ids. The tester's script found that the catalog follows the restore. Cached rows did not; see [F159](F159-cache-spans-restore.md).
 
 **Cost.** Eight bytes per insert request (protocol 5). Once a restarted node is primary, each router repeats an insert per table, which needs the counter's shard. If it is the counter's primary, the rest of each range is skipped.
 An `UPDATE` of the column takes one more round trip.

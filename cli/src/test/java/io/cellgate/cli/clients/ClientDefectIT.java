@@ -17,13 +17,18 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** These client options lose data in the same way against cellgate and against MySQL 8.4. */
+/**
+ * These client options and statements lose data in the same way against cellgate and against MySQL
+ * 8.4.
+ */
 @ParameterizedClass
 @EnumSource(ComparedServer.class)
 class ClientDefectIT {
@@ -99,6 +104,78 @@ class ClientDefectIT {
       client.commit();
     }
     assertQuantity(usesLocalState ? 3 : 1);
+  }
+
+  @Test
+  void dumpWithoutTableLocksExitsWithZeroIfItsLastTableListFails() throws Exception {
+    int listCount;
+    try (DisconnectingProxy proxy =
+        new DisconnectingProxy(server.getPort(), "show tables", Integer.MAX_VALUE)) {
+      ExternalProgram.Result result = dumpWithoutTableLocks(proxy.getPort());
+      assertThat(result.exitCode()).as(result.errors()).isZero();
+      assertThat(new String(result.output(), UTF_8)).contains("`stock`");
+      listCount = proxy.getMatchCount();
+    }
+    try (DisconnectingProxy proxy =
+        new DisconnectingProxy(server.getPort(), "show tables", listCount)) {
+      ExternalProgram.Result result = dumpWithoutTableLocks(proxy.getPort());
+      assertThat(result.exitCode()).as(result.errors()).isZero();
+      assertThat(new String(result.output(), UTF_8)).doesNotContain("`stock`");
+    }
+  }
+
+  /** An asynchronous client sends such a write if the application has not awaited it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeThatFollowsRollbackCommitsWithoutItsTransaction(boolean isAutocommit) throws Exception {
+    try (Connection client = server.connect(database, "")) {
+      client.setAutoCommit(isAutocommit);
+      execute(client, "BEGIN", INCREMENT);
+      assertThat(Queries.executeForCode(client, "INSERT INTO stock VALUES (1, 0)")).isEqualTo(1062);
+      execute(client, "ROLLBACK", INCREMENT);
+      if (!isAutocommit) {
+        execute(client, "INSERT INTO stock VALUES (2, 0)", "COMMIT");
+      }
+    }
+    assertQuantity(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"BEGIN TRANSACTION | 1064", "INSERT INTO stock VALUES (1, 0); BEGIN | 1062"})
+  void writeAfterABeginThatDidNotRunSurvivesRollback(String statements, int errorCode)
+      throws Exception {
+    try (Connection client = server.connect(database, "allowMultiQueries=true")) {
+      assertThat(Queries.executeForCode(client, statements)).isEqualTo(errorCode);
+      execute(client, INCREMENT, "ROLLBACK");
+    }
+    assertQuantity(1);
+  }
+
+  @Test
+  void writeAfterAFailedPrepareOfBeginSurvivesRollback() throws Exception {
+    try (Connection client =
+        server.connect(database, "useServerPrepStmts=true&emulateUnsupportedPstmts=false")) {
+      assertThat(catchThrowable(() -> client.prepareStatement("BEGIN TRANSACTION")))
+          .hasFieldOrPropertyWithValue("errorCode", 1064);
+      execute(client, INCREMENT, "ROLLBACK");
+    }
+    assertQuantity(1);
+  }
+
+  private ExternalProgram.Result dumpWithoutTableLocks(int port) throws Exception {
+    return ExternalProgram.MYSQL_DUMP_84.tryRun(
+        List.of(
+            "--no-defaults",
+            "-h127.0.0.1",
+            "-P" + port,
+            "-uroot",
+            "--password=" + server.getPassword(),
+            "--ssl-mode=DISABLED",
+            "--skip-lock-tables",
+            database),
+        new byte[0]);
   }
 
   private Connection connectAndWrite(boolean usesLocalState) throws Exception {
