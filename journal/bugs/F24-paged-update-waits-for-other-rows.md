@@ -22,6 +22,9 @@ On real processes, 101 such UPDATEs ran beside 630 transactions that changed pai
 
 Rejected by reading: validating the passed rows when the cut moves gives most bulk UPDATEs 1213. Visiting them again at the end moves the cut again on all shards, and changes which rows a `LIMIT` takes.
 
+Two more ways to pass a row that is only locked were compared by reading, and not built. Passing it once its holder is idle turns some waits into F66's deadlock.
+Letting the holder write any value that does not match would avoid that, but the scan's filter can be evaluated only inside its own run, with its budget and warnings.
+
 ## Cost and limits
 
 The holder waits for the statement if it writes a passed row again, and deadlocks with it if it also holds a row that matches. Unlike InnoDB, the statement still waits, which is safe:

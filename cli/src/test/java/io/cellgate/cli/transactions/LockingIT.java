@@ -1,5 +1,6 @@
 package io.cellgate.cli.transactions;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.cellgate.cli.transactions.Client.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -157,6 +158,33 @@ class LockingIT extends AbstractTransactionIT {
     second.execute("BEGIN");
     assertThat(second.run(query)).isEqualTo("20");
     assertThat(third.run(UNLOCKED_IDS)).isEqualTo("30,40,50,60,70,80,90,100,110,120");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R132: the router sorts an ordered view again, and so locks all rows first",
+      withExceptions = AssertionError.class)
+  void limitOnOrderedViewWithOuterOrderLocksOnlyItsResult() throws Exception {
+    assertLimitOnOrderedViewLocksOneRow("k IN (SELECT id FROM u) ORDER BY id");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R132: the prefetch for a subquery locks an ordered view's rows beyond the LIMIT",
+      withExceptions = AssertionError.class)
+  void limitOnOrderedViewWithExistsLocksOnlyItsResult() throws Exception {
+    assertLimitOnOrderedViewLocksOneRow("EXISTS (SELECT 1 FROM u WHERE u.id = ordered_t.k)");
+  }
+
+  private void assertLimitOnOrderedViewLocksOneRow(String condition) throws Exception {
+    first.execute(
+        "CREATE TABLE u (id INT PRIMARY KEY)",
+        "INSERT INTO u SELECT k FROM t",
+        "CREATE VIEW ordered_t AS SELECT * FROM t ORDER BY id",
+        "BEGIN",
+        "SELECT id FROM ordered_t WHERE " + condition + " LIMIT 1 FOR UPDATE SKIP LOCKED");
+
+    assertThat(third.run(UNLOCKED_IDS)).isEqualTo("20,30,40,50,60,70,80,90,100,110,120");
   }
 
   @Test

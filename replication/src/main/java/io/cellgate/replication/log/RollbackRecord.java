@@ -1,5 +1,6 @@
 package io.cellgate.replication.log;
 
+import java.util.Objects;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.codec.ByteReader;
@@ -34,7 +35,9 @@ public final class RollbackRecord {
   /** After this long, the node may have run on another machine since the record was written. */
   private static final long MAX_AGE_NANOS = SECONDS.toNanos(600);
 
-  private record Content(ClockCheckpoint clocks, long frameId, BitSet verifiedShards) {}
+  /** {@code firstTime} is null in a record of cluster version 7. */
+  private record Content(
+      ClockCheckpoint clocks, long frameId, BitSet verifiedShards, @Nullable Long firstTime) {}
 
   private final Disk disk;
   private final BitSet verifiedShards = new BitSet();
@@ -42,6 +45,10 @@ public final class RollbackRecord {
   private boolean previousFrameFound;
   private @Nullable DiskFile file;
   private long frameId;
+
+  /** The monotonic time since which successive processes have kept a record, or null. */
+  private @Nullable Long firstTime;
+
   private boolean changed;
   private long refreshTime = Long.MIN_VALUE;
 
@@ -53,7 +60,7 @@ public final class RollbackRecord {
       if (body != null) {
         previous =
             new Content(
-                ClockCheckpoint.readFrom(body), body.readLong(), BitSet.valueOf(body.readBytes()));
+                ClockCheckpoint.readFrom(body), body.readLong(), BitSet.valueOf(body.readBytes()), body.getRemaining() == 0 ? null : body.readLong());
       }
     } catch (IOException error) {
       LOGGER.warn("Cannot read the rollback-detection record; starting unverified", error);
@@ -76,11 +83,17 @@ public final class RollbackRecord {
       long age = now - previous.clocks().time();
       if (age >= 0 && age <= MAX_AGE_NANOS) {
         verifiedShards.or(previous.verifiedShards());
+        firstTime = previous.firstTime();
         return previous.clocks();
       }
     }
     clear();
     return null;
+  }
+
+  /** Returns a time since which the disk was not restored, if an earlier process shows one. */
+  public @Nullable Long getFirstTime() {
+    return firstTime;
   }
 
   /** Returns the samples of peers' clocks that a process with {@code clockId} has left. */
@@ -140,7 +153,8 @@ public final class RollbackRecord {
     changed = false;
     ByteWriter body = new ByteWriter();
     clockMonitor.createCheckpoint(now).writeTo(body);
-    body.writeLong(frameId).writeBytes(verifiedShards.toByteArray());
+    firstTime = Objects.requireNonNullElse(firstTime, now);
+    body.writeLong(frameId).writeBytes(verifiedShards.toByteArray()).writeLong(firstTime);
     try {
       if (refreshDue) {
         refreshTime = now + ClockCheckpoint.MAX_INTERVAL_NANOS;
@@ -166,6 +180,7 @@ public final class RollbackRecord {
   /** Makes the next start of every replica unverified, until {@link #setVerified} is called. */
   public void clear() {
     verifiedShards.clear();
+    firstTime = null;
     refreshTime = Long.MIN_VALUE;
     deleteFile();
   }
