@@ -1,6 +1,5 @@
 package io.cellgate.cli.transactions;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.cellgate.cli.transactions.Client.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which statements block each other, on several shards and routers. */
 class LockingIT extends AbstractTransactionIT {

@@ -1,6 +1,5 @@
 package io.cellgate.replication.log;
 
-import java.util.Objects;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.codec.ByteReader;
@@ -16,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +60,10 @@ public final class RollbackRecord {
       if (body != null) {
         previous =
             new Content(
-                ClockCheckpoint.readFrom(body), body.readLong(), BitSet.valueOf(body.readBytes()), body.getRemaining() == 0 ? null : body.readLong());
+                ClockCheckpoint.readFrom(body),
+                body.readLong(),
+                BitSet.valueOf(body.readBytes()),
+                body.getRemaining() == 0 ? null : body.readLong());
       }
     } catch (IOException error) {
       LOGGER.warn("Cannot read the rollback-detection record; starting unverified", error);
