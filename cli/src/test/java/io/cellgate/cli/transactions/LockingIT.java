@@ -1,8 +1,10 @@
 package io.cellgate.cli.transactions;
 
 import static io.cellgate.cli.transactions.Client.await;
+import static io.cellgate.core.KnownBugException.runCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.KnownBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -163,7 +165,7 @@ class LockingIT extends AbstractTransactionIT {
   @Test
   @ExpectedToFail(
       value = "R132: the router sorts an ordered view again, and so locks all rows first",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void limitOnOrderedViewWithOuterOrderLocksOnlyItsResult() throws Exception {
     assertLimitOnOrderedViewLocksOneRow("k IN (SELECT id FROM u) ORDER BY id");
   }
@@ -171,7 +173,7 @@ class LockingIT extends AbstractTransactionIT {
   @Test
   @ExpectedToFail(
       value = "R132: the prefetch for a subquery locks an ordered view's rows beyond the LIMIT",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void limitOnOrderedViewWithExistsLocksOnlyItsResult() throws Exception {
     assertLimitOnOrderedViewLocksOneRow("EXISTS (SELECT 1 FROM u WHERE u.id = ordered_t.k)");
   }
@@ -184,7 +186,9 @@ class LockingIT extends AbstractTransactionIT {
         "BEGIN",
         "SELECT id FROM ordered_t WHERE " + condition + " LIMIT 1 FOR UPDATE SKIP LOCKED");
 
-    assertThat(third.run(UNLOCKED_IDS)).isEqualTo("20,30,40,50,60,70,80,90,100,110,120");
+    runCheck(
+        "but was: \"\"",
+        () -> assertThat(third.run(UNLOCKED_IDS)).isEqualTo("20,30,40,50,60,70,80,90,100,110,120"));
   }
 
   @Test
