@@ -21,8 +21,8 @@ gets more from a reserve of an eighth, and all accounts without rights together 
 | Output buffers of rows, over 16 KiB | Heap / 4 of direct memory, shared | Before encoding, until written | 9002 or 1226 |
 | Statement cache | Heap / 16, at most 256 MiB | Estimated | Eviction |
 | Read cache | `router_cache_mib`, at most heap / 4 | Before storing | Eviction |
-| Catalog | 4,096 objects of a kind, 128 KiB for a table; one refresh over 16 KiB at a time | | The refresh waits |
-| Connections | 20,000, heap / 40 KiB, and the descriptors; a 64th for accounts without rights | At accept, and at login | One that has not logged in for 1 s is closed; else 1040, 1226 |
+| Catalog | 4,096 objects of a kind, 128 KiB for a table, and [heap / 32 encoded](bugs/K23-catalog-fills-router-heap.md); one refresh over 16 KiB at a time | Before DDL commits | 1235; the refresh waits |
+| Connections | 20,000, heap / 40 KiB, and the descriptors; a 64th for accounts without rights | At accept, and at login | One that has not logged in for 1 s, or whose address floods the router, is closed; else 1040, 1226 |
 | Files of cursors | 8 GiB, shared, and a quarter of the descriptors, whose last 16th is for small shares | Before opening and writing | 1114 |
 | Read-write transactions, long snapshots | 10,000 and 16, shared | Before the first request | 9002 |
 | Records of the read log | 131,072 queued; two files of 1 GiB | Before queueing | Dropped |
@@ -48,7 +48,7 @@ only from a heap of about 3 GiB. Each fits by itself at any heap.
 
 | Resource | Worst case | Why it has none |
 |---|---|---|
-| The catalog | 4,096 tables of 128 KiB: 512 MiB encoded, and more decoded | Only an admin's DDL grows it, and a router cannot serve without it. The heap must cover it |
+| A catalog that a restore or a router with a larger heap has written | 4,096 tables of 128 KiB: 512 MiB encoded, and up to 11 times that decoded | A router cannot serve without it. The heap must cover it |
 | Other generations of the catalog, in long snapshots and running statements | Their maps, and the tables that differ from the catalog cached when they were read | The same. Unchanged tables are shared |
 | Values below the step of 1 MiB | 1 MiB and one copied value for a thread, during one step | A value over that size has itself been charged |
 | Replies up to 64 KiB, and the first bytes of a waiting reply | One read for each connection to a node | Small replies must not wait for large ones of other connections |

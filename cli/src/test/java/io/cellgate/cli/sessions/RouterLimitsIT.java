@@ -139,6 +139,31 @@ class RouterLimitsIT {
         .containsExactly("1");
   }
 
+  /** Without a limit, 186 of these tables exhaust the heap. */
+  @Test
+  void catalogStopsGrowingBeforeItFillsTheHeap() throws SQLException {
+    String members =
+        IntStream.range(0, 20_000).mapToObj("'%x'"::formatted).collect(Collectors.joining(","));
+    String column = "kind ENUM(" + members + ")";
+    String definition = " (id INT PRIMARY KEY, " + column + ")";
+    try {
+      int tableCount = 0;
+      while (tableCount < 100
+          && findErrorCode(connection, "CREATE TABLE large" + tableCount + definition) == 0) {
+        tableCount++;
+      }
+
+      assertThat(tableCount).isBetween(70, 99);
+      assertThat(findErrorCode(connection, "ALTER TABLE t ADD " + column)).isEqualTo(1235);
+      assertThat(findErrorCode(connection, "CREATE TEMPORARY TABLE extra" + definition))
+          .isEqualTo(1235);
+      execute(
+          connection, "TRUNCATE large1", "DROP TABLE large0", "CREATE TABLE extra" + definition);
+    } finally {
+      execute(connection, "DROP DATABASE " + database);
+    }
+  }
+
   @Test
   void statementThatNeverFitsIsNotRetryable() {
     assertThat(findErrorCode(connection, "SELECT 1 IN (" + "0,".repeat(900_000) + "1)"))

@@ -5,6 +5,7 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.GlobalEntry;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The writes that turn one catalog into a later one, on a shard that stores the first. */
 final class CatalogChange {
+  /** Every router holds the decoded catalog, which can be 11 times as large as its entries. */
+  private static final int HEAP_BYTES_PER_ENTRY_BYTE = 32;
+
   /** A null value deletes the key. */
   private final NavigableMap<byte[], byte @Nullable []> writes = new TreeMap<>(KeyRange.KEY_ORDER);
 
@@ -41,6 +45,9 @@ final class CatalogChange {
     CatalogObjects previous = before.copyObjects();
     NavigableMap<byte[], byte[]> oldEntries = previous.toEntries();
     NavigableMap<byte[], byte[]> newEntries = after.toEntries();
+    if (editor.isGrowthLimited()) {
+      checkGrowth(countBytes(oldEntries), countBytes(newEntries));
+    }
     newEntries.forEach((key, value) -> {
       if (!Arrays.equals(value, oldEntries.remove(key))) {
         writes.put(key, value);
@@ -54,6 +61,19 @@ final class CatalogChange {
     }
     writes.put(CatalogKeys.GENERATION_KEY, CatalogKeys.encodeNumber(editor.getGeneration()));
     previous.tables.forEach((id, table) -> compareTable(table.definition(), after));
+  }
+
+  private static long countBytes(NavigableMap<byte[], byte[]> entries) {
+    return entries.values().stream().mapToLong(value -> value.length).sum();
+  }
+
+  private static void checkGrowth(long oldBytes, long newBytes) {
+    long maxBytes = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ENTRY_BYTE;
+    if (newBytes > Math.max(oldBytes, maxBytes)) {
+      throw SqlError.unsupported(
+          "a catalog larger than %d bytes (1/%d of this router's heap)"
+              .formatted(maxBytes, HEAP_BYTES_PER_ENTRY_BYTE));
+    }
   }
 
   boolean isEmpty() {

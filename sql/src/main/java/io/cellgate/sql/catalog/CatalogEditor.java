@@ -30,6 +30,7 @@ final class CatalogEditor {
   private final Set<Long> copyIds = new HashSet<>();
   private final Map<Long, Long> counterSourceIds = new HashMap<>();
   private final Set<Long> resetCounterIds = new HashSet<>();
+  private boolean isGrowthLimited;
 
   /**
    * The new generation is above {@code highestGeneration}, and depends on {@code position}, which
@@ -54,6 +55,15 @@ final class CatalogEditor {
 
   long getPosition() {
     return position;
+  }
+
+  /** Subjects this edit to the limit on the catalog's size, which must not stop a running job. */
+  void limitGrowth() {
+    isGrowthLimited = true;
+  }
+
+  boolean isGrowthLimited() {
+    return isGrowthLimited;
   }
 
   CatalogObjects getObjects() {

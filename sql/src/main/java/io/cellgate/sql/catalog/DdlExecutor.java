@@ -409,8 +409,10 @@ public final class DdlExecutor {
         new CatalogEditor(
             locked, locked.getGeneration(), transaction.getPosition(), cluster.getShardCount());
     T result;
+    CatalogChange change;
     try {
       result = edit.apply(editor);
+      change = new CatalogChange(locked, editor);
     } catch (DatabaseException error) {
       callback.onFailure(error);
       return;
@@ -420,7 +422,6 @@ public final class DdlExecutor {
       callback.onFailure(ClusterError.INTERNAL.toException("Internal error: " + exception));
       return;
     }
-    CatalogChange change = new CatalogChange(locked, editor);
     if (change.isEmpty()) {
       callback.onSuccess(new Commit<>(result, locked.getPosition()));
       return;

@@ -56,6 +56,12 @@ final class StatementEditor {
 
   /** Returns the job that must run before {@link #completeStatement}, if any. */
   Optional<SchemaJob> applyStatement(DdlStatement statement) {
+    if (statement instanceof DdlStatement.TableCreation
+        || statement instanceof DdlStatement.CreatePrivateTable
+        || statement instanceof DdlStatement.CreateView
+        || statement instanceof DdlStatement.AlterTable) {
+      editor.limitGrowth();
+    }
     switch (statement) {
       case DdlStatement.CreateDatabase create -> createDatabase(create);
       case DdlStatement.AlterDatabase alter -> {
