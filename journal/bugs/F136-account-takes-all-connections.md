@@ -12,6 +12,9 @@ Sockets that have not logged in are not counted, since they yield to new ones.
 
 **Rejected by argument.** A reserve beyond the limit, as `SharedBudget` has: the limit of open files cannot be exceeded.
 
-**What that cannot cover.** Sockets that arrive faster than the limit on connections each second still cause 1040. Under a small limit of open files, connections to nodes that the router opens later can use up the reserve.
+**A flood before login.** A socket yielded only after 1 s, so faster arrivals still gave others 1040. The oldest now yields at once to another address, if its own address has the eight oldest pending logins of its thread
+(`ConnectionMemoryTest.socketsOfOneAddressYieldToAnotherAddressAtOnce`). On a full router, a host that opens many connections at once can therefore lose one before its login.
+
+**What that cannot cover.** A flood from the victim's own address, as behind a proxy, or from several addresses in turn, still causes 1040: before a login, only the address tells clients apart. Under a small limit of open files, connections to nodes that the router opens later can use up the reserve.
 
 **Cost.** One account gets at most 15/16 of the limit: 18,750 of 20,000. Its 1040 follows the password check.

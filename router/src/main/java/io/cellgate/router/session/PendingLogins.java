@@ -3,8 +3,10 @@ package io.cellgate.router.session;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.EventLoop;
+import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,13 @@ final class PendingLogins {
   /** A younger connection is probably logging in. */
   private static final long MIN_AGE_NANOS = SECONDS.toNanos(1);
 
-  private record Login(int connectionId, long startNanoTime) {}
+  /** An address that has this many of the oldest logins in a row yields to others at any age. */
+  private static final int FLOOD_LOGIN_COUNT = 8;
+
+  /** Bounds the search for those among finished logins. */
+  private static final int MAX_INSPECTED_COUNT = 64;
+
+  private record Login(int connectionId, @Nullable InetAddress address, long startNanoTime) {}
 
   private final EventLoop loop;
   private final Map<Integer, Session> sessions;
@@ -31,25 +39,38 @@ final class PendingLogins {
     this.sessions = sessions;
   }
 
-  void add(int connectionId) {
+  void add(int connectionId, @Nullable InetAddress address) {
     removeFinishedLogins();
-    logins.add(new Login(connectionId, loop.nanoTime()));
+    logins.add(new Login(connectionId, address, loop.nanoTime()));
   }
 
   /**
-   * Returns false if no connection has been without a login for long enough. Otherwise runs {@code
-   * onClosed} in a task, once that connection has released its permits.
+   * Returns false if no connection must yield to a new one from {@code address}. Otherwise runs
+   * {@code onClosed} in a task, once that connection has released its permits.
    */
-  boolean tryCloseOldest(Runnable onClosed) {
+  boolean tryCloseOldest(@Nullable InetAddress address, Runnable onClosed) {
     removeFinishedLogins();
     Login oldest = logins.peek();
     Session session = oldest == null ? null : findPendingSession(oldest);
-    if (session == null || loop.nanoTime() - logins.element().startNanoTime() < MIN_AGE_NANOS) {
+    if (session == null || !mustYield(logins.element(), address)) {
       return false;
     }
     logins.remove();
     session.disconnectAndRun(() -> loop.execute(onClosed));
     return true;
+  }
+
+  private boolean mustYield(Login oldest, @Nullable InetAddress newAddress) {
+    if (loop.nanoTime() - oldest.startNanoTime() >= MIN_AGE_NANOS) {
+      return true;
+    }
+    return !Objects.equals(oldest.address(), newAddress)
+        && logins.stream()
+                .limit(MAX_INSPECTED_COUNT)
+                .filter(login -> findPendingSession(login) != null)
+                .takeWhile(login -> Objects.equals(login.address(), oldest.address()))
+                .count()
+            >= FLOOD_LOGIN_COUNT;
   }
 
   private void removeFinishedLogins() {

@@ -23,6 +23,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.ssl.SslContext;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -201,15 +202,17 @@ public final class SqlServer implements AutoCloseable {
     int id = server.connectionIds.allocateId();
     var _ = channel.closeFuture().addListener(_ -> server.connectionIds.releaseId(id));
     MysqlConnection connection = new MysqlConnection(channel, id, settings, loop.clientBatch);
+    InetAddress address =
+        channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getAddress() : null;
     String problem = acquireConnectionPermits();
     if (problem == null) {
       var _ = channel.closeFuture().addListener(_ -> server.descriptors.release());
       server.counters.connections.increment();
       Session session = new Session(server, loop, connection);
       loop.sessions.put(id, session);
-      loop.pendingLogins.add(id);
+      loop.pendingLogins.add(id, address);
       connection.start(session);
-    } else if (!loop.pendingLogins.tryCloseOldest(() -> acceptIfActive(channel))) {
+    } else if (!loop.pendingLogins.tryCloseOldest(address, () -> acceptIfActive(channel))) {
       server.refuseClient(connection, problem);
     }
   }

@@ -15,10 +15,13 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** What each connection holds in small amounts counts against the limits of the router. */
 class ConnectionMemoryTest extends SessionFixture {
@@ -157,9 +160,34 @@ class ConnectionMemoryTest extends SessionFixture {
     }
   }
 
-  /** Returns a connection that has read the greeting. */
+  /** Only Linux has a second loopback address by default. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void socketsOfOneAddressYieldToAnotherAddressAtOnce() throws IOException, SQLException {
+    int maxConnections = 12;
+    int port = startRouter(maxConnections);
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < maxConnections) {
+        sockets.add(openSocket(port, InetAddress.ofLiteral("127.0.0.2")));
+      }
+
+      execute(server.connect(port), TOTAL);
+      assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
   private static Socket openSocket(int port) throws IOException {
-    Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    return openSocket(port, InetAddress.getLoopbackAddress());
+  }
+
+  /** Returns a connection that has read the greeting. */
+  private static Socket openSocket(int port, InetAddress localAddress) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), port, localAddress, 0);
     socket.setSoTimeout(20_000);
     socket.getInputStream().skipNBytes(socket.getInputStream().read() + 3);
     return socket;
