@@ -23,3 +23,4 @@ Counting keys at first refused a `COUNT(DISTINCT)` of two large rows, which the 
 **Cost.** Sort, group and distinct keys of one row get 3170 beyond about 33 million Latin letters, 8 million characters of other scripts, or 4 million U+FDFA. Some of these had worked.
 
 **What remains.** A row near the step limit still holds an event loop for half a second or more. At a load average of 32, the run with the refused groups had one election and one unresponsive peer.
+`LargeRowsTest.costlyConditionOfOneRowTakesSeveralRequests` shows the cause, and is expected to fail. Like [F128](F128-large-sorts-get-9001.md), it needs an evaluation that can be suspended within a row.

@@ -132,6 +132,27 @@ class LargeRowsTest {
         () -> assertThat(countSortRequests(15)).isGreaterThan(countSortRequests(2)));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "X-nodes-collation: one request evaluates a row's whole condition, however costly",
+      withExceptions = KnownBugException.class)
+  void costlyConditionOfOneRowTakesSeveralRequests() {
+    int cheapCount = countComparisonRequests(20);
+    int costlyCount = countComparisonRequests(100);
+
+    runCheck(
+        "actual: (\\d+) to be greater than: \\1\\b",
+        () -> assertThat(costlyCount).isGreaterThan(cheapCount));
+  }
+
+  private int countComparisonRequests(int lengthFactor) {
+    database.cluster.startRecording();
+    String query =
+        "SELECT id FROM t WHERE id = 1 AND REPEAT('é', %1$d * size) = REPEAT('e', %1$d * size)";
+    assertThat(database.run(query.formatted(lengthFactor))).containsExactly("1");
+    return database.cluster.getBatches().stream().mapToInt(List::size).sum();
+  }
+
   private int countSortRequests(int valueMegabytes) {
     database.cluster.startRecording();
     database.run(
