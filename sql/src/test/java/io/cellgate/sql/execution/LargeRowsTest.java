@@ -148,8 +148,9 @@ class LargeRowsTest {
   private int countComparisonRequests(int lengthFactor) {
     database.cluster.startRecording();
     String query =
-        "SELECT id FROM t WHERE id = 1 AND REPEAT('é', %1$d * size) = REPEAT('e', %1$d * size)";
-    assertThat(database.run(query.formatted(lengthFactor))).containsExactly("1");
+        "SELECT id FROM t WHERE id = 1 AND REPEAT('é', %1$d * size) = REPEAT('e', %1$d * size)"
+            .formatted(lengthFactor);
+    assertThat(database.run(query)).containsExactly("1");
     return database.cluster.getBatches().stream().mapToInt(List::size).sum();
   }
 
