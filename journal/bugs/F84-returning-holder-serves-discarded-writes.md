@@ -25,6 +25,7 @@ no export, and a cut-off site no dump, and finished shards would still need the 
 
 **What no fix can detect.** A long snapshot goes on while its router and a holder that never stopped are both cut off from the recovered replicas, or until the first reports after both were paused.
 Their inputs are those of a site's partition, through which a dump is promised to continue. The runbook requires that such a node is stopped before the recovery, and it then refuses.
+`longSnapshotFailsOnAHolderThatKeepsRunningInItsRoutersIsolatedSite` shows it, and is expected to fail.
 A recovery that follows the export's check is one after a complete export.
 
 **Cost.** Protocol 5 and job version 2. An export that reaches no quorum of some shard, as from a cut-off site, or with a site down and a third replica unverified, writes its files but no manifest;

@@ -13,6 +13,13 @@ A commit on four replicas, or an election by four, would tolerate it, but either
 
 A follower that loses its disk after the revert no longer accepts the reverted primary's closed positions ([P401](P401-unverified-follower-accepts-closed-position.md)).
 
+**An attempt at the wrong read.** [quorum-closed-positions.patch](../alternatives/quorum-closed-positions.patch) closes a position only after a quorum has acknowledged a later append, and no longer closes one below an uncommitted entry.
+`laggingFollowerClosesNoPositionAboveAForgottenWrite` then passes. It was not kept:
+
+- It only narrows the bug. A reverted primary and two lagging followers are a quorum, with the inputs of a site loss.
+- 10 of the 225 simulator tests that were run with it fail. An idle primary's closed position was 153 ms old where 40 ms is required, and an idle shard kept up with a busy one in 8 of 200 samples instead of over 180.
+  A requested position took 86 ms instead of under 60. A site's cut is its lowest closed position, so every read with a fresh token would wait for another site. Some of the other failures only assume the old rule; they were not examined.
+
 Known issue: If a machine is reverted with its memory by under 1 s, or so that no clock shows it, and then reaches a router or replica that has missed or lost its last writes, reads there can miss those writes. They are lost if fewer than three other replicas still hold them. Reboot a reverted machine instead of resuming it.
 
 Simulator seed 1028982 met this bug once. A move had just removed `shard-0-a-0`, which missed entry 37, and then accepted a closed position above it from the reverted primary.

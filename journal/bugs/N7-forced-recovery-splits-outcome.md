@@ -23,6 +23,8 @@ A delay, or counting only votes after the first "expired", is not enough: a paus
 
 The last one is a timing argument: it assumes that a restart from old disks and a forced recovery take over 5 s together.
 A follower that has not applied the seal can still show a looked-up transaction, within the staleness bound.
+No fix exists for that. The transaction was committed when the router looked it up, and a follower that has received nothing since has the same inputs whether or not a forced recovery then discarded it.
+It must serve in the first case, so it serves in both until its freshness proof is 5 s old. The recovered shard's own followers show discarded writes for as long.
 
 **Cost.** One more entry and round trip, only after an "expired" answer. On a shard that was ever recovered, a cross-shard commit that a failover
 interrupts for over 5 s gets 9004 instead of 1213. No stored format changed.

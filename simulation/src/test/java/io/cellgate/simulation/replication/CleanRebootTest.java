@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.replication.EntryId;
 import io.cellgate.simulation.replication.SimulatedReplica.Backup;
+import io.cellgate.simulation.runtime.Machine;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A replica is stopped cleanly while site a, with the replicas 0 and 1, is cut off. */
+/** A replica is stopped cleanly while two others are cut off. */
 final class CleanRebootTest {
   private final SimulatedShard shard = SimulatedShard.create();
   private final SimulatedReplica stopped = shard.getReplica(4);
@@ -32,11 +33,13 @@ final class CleanRebootTest {
     shard.waitUntil("the commit", () -> shard.invariants.isCommitted(entry));
   }
 
-  /** Commits a write in site a and on the stopped replica, which then gets {@code backup}. */
-  private void assertRestoredDiskDoesNotCount(Backup backup) {
-    Cancellable partition = isolateReplicas(2, 3);
+  /** Commits a write without the witnesses, loses its holders, and restores the stopped one. */
+  private void assertRestoredDiskDoesNotCount(Backup backup, int... witnessIndexes) {
+    Cancellable partition = isolateReplicas(witnessIndexes);
     waitUntilWriteCommits();
-    shard.getReplicas(0, 1, 4).forEach(SimulatedReplica::powerOff);
+    shard.replicas.stream()
+        .filter(replica -> !shard.getReplicas(witnessIndexes).contains(replica))
+        .forEach(SimulatedReplica::powerOff);
     partition.cancel();
     stopped.restore(backup);
     stopped.start();
@@ -95,7 +98,7 @@ final class CleanRebootTest {
     shard.waitUntil("the verification", stopped::isVerified);
     // The witnesses hear nothing from site a, and receive no entry.
     partition.cancel();
-    assertRestoredDiskDoesNotCount(backup);
+    assertRestoredDiskDoesNotCount(backup, 2, 3);
   }
 
   @Test
@@ -113,7 +116,26 @@ final class CleanRebootTest {
     shard.waitUntil("the verification", stopped::isVerified);
     linkFailure.cancel();
 
-    assertRestoredDiskDoesNotCount(backup);
+    assertRestoredDiskDoesNotCount(backup, 2, 3);
+  }
+
+  @Test
+  void copyOfTheStoppedDiskDoesNotCountAfterAWitnessHasVerifiedTheReplicaInItsTerm() {
+    Cancellable partition = isolateReplicas(2, 3);
+    long term = stopped.log.getTerm();
+    partition.cancel();
+    stopped.shutDown();
+    Backup backup = stopped.createBackup();
+    // The replica asks neither witness while it reaches only one.
+    List<Machine> ends = List.of(stopped.machine, shard.getReplica(1).machine);
+    Cancellable linkFailure =
+        shard.network.partition((from, to) -> ends.contains(from) && ends.contains(to));
+    stopped.start();
+    shard.waitUntil("the verification", stopped::isVerified);
+    linkFailure.cancel();
+    assertThat(stopped.log.getTerm()).isEqualTo(term);
+
+    assertRestoredDiskDoesNotCount(backup, 0, 1);
   }
 
   @Test

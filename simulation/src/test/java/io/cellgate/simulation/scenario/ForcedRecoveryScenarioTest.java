@@ -199,6 +199,38 @@ final class ForcedRecoveryScenarioTest extends Scenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "F84: a router and a holder that are cut off together cannot learn of a recovery",
+      withExceptions = DiscardedHistoryException.class)
+  void longSnapshotFailsOnAHolderThatKeepsRunningInItsRoutersIsolatedSite() {
+    runUntilSuccessful("a", planWrite(Y));
+    String site = getReplica(1, 4).getMachine().getSite();
+    Statement lateRead = Statement.create(Operation.Kind.GET, Y).withDelay(SECONDS.toNanos(20));
+    SessionRecord snapshot =
+        start(site, SessionPlan.create(SessionPlan.Mode.LONG_SNAPSHOT, lateRead));
+    runForMillis(9000);
+    addFault(
+        cluster
+            .getNetwork()
+            .partition((sender, receiver) ->
+                sender.getSite().equals(site) != receiver.getSite().equals(site)));
+    for (int index = 0; index < 4; index++) {
+      getNode(1, index).losePower();
+    }
+    startFromBackups();
+    simulation.waitForSessions();
+    getNode(1, 4).losePower();
+    heal();
+    runForMillis(5000);
+
+    if (snapshot.isSuccessful()) {
+      throw new DiscardedHistoryException();
+    }
+  }
+
+  private static final class DiscardedHistoryException extends RuntimeException {}
+
+  @Test
   void routerReadsNoNamedCutFromAHolderThatMissedTheRecovery() {
     ScriptedNamedCut cut =
         new ScriptedNamedCut(this, runUntilSuccessful("a", planWrite(Y)).getPosition());
