@@ -177,6 +177,10 @@ final class SimulatedShard {
 
   /** Does what {@code cluster force-recovery --accept-data-loss} does. */
   void acceptDataLoss() {
+    acceptDataLoss(/* epochOffset= */ 0);
+  }
+
+  void acceptDataLoss(long epochOffset) {
     List<SimulatedReplica> running = replicas.stream().filter(SimulatedReplica::isAlive).toList();
     EntryId newestLast =
         running.stream()
@@ -187,7 +191,7 @@ final class SimulatedShard {
     running.forEach(replica -> {
       replica.clock.observe(newestLast.position());
       replica.log.acceptDataLoss(
-          newestLast, replica.clock.getClusterAgeNanos() / MILLISECONDS.toNanos(100));
+          newestLast, epochOffset + replica.clock.getClusterAgeNanos() / MILLISECONDS.toNanos(100));
     });
   }
 
