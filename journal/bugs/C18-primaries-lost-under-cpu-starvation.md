@@ -21,4 +21,6 @@ The cluster, clients and checker were those of [B7](B7-rolling-restart-on-satura
 
 **Why nothing was changed.** The bound of 30 s is for the loss of one site. Here all three lack CPU, and the cluster recovers by itself when that ends. Longer timeouts would slow every real failover.
 
+**Overload by requests.** In [the runs on 256 shards](../overload-recovery.md), no primary lost its quorum in a burst of twice the capacity, a pause of the routers or a site kill. Wide locking statements at 40 times the capacity [still depose primaries](R170-late-wide-batch-is-not-paced.md).
+
 Not run again: 1,024 shards, the bulk load that deposed primaries on 256 shards, whose cause is still not isolated, and Shenandoah, which nodes no longer use.

@@ -14,3 +14,13 @@ Clients, DDL and schema jobs retry 9003, and each retry starts a new count.
 
 **Expected failures** in `FatalRequestScenarioTest`: `slowReadIsNotHedgedToAThirdReplica` (5 nodes crash), `readOfTwoShardsIsNotSentToAThirdReplica` (5) and `writeThatTheClientRetriesIsNotSentToAThirdPrimary` (3).
 The count for each page, and the retries of DDL and schema jobs, have no test.
+
+**Why the rest stays open.** This is from reading, and nothing was built.
+
+| Gap | What a fix would break |
+|---|---|
+| A hedged read, or a batch of two shards, is outstanding on two nodes that fail together | A router sees the same in a site loss, which must count once |
+| A client's retry | The router would have to refuse a statement's text for some time, also to other clients, after any two failures in turn |
+| DDL and schema jobs | A job is outstanding at almost every failure, so two unrelated failures would roll back hours of work |
+
+A router cannot tell a node whose event loop a statement has blocked from one that lacks CPU. So a read on starved cores can get 9001 with no fault, which may be retried.

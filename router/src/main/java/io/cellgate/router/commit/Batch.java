@@ -112,14 +112,14 @@ final class Batch {
   }
 
   /**
-   * Starts the batch, but paces the locking statements of many shards: a burst of their requests
+   * Starts the batch, but paces each locking statement's first batch of many shards: a burst of those
    * would keep the nodes from their heartbeats. A limit on their number could deadlock.
    */
   void startInTurn(long minPosition) {
     if (requests.size() < MIN_PACED_REQUESTS
         || isCancelled
         || !snapshot.locksRows()
-        || !snapshot.isFirstOfStatement(number)) {
+        || !snapshot.tryMarkPaced()) {
       start(minPosition);
       return;
     }

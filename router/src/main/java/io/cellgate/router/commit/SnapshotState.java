@@ -26,6 +26,7 @@ final class SnapshotState {
   private Map<Integer, Long> lateLimitByShard = Map.of();
 
   private boolean isPaged;
+  private boolean isPaced;
   private boolean defersMove;
 
   /** The position of the newest current row that the statement has read. */
@@ -38,6 +39,7 @@ final class SnapshotState {
   void beginStatement(int firstBatch, Footprint footprint) {
     statementBatch = firstBatch;
     isStatementDeclared = true;
+    isPaced = false;
     isPaged = false;
     defersMove = false;
     currentPosition = 0;
@@ -58,6 +60,13 @@ final class SnapshotState {
 
   boolean locksRows() {
     return locksRows;
+  }
+
+  /** Returns true at most once for each statement, so that one of its batches waits for a pacer. */
+  boolean tryMarkPaced() {
+    boolean wasPaced = isPaced;
+    isPaced = true;
+    return !wasPaced;
   }
 
   boolean isFirstOfStatement(int batch) {

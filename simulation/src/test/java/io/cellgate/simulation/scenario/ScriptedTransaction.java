@@ -51,8 +51,7 @@ final class ScriptedTransaction {
   }
 
   ScriptedTransaction start(Action action, int counter, int... shards) {
-    List<ShardRequest> requests =
-        IntStream.of(shards).mapToObj(shard -> action.createRequest(shard, counter)).toList();
+    List<ShardRequest> requests = createRequests(action, counter, shards);
     return this.<List<Page>>startOperation(
         callback -> {
           boolean isPlainRead = action == Action.SUM || action == Action.SUM_AND_FAIL;
@@ -63,9 +62,10 @@ final class ScriptedTransaction {
   }
 
   /** Starts a later batch of the last statement. */
-  ScriptedTransaction startNextBatch(Action action, int counter, int shard) {
+  ScriptedTransaction startNextBatch(Action action, int counter, int... shards) {
+    List<ShardRequest> requests = createRequests(action, counter, shards);
     return this.<List<Page>>startOperation(
-        callback -> transaction.execute(List.of(action.createRequest(shard, counter)), callback),
+        callback -> transaction.execute(requests, callback),
         ScriptedTransaction::formatSum);
   }
 
@@ -85,6 +85,10 @@ final class ScriptedTransaction {
           transaction.requireSnapshot();
         });
     return startAutocommit(action, counter, shard);
+  }
+
+  private static List<ShardRequest> createRequests(Action action, int counter, int... shards) {
+    return IntStream.of(shards).mapToObj(shard -> action.createRequest(shard, counter)).toList();
   }
 
   private static String formatSum(List<Page> pages) {
