@@ -112,8 +112,8 @@ final class Batch {
   }
 
   /**
-   * Starts the batch, but paces each locking statement's first batch of many shards: a burst of those
-   * would keep the nodes from their heartbeats. A limit on their number could deadlock.
+   * Starts the batch, but paces each locking statement's first batch of many shards: a burst of
+   * those would keep the nodes from their heartbeats. A limit on their number could deadlock.
    */
   void startInTurn(long minPosition) {
     if (requests.size() < MIN_PACED_REQUESTS

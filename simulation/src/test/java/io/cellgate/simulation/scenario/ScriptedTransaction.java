@@ -65,8 +65,7 @@ final class ScriptedTransaction {
   ScriptedTransaction startNextBatch(Action action, int counter, int... shards) {
     List<ShardRequest> requests = createRequests(action, counter, shards);
     return this.<List<Page>>startOperation(
-        callback -> transaction.execute(requests, callback),
-        ScriptedTransaction::formatSum);
+        callback -> transaction.execute(requests, callback), ScriptedTransaction::formatSum);
   }
 
   ScriptedTransaction startAutocommit(Action action, int counter, int shard) {

@@ -41,12 +41,15 @@ final class WideBurstScenarioTest extends Scenario {
   void burstIsPacedIfItsFirstBatchesAreNarrow() {
     int[] shards = IntStream.range(0, SHARD_COUNT).toArray();
     List<ScriptedTransaction> burst =
-        IntStream.range(0, 200).mapToObj(_ -> beginTransaction().start(GET_FOR_SHARE, 0, 0)).toList();
+        IntStream.range(0, 200)
+            .mapToObj(_ -> beginTransaction().start(GET_FOR_SHARE, 0, 0))
+            .toList();
     assertThat(burst).map(ScriptedTransaction::await).containsOnly("0");
 
     burst.forEach(statement -> statement.startNextBatch(GET_FOR_SHARE, 0, shards));
     runForMillis(500);
-    long earlyCount = burst.stream().filter(statement -> "0".equals(statement.findResult())).count();
+    long earlyCount =
+        burst.stream().filter(statement -> "0".equals(statement.findResult())).count();
     List<String> results = burst.stream().map(ScriptedTransaction::await).toList();
     burst.forEach(ScriptedTransaction::close);
 
