@@ -29,7 +29,7 @@ The closed loop underestimated the mix's capacity. The client may have limited t
 | 387 per second | 3 s | 3 s | 0 s; 6 s | 35% succeeded, 65% got 9002, and none timed out |
 | 282 per second, on a busier machine | 3 s | 3 s | Not run | 56% succeeded, 44% got 9002, and none timed out |
 
-Nodes still refused 1,162 statements of the first run, and the routers 3,979. The machine's other cores were busy in all runs, and up to 18% of the time was stolen. The other workloads were not run again, except for the transactions on hot rows.
+Nodes still refused 1,162 statements of the first run, and the routers 3,979. The machine's other cores were busy, and in one sample 18% of the time was stolen. The other workloads were not run again, except for the transactions on hot rows.
 
 The other causes are in [B18](bugs/B18-shared-nodes-not-run-at-full-load.md), [K20](bugs/K20-hot-row-queues-grow.md), [K36](bugs/K36-overloaded-nodes-refuse-exports.md) and [B15](bugs/B15-no-shedding-during-recovery.md).
 

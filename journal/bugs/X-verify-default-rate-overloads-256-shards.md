@@ -37,3 +37,15 @@ Primaries then lose their quorums or hand over. An unconfirmed cause: before a32
 
 Those checkpoints now [queue for a permit of the node](../export-start.md), which `CheckpointQueueScenarioTest` checks. With that, the same command passed on a quiet 32-core machine
 in one run, with every autocommit write served. Neither six shared cores nor the default rate was run again.
+
+## On eight cores, at the default rate
+
+`verify --seed 9101` on 256 shards shared eight cores with the cluster, on a machine with a load average of 70 to 100. Each row is one run. All failed, and none lost a write or gave a wrong answer.
+
+| Run | Served, by kind of operation | Longest write outage | Export and named cut |
+|---|---|---|---|
+| 50 s without faults, beside three `cuts create` commands | 27 to 71% | 13.8 s | Succeeded |
+| 3 minutes with faults, with the fixes of B18 and K20 | 14 to 70% | 21.9 s | The first of each failed |
+| The same, also with those of K36, R167 and R170; simulator tests shared two of the cores | 2 to 58% | 16.3 s | The same |
+
+So the rate exceeds those cores' capacity. [K36](K36-overloaded-nodes-refuse-exports.md) has the failed export. The default rate was not run on 32 idle cores.
