@@ -15,6 +15,7 @@ import io.cellgate.transport.Message;
 import io.cellgate.transport.protocol.NodeLink;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -54,6 +55,20 @@ final class DecoderFuzzScenarioTest extends Scenario {
     runForMillis(3000);
     assertThat(longestSampleByType).hasSizeGreaterThan(20);
 
+    fuzzSamples();
+  }
+
+  /** These include copy messages, health reports, log records, shard programs and the catalog. */
+  @Test
+  void mutatedReleasedFormIsDecodedOrRefusedWithBoundedMemory() throws IOException {
+    for (ReleasedForm form : ReleasedForm.listVersion7Forms()) {
+      recordSample(form.decodeValue(new ByteReader(form.bytes())), form.bytes(), form::decodeValue);
+    }
+
+    fuzzSamples();
+  }
+
+  private void fuzzSamples() {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     longestSampleByType.forEach((type, sample) -> {
       assertThat(canDecode(sample, sample.bytes())).as("unchanged %s", type).isTrue();
