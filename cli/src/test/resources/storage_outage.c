@@ -17,7 +17,7 @@
 #include <unistd.h>
 
 static int fails_path(const char *group, const char *path) {
-  if (path == NULL || strstr(path, "/state") == NULL) {
+  if (path == NULL || (strstr(path, "/state") == NULL && strstr(path, "/draining") == NULL)) {
     return 0;
   }
   int saved_errno = errno;

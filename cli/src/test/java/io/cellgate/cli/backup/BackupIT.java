@@ -67,6 +67,9 @@ class BackupIT {
               "CREATE TABLE tags (name VARCHAR(20) PRIMARY KEY, n INT)",
               formatValues("INSERT INTO tags VALUES ", "('Täg %1$s', %1$s)"),
               "CREATE UNIQUE INDEX by_n ON tags (n)",
+              "CREATE TEMPORARY TABLE scratch (id INT PRIMARY KEY)",
+              "INSERT INTO scratch VALUES (1), (2)",
+              "CREATE TABLE copied SELECT id FROM scratch",
               "ALTER TABLE accounts ADD COLUMN tier INT DEFAULT 7");
           transfers.waitForCommits();
         }
@@ -114,6 +117,11 @@ class BackupIT {
       throws SQLException {
     assertThat(Queries.queryRows(root, "SELECT LENGTH(note) FROM events ORDER BY id"))
         .containsExactly("5", "900000");
+    // CREATE TABLE ... SELECT fills a hidden table, like a temporary one, and then renames it.
+    assertThat(Queries.queryRows(root, "SELECT id FROM copied ORDER BY id"))
+        .containsExactly("1", "2");
+    assertThat(Queries.queryRows(root, "SHOW TABLES"))
+        .containsExactlyInAnyOrder("accounts", "copied", "events", "tags");
     Queries.execute(
         root, "INSERT INTO events VALUES (NULL, 'new')", "CREATE TABLE later (id INT PRIMARY KEY)");
     assertThat(Queries.queryRows(root, "SELECT LAST_INSERT_ID() > 5000")).containsExactly("1");

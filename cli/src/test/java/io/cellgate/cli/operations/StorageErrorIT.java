@@ -9,6 +9,7 @@ import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.cli.local.ProcessLauncher;
+import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
@@ -84,6 +85,22 @@ class StorageErrorIT {
     endOutageAfter(OUTAGE_DURATION);
 
     assertRecovered();
+  }
+
+  @Test
+  void drainOutlivesAFailedStatOfItsMarker() throws Exception {
+    createStoppedCluster(1);
+    String nodeId = listNodeIds().getLast();
+    Files.createFile(new DataDirectory(cluster.getConfig(), nodeId).getPath().resolve("draining"));
+    startOutage("*/draining stat");
+    startNodes();
+    endOutageAfter(OUTAGE_DURATION);
+
+    assertRecovered();
+    assertThat(cluster.getStatus().replicas())
+        .filteredOn(ClusterStatus.Replica::draining)
+        .extracting(ClusterStatus.Replica::node)
+        .containsExactly(nodeId);
   }
 
   @Test

@@ -105,6 +105,16 @@ class ShardStateTest {
   }
 
   @Test
+  void commitThatIsKnownBeforeItsResolveRaisesTheFloor() {
+    state.getProofs().add(SECONDS.toNanos(1), 1);
+    applyCommand(10, PREPARE);
+
+    state.recordCommit(ID, 20);
+
+    assertThat(state.getProofs().findFloor(SECONDS.toNanos(1))).isEqualTo(20);
+  }
+
+  @Test
   void restartKeepsPreparesAndOutcomesUntilTheWatermarkPassesTheCommit() {
     applyCommand(10, PREPARE);
     reloadState();

@@ -71,6 +71,36 @@ final class BackgroundThrottleTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"false, 300, 400", "true, 0, 200"})
+  void fileCopyYieldsToRequestsUnlessCommitsWaitForIt(
+      boolean commitsWait, long minMillis, long maxMillis) {
+    SimulatedShard copying = new SimulatedShard(1, 2, SimulatedShard.SMALL_OPTIONS).createCluster();
+    copying.snapshotChunkCount = 2048;
+    copying.snapshotChunkBytes = 64 << 10;
+    copying.replicas.forEach(replica -> replica.machine.setDiskLatencyNanos(50_000));
+    copying.startWrites();
+    SimulatedReplica follower = copying.getReplica(4);
+    follower.kill();
+    copying.runFor(10_000);
+    if (commitsWait) {
+      copying.getReplicas(2, 3).forEach(SimulatedReplica::kill);
+    }
+    follower.start();
+    queueMillis = 10;
+    startRequests(follower);
+    // The first bytes pass while the link's rate rises.
+    copying.waitUntil(
+        "96 MiB of files",
+        () -> follower.getCounter("replication_snapshot_received_bytes_total") > 96 << 20);
+
+    assertThat(
+            copying.waitUntil(
+                "the copy", () -> follower.getCounter("replication_snapshots_installed_total") > 0))
+        .as("milliseconds for 32 MiB, of which the lowest share permits 100 MB/s")
+        .isBetween(minMillis, maxMillis);
+  }
+
+  @ParameterizedTest
   @CsvSource({"0, 0, 500", "10, 1700, 2400"})
   void catchUpYieldsToItsReceiversRequests(long delayMillis, long minMillis, long maxMillis) {
     SimulatedReplica follower = shard.getReplica(4);

@@ -165,6 +165,20 @@ final class FailoverTest {
   }
 
   @Test
+  void followerWithAStalledDiskCausesNoElectionAndKeepsFollowing() {
+    SimulatedShard shard = SimulatedShard.create();
+    SimulatedReplica follower = shard.getReplica(4);
+    long term = follower.log.getStatus().term();
+    follower.machine.setDiskLatencyNanos(SECONDS.toNanos(10_000));
+    shard.runFor(20_000);
+    EntryId entry = shard.write(shard.getReplica(0), 100);
+    shard.runFor(1000);
+
+    assertThat(follower.log.getCommitted().index()).isGreaterThanOrEqualTo(entry.index());
+    assertThat(shard.replicas).allMatch(replica -> replica.log.getStatus().term() == term);
+  }
+
+  @Test
   void primaryWithAStalledDiskCommitsNothingAndHandsOver() {
     SimulatedShard shard = SimulatedShard.create();
     SimulatedReplica primary = shard.getReplica(0);

@@ -1,5 +1,6 @@
 package io.cellgate.simulation.scenario;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -229,6 +230,32 @@ final class ForcedRecoveryScenarioTest extends Scenario {
   }
 
   private static final class DiscardedHistoryException extends RuntimeException {}
+
+  @Test
+  void longSnapshotFailsIfItsRouterLearnsOfTheRecoveryDuringARead() {
+    runUntilSuccessful("a", planWrite(Y));
+    HostedReplica holder = getReplica(1, 4);
+    Machine machine = holder.getMachine();
+    Statement lateRead = Statement.create(Operation.Kind.GET, Y).withDelay(SECONDS.toNanos(10));
+    SessionRecord snapshot =
+        start(machine.getSite(), SessionPlan.create(SessionPlan.Mode.LONG_SNAPSHOT, lateRead));
+    runForMillis(9000);
+    isolateFromPeers(holder);
+    for (int index = 0; index < 4; index++) {
+      getNode(1, index).losePower();
+    }
+    // The read starts as the replicas accept the loss, and its reply follows their election.
+    startFromBackups();
+    addFault(
+        cluster
+            .getNetwork()
+            .addLatency((sender, _) -> sender.equals(machine), () -> MILLISECONDS.toNanos(1500)));
+    simulation.waitForSessions();
+    heal();
+    runForMillis(5000);
+
+    assertFailedWith(snapshot, ClusterError.SNAPSHOT_UNAVAILABLE);
+  }
 
   @Test
   void routerReadsNoNamedCutFromAHolderThatMissedTheRecovery() {

@@ -165,6 +165,14 @@ final class OutcomeScenarioTest extends Scenario {
   }
 
   @Test
+  void prepareIsAbortedIfItReadsARowThatIsNewerThanItsSnapshot() {
+    Request prepare = createPrepare(createId(0));
+    runUntilSuccessful("a", planWrite(X));
+
+    assertThat(((Outcome) callDirectly(getPrimary(0), prepare)).state()).isEqualTo(Outcome.State.ABORTED);
+  }
+
+  @Test
   void prepareIsRefusedBelowAWatermarkThatIsOnlyAppended() {
     TransactionId id = createId(0);
     queryStatus(0, createId(0));

@@ -1,10 +1,16 @@
 package io.cellgate.simulation.scenario;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import io.cellgate.simulation.workload.Operation;
+import io.cellgate.simulation.workload.SessionPlan;
+import io.cellgate.simulation.workload.SessionRecord;
+import io.cellgate.simulation.workload.Statement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.workload.Row;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
+import io.cellgate.core.error.ClusterError;
 import org.junit.jupiter.api.Test;
 
 /** A router polls nodes for the changes that keep its cached results usable. */
@@ -47,6 +53,20 @@ final class ReadCacheScenarioTest extends Scenario {
     measureHitRate(3000);
 
     assertThat(measureHitRate(500)).isGreaterThan(0.9);
+  }
+
+  /** Polling has ended before the write, so the router knows of no change. */
+  @Test
+  void cachedResultExpiresWithItsFreshnessProof() {
+    measureHitRate(500);
+    Statement read = Statement.create(Operation.Kind.GET, X);
+    SessionRecord reader =
+        start("b", SessionPlan.create(Mode.CUT, read, read.withDelay(SECONDS.toNanos(7))));
+    runForMillis(1000);
+    runUntilSuccessful("a", planWrite(X));
+    simulation.waitForSessions();
+
+    assertFailedWith(reader, ClusterError.NOT_FRESH);
   }
 
   /** Reads one row of every shard in site b, each millisecond. */

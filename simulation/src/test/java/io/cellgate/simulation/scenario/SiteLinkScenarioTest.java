@@ -1,5 +1,8 @@
 package io.cellgate.simulation.scenario;
 
+import static io.cellgate.core.KnownBugException.runCheck;
+import io.cellgate.core.KnownBugException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
@@ -72,6 +75,25 @@ final class SiteLinkScenarioTest extends PrimaryPlacementScenario {
       slowDownDisk(getReplica(0, 4));
     }
     assertEverySiteWritesAfter(5000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R171: a slow follower gets the role although it is draining, and hands it back",
+      withExceptions = KnownBugException.class)
+  void primaryDoesNotOscillateIfTheOnlyReplicaThatReachesEverySiteIsSlowAndDraining() {
+    HostedReplica draining = getReplica(0, 4);
+    slowDownDisk(draining);
+    draining.execute(replica -> replica.setDraining(true));
+    addFault(() -> draining.execute(replica -> replica.setDraining(false)));
+    addFault(blockTraffic("a", "b"));
+    runForMillis(10_000);
+    long term = draining.findStatus().replication().term();
+    runForMillis(30_000);
+
+    long termCount = draining.findStatus().replication().term() - term;
+    runCheck("new terms", () -> assertThat(termCount).as("new terms").isZero());
+    assertThat(cluster.findPrimary(0)).isNotNull().isNotEqualTo(draining);
   }
 
   @Test
