@@ -1,5 +1,7 @@
 package io.cellgate.backup.restore;
 
+import static io.cellgate.core.KnownBugException.runCheck;
+import io.cellgate.core.KnownBugException;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -92,7 +94,7 @@ class RandomArchiveTest {
   @Test
   @ExpectedToFail(
       value = "R31: a token names no history, and the archive has only the other one",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void refusesTokenOfAHistoryWithoutBackup() {
     random.setSeed(0);
     addState(new State(Instant.EPOCH, 1, List.of()));
@@ -111,8 +113,8 @@ class RandomArchiveTest {
             image.position + STEP_NANOS / 2,
             image.transactions);
 
-    assertThatThrownBy(() -> restorePoint(new RestorePoint.AtToken(restored.getToken()), null))
-        .isInstanceOf(BackupException.class);
+    runCheck("Expecting code to raise a throwable", () -> assertThatThrownBy(() -> restorePoint(new RestorePoint.AtToken(restored.getToken()), null))
+        .isInstanceOf(BackupException.class));
   }
 
   @Test

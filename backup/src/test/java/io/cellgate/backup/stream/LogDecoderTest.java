@@ -40,6 +40,19 @@ class LogDecoderTest {
   }
 
   @Test
+  void resumesBeforeAPrepareThatIsStillInDoubt() {
+    TransactionId id = new TransactionId(1, 1);
+    appendCommit(50);
+    appendCommand(100, new Command.Prepare(id, WRITES, List.of(), List.of(), List.of(0, 1)));
+    readLog(decoder).takeChanges(90);
+    appendCommand(400, new Command.Resolve(id, 300));
+
+    assertThat(readLog(resumeAt(90)).takeChanges(400))
+        .extracting(ShardChange::position)
+        .containsExactly(300L);
+  }
+
+  @Test
   void detectsAnotherEntryAtItsLastIndex() {
     appendCommit(100);
     readLog(decoder).takeChanges(100);

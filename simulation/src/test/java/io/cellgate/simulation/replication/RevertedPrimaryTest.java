@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.replication.EntryId;
 import io.cellgate.simulation.replication.SimulatedReplica.Backup;
+import io.cellgate.simulation.runtime.SimulatedProcess;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,38 @@ final class RevertedPrimaryTest {
     // The primary thus finds no fork in its own term.
     shard.replicas.forEach(SimulatedReplica::restart);
     partition.cancel();
+    assertAllReplicasKeep(acknowledged, forked);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 2000})
+  void revertIntoAnEndedTermLosesNoWrite(int delayMillis) {
+    Runnable revert = primary.createMemorySnapshot();
+    EntryId ownWrite = shard.write(primary, 100);
+    primary.log.transferPrimary(2);
+    shard.waitUntil("the transfer", () -> shard.getPrimaryIndex() == 2);
+    EntryId successorWrite = shard.write(shard.getReplica(2), 100);
+    shard.waitUntil("the commit", () -> shard.invariants.isCommitted(successorWrite));
+    shard.runFor(delayMillis);
+    shard.network.resetConnections((_, remote) -> remote.equals(primary.machine));
+    revert.run();
+
+    assertAllReplicasKeep(successorWrite, writeSecondBranch());
+    assertThat(shard.invariants.isCommitted(ownWrite)).isTrue();
+  }
+
+  /** The paused follower later reads the appends of both branches. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 500, 3000})
+  void followerThatIsPausedDuringARevertJoinsTheCommittedBranch(int pauseMillis) {
+    SimulatedProcess paused = shard.getReplica(4).machine.getProcess();
+    paused.pause();
+    EntryId acknowledged = commitAndRevert(1, 2, 3, 4);
+    partition.cancel();
+    EntryId forked = writeSecondBranch();
+    shard.runFor(pauseMillis);
+    paused.resume();
+
     assertAllReplicasKeep(acknowledged, forked);
   }
 

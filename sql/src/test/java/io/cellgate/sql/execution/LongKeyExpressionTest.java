@@ -1,5 +1,7 @@
 package io.cellgate.sql.execution;
 
+import static io.cellgate.core.KnownBugException.runCheck;
+import io.cellgate.core.KnownBugException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.error.DatabaseException;
@@ -29,14 +31,14 @@ class LongKeyExpressionTest {
   @Test
   @ExpectedToFail(
       value = "R38: ADD KEY accepts excess trailing spaces, which the INSERT of a dump cannot load",
-      withExceptions = DatabaseException.class)
+      withExceptions = KnownBugException.class)
   void rowThatAnIndexBuildAcceptedCanBeInsertedAgain() {
     database.run("CREATE TABLE t (id INT PRIMARY KEY, url VARCHAR(2048))");
     database.run("INSERT INTO t VALUES (1, '%s  ')".formatted(LONGEST));
     database.run("ALTER TABLE t ADD KEY k ((LOWER(url)))");
     database.run("CREATE TABLE copy LIKE t");
 
-    database.run("INSERT INTO copy SELECT * FROM t");
+    runCheck("too long", () -> database.run("INSERT INTO copy SELECT * FROM t"));
 
     assertThat(database.run("SELECT LENGTH(url) FROM copy")).containsExactly("770");
   }
