@@ -1,7 +1,6 @@
 package io.cellgate.backup.restore;
 
 import static io.cellgate.core.KnownBugException.runCheck;
-import io.cellgate.core.KnownBugException;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +15,7 @@ import io.cellgate.backup.archive.StreamHead;
 import io.cellgate.backup.store.MemoryStore;
 import io.cellgate.backup.stream.ShardChange;
 import io.cellgate.backup.stream.StreamCursor;
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.position.PositionToken;
@@ -113,8 +113,12 @@ class RandomArchiveTest {
             image.position + STEP_NANOS / 2,
             image.transactions);
 
-    runCheck("Expecting code to raise a throwable", () -> assertThatThrownBy(() -> restorePoint(new RestorePoint.AtToken(restored.getToken()), null))
-        .isInstanceOf(BackupException.class));
+    runCheck(
+        "Expecting code to raise a throwable",
+        () ->
+            assertThatThrownBy(
+                    () -> restorePoint(new RestorePoint.AtToken(restored.getToken()), null))
+                .isInstanceOf(BackupException.class));
   }
 
   @Test

@@ -169,7 +169,8 @@ final class OutcomeScenarioTest extends Scenario {
     Request prepare = createPrepare(createId(0));
     runUntilSuccessful("a", planWrite(X));
 
-    assertThat(((Outcome) callDirectly(getPrimary(0), prepare)).state()).isEqualTo(Outcome.State.ABORTED);
+    assertThat(((Outcome) callDirectly(getPrimary(0), prepare)).state())
+        .isEqualTo(Outcome.State.ABORTED);
   }
 
   @Test

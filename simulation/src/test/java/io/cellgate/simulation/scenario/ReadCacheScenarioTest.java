@@ -1,16 +1,16 @@
 package io.cellgate.simulation.scenario;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import io.cellgate.simulation.workload.Operation;
-import io.cellgate.simulation.workload.SessionPlan;
-import io.cellgate.simulation.workload.SessionRecord;
-import io.cellgate.simulation.workload.Statement;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.simulation.cluster.ClusterConfig;
-import io.cellgate.simulation.workload.Row;
-import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.simulation.cluster.ClusterConfig;
+import io.cellgate.simulation.workload.Operation;
+import io.cellgate.simulation.workload.Row;
+import io.cellgate.simulation.workload.SessionPlan;
+import io.cellgate.simulation.workload.SessionPlan.Mode;
+import io.cellgate.simulation.workload.SessionRecord;
+import io.cellgate.simulation.workload.Statement;
 import org.junit.jupiter.api.Test;
 
 /** A router polls nodes for the changes that keep its cached results usable. */

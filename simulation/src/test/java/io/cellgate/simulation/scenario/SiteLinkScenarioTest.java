@@ -1,10 +1,9 @@
 package io.cellgate.simulation.scenario;
 
 import static io.cellgate.core.KnownBugException.runCheck;
-import io.cellgate.core.KnownBugException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Member;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two sites are cut from each other, and both reach the third. */
 final class SiteLinkScenarioTest extends PrimaryPlacementScenario {

@@ -1,10 +1,9 @@
 package io.cellgate.sql.execution;
 
 import static io.cellgate.core.KnownBugException.runCheck;
-import io.cellgate.core.KnownBugException;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.KnownBugException;
 import io.cellgate.sql.program.PageLimits;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
