@@ -17,7 +17,7 @@ An index build ran on all shards at once, and took the median write from 90 ms t
 | Schema jobs | The router gets a permit before it begins a batch's transaction | Delaying the transaction on the node would age its snapshot. The price is one round trip per page |
 
 `ReadScheduler` and `catchUpBytesPerSecond` are deleted, and so are the three tests and two mutants of those fixed rates. `BackgroundThrottleTest` replaces them.
-The test that stalled commits lift the rate had lost its rate, so `UnflushedBacklogTest` checks that for entries. For file copies it is untested.
+The test that stalled commits lift the rate had lost its rate, so `UnflushedBacklogTest` checks that for entries. `BackgroundThrottleTest` checks it for file copies.
 Deleting the export's refusal at 250 ms of apply lag was a mistake, and it is back: a replica that is behind gets no reads, so it never counts as congested.
 
 ## Measurements

@@ -48,7 +48,7 @@ Earlier reverts restarted the process, so they never produced a primary that con
 Copy methods in the production classes would have been several hundred, and each new field a silent gap. The connections are reset, as TCP would be; `ForkedPrimaryTest` covers acknowledgements that survive.
 
 Both fault generators avoid [what remains of L1](limits-of-five-replicas.md), and exempt the reverted replica's own lease, proofs or closed positions until it has caught up.
-They also avoid three cases that are not limits, and that no seed therefore covers: a revert across a change of term, a revert while another replica has a corrupted disk, and a revert while a paused replica has unread appends.
+They also avoid three cases that are not limits, and that no seed therefore covers: a revert across a change of term, a revert while another replica has a corrupted disk, and a revert while a paused replica has unread appends. `RevertedPrimaryTest` scripts each of them.
 A review allowed one corrupted disk beside each revert. With the forgotten entries on all four others, 400 seeds passed. With three holders, of which the corruption can take one, 20 of 400 failed:
 of the ten that were read, nine stopped with a fork of two against two, and one elected a primary that lacked a committed entry.
 There the third holder got an old disk, and all five voted while unverified: the reverted primary, its lagging follower and that disk outvoted two holders, as three restored disks do in L2.

@@ -13,7 +13,9 @@
 | `snapshot-io-error-is-corruption` | `ProgramRunner` handles the error first | The mutant removes both handlers |
 | `non-voter-stays-primary` | The scripted primary applied no entries, and handed over for that reason. The first guess, a second rule in `Primary.continueMove`, was wrong | The test applies its entries |
 
+[K70](bugs/K70-mutants-not-run.md) has the run of the others.
+
 ## Fuzzing
 
 `DecoderFuzzScenarioTest` mutates the messages and log commands of a simulated cluster. Its first run found that a reply's count of key hashes sized an array unchecked: one changed field allocated 64 MB. `ByteReader.readArrayLength` bounds it now.
-`DecoderPropertiesTest` covers MySQL packets, and `ArchiveTest` changes each byte of a backup file. Copy messages, health reports and the records of log segments are not fuzzed.
+`DecoderPropertiesTest` covers MySQL packets, and `ArchiveTest` changes each byte of a backup file. Copy messages, health reports, log records, shard programs and catalog objects are mutated from the release's bytes ([K76](bugs/K76-decoders-and-alerts-untested.md)).

@@ -24,7 +24,7 @@ spread that to a cluster that has not finalized it.
 
 ## Rules for a later change
 
-- Raise `ClusterVersion.NEWEST` once per release. Read both forms always, and write the new one only if its version is active. This covers files, log entries, messages, shard programs and function names. Nothing detects a missing check.
+- Raise `ClusterVersion.NEWEST` once per release. Read both forms always, and write the new one only if its version is active. This covers files, log entries, messages, shard programs and function names. `Version7FormsTest` detects a missing check in an encoder, but not a new message, function name or enum constant that is sent too early ([K74](bugs/K74-encoders-are-unchecked.md)).
 - A stored enum is a `CodedEnum`, with its bytes in `StoredEnumTest`. Enums that occur only in messages still use ordinals, so their new constants go last.
 
 ## The test

@@ -61,7 +61,7 @@ On an overloaded machine, `PartitionIT` left a site without writes for over 30 s
 | The last report of a slow peer made it reachable for ever | For 5 s |
 | Late event loops counted once by themselves, and again in each round trip | They are subtracted from the round trips. The effect on false verdicts was not measured |
 
-A follower that is slow and also draining can be handed the role in such a partition, and hands it back. That was not tested.
+A follower that is slow and also draining was handed the role in such a partition, and handed it back without end ([R171](bugs/R171-slow-draining-follower-oscillates.md)).
 
 A primary whose disk had stalled looked only at its preferred follower, which usually waits for its next batch. It then stepped down with no successor, and could win the election itself.
 `primaryWithASlowDiskDelaysNoCommitOfAnotherShard` failed in five seeds of ten. My first fix, a later campaign, left those five. Choosing among the followers that have been sent every entry fixed them.

@@ -11,6 +11,6 @@ Dropping the table inside a transaction that wrote it would fail the commit, and
 periodically drops its tables that no connection holds, which also covers disconnects, crashes and DDL with an unknown outcome.
 
 A backup cannot skip these tables, which was the first plan: a restored `CREATE TABLE ... SELECT` would be empty. Instead their database name has the cluster's id, and
-every router drops those of another cluster once the restore allows DDL again. Only that rule has a test; no test restores such a table. No stored form changes.
+every router drops those of another cluster once the restore allows DDL again. That rule has a unit test, and `BackupIT` restores both kinds of table. No stored form changes.
 
 Each `CREATE TEMPORARY TABLE` is a DDL transaction on all shards. Its cost was not measured.

@@ -28,7 +28,7 @@ A replica whose engine cannot be replaced tries again every second while the oth
 
 **The test** loads a library with `LD_PRELOAD`, since no file can make `stat` or `mkdir` fail with EIO, and a Java `FileSystem` would not reach RocksDB. Without the fix, 8 of its 10 cases fail.
 `MediaErrorTest` substitutes ELOOP for EIO to test `OWNER`, `CONFLICT`, an existing directory and the free space. It also tests the rebuild limit's condition and a retried engine replacement.
-Each of its 6 cases fails with these parts of the fix reverted. The creation and drain markers have no test of their own.
+Each of its 6 cases fails with these parts of the fix reverted. `StorageErrorIT.drainOutlivesAFailedStatOfItsMarker` tests the drain marker. The creation marker has no test of its own.
 
 **Unchanged.** A process that is started while its own lock file or `identity.json` cannot be written fails with that error. `identity.json`, `addresses.json`, `instances.json` and a checkpoint
 that return EIO when they are read still count as corrupted, since a bad block must not keep a node down. The node then starts unverified, or drops that snapshot.

@@ -1,6 +1,6 @@
 # X-status: A message with a shard or replica index that is out of range halts the process
 
-Verdict: fixed. Test: `MalformedMessageIT.routerClosesTheConnectionOfAReportWithAnUnknownReplica`
+Verdict: fixed. Test: `MalformedMessageIT.routerSurvivesReportsWithAnUnknownReplicaOrPrimary`, `routerClosesTheConnectionOfAReportWithAnUnknownShard`
 
 Found by a model, by reading N43's fix. Such a message decodes, and then fails in its handler, which counts as a violated invariant. It takes an authenticated peer with a bug.
 

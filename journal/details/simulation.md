@@ -93,6 +93,11 @@ a published bug in another database, which the test's comment names. Every scena
 Each runs twice: with one replica per node, and with two nodes per site. `@OneReplicaPerNode` marks those whose fault must stop one
 shard and no other, and `@SharedNodes` those about what a node's replicas share.
 
+## Expected failures
+
+The test of an open bug has `@ExpectedToFail(withExceptions = KnownBugException.class)`, and passes its last check to `KnownBugException.runCheck` with a pattern of the symptom.
+A failed setup or another symptom then fails the test. A fix removes the annotation and the call.
+
 ## Mutants
 
 Each patch in `simulation/mutants` puts one bug into the production code. `bin/run-mutants [PATCH...]` applies it

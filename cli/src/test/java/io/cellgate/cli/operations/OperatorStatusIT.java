@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -84,6 +85,32 @@ class OperatorStatusIT {
         .containsEntry("cellgate_sql_errors_total{code=\"9004\"}", 0.0)
         .containsEntry(
             "cellgate_router_read_refusals_total{shard=\"1\",cause=\"overloaded\"}", 0.0);
+  }
+
+  /** promtool checks the rules only on series that its own test file defines. */
+  @Test
+  void everySeriesOfTheAlertRulesIsExported() throws Exception {
+    // These exist only with TLS, while a peer lacks log entries, and after reads.
+    List<String> conditionalNames =
+        List.of(
+            "cellgate_certificate_expiry_timestamp_seconds",
+            "cellgate_node_peer_remaining_downtime_seconds",
+            "cellgate_router_node_read_share");
+    List<String> names =
+        Pattern.compile("cellgate_\\w+")
+            .matcher(Files.readString(Path.of("../prometheus/alerts.yml")))
+            .results()
+            .map(MatchResult::group)
+            .filter(name -> !conditionalNames.contains(name))
+            .toList();
+    waitUntil(
+        "every replica has opened",
+        () -> cluster.getStatus().replicas().stream().allMatch(replica -> replica.state() != null));
+
+    List<String> series = new ArrayList<>(readMetrics("router-c-0").keySet());
+    series.addAll(readMetrics(cluster.getStatus().getReplicas(0).getLast().node()).keySet());
+
+    assertThat(series).map(name -> name.replaceFirst("\\{.*", "")).containsAll(names);
   }
 
   @Test
