@@ -7,12 +7,12 @@ With two of five replicas gone, only the other three are a quorum. A reboot dele
 
 ## The rule
 
-At SIGTERM, a verified replica that reaches exactly two other voters, its **witnesses**, stops replicating and stores a `StopRecord`: its term, its last entry, the witnesses with a reading of each one's clock, and the two absent voters.
+At SIGTERM, a verified replica that reaches exactly two other voters, its **witnesses**, and has not heard from the others for 30 s, stops replicating and stores a `StopRecord`: its term, its last entry, the witnesses with a reading of each one's clock, and the two absent voters.
 At its next start it is verified once both witnesses confirm the record. A witness confirms it if all of this holds:
 
 | Condition | What it excludes |
 |---|---|
-| It is verified, and has run since the reading | It has forgotten what follows |
+| It is verified, and has run since the reading, which is under 10 minutes old | It has forgotten what follows |
 | No absent voter has sent it a consensus message since the reading | A quorum without X, or of all five. Each has a witness and an absent voter, and one of those is its primary or candidate, unless X is |
 | Its log has no entry of a later term than the record's | A quorum that a later run of X led, or a forced recovery |
 | It has answered no other incarnation of X since the reading | A later run of X that this rule verified |
@@ -21,7 +21,7 @@ At its next start it is verified once both witnesses confirm the record. A witne
 So no later run of X has counted in any quorum, and the disk has every promise that X made. The record names its witnesses, since two runs could otherwise be confirmed by disjoint pairs.
 
 **A restart without a reboot** is a third way to count, which no witness sees. X could then commit with the two absent voters, be restored to an image of the stop, and be confirmed.
-So a replica with a stop record is verified by its rollback-detection record only after one witness has answered, which ends that witness's confirmation. The stop record is therefore in tmpfs too.
+So a replica with a stop record is verified by its rollback-detection record only after one witness has answered, which ends that witness's confirmation, or after 11 minutes. The stop record is therefore in tmpfs too.
 
 ## Rejected by argument
 
@@ -32,11 +32,11 @@ So a replica with a stop record is verified by its rollback-detection record onl
 
 Each of these leaves X unverified, as before:
 
-- A power loss, SIGKILL before the reboot, or a stop within about 4 s of the site's loss.
+- A power loss, SIGKILL before the reboot, or a stop within 30 s of the site's loss, or a reboot of over 10 minutes.
 - A site that is lost, or briefly returns, while X is down.
 - A witness that restarts while X is down. Two survivors must not reboot together.
 - X crashes between the first confirmation and the second.
 
 ## Cost
 
-One small file and two syncs at such a stop, and two messages of cluster version 8. The shard commits nothing while X is down. If both witnesses are lost while X is stopped, and the absent site returns instead, X no longer counts by its rollback-detection record.
+One small file and two syncs at such a stop, and two messages of cluster version 8. The shard commits nothing while X is down. If both witnesses are lost while X is stopped, and the absent site returns instead, X counts only 11 minutes after its start ([R173](bugs/R173-stop-record-delays-restart.md)).

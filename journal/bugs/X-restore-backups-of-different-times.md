@@ -13,10 +13,10 @@ taken when all hosts have stopped. It named only lost writes as the effect; `dep
 
 **No fix restores the transaction.** The missing half is on no disk, and the other half has overwritten the rows that an undo would need.
 
-**It is now detected.** Each shard stores the positions around its last outage of 5 s or more, and its last commit with each other shard (`SharedCommits`). The reports with which primaries confirm RESOLVEs carry the outage.
+**It is now detected.** Each shard stores the positions around its last eight outages ([R172](R172-detection-misses-close-copies.md)), and its last commit with each other shard (`SharedCommits`). The reports with which primaries confirm RESOLVEs carry the outage.
 Every PREPARE lies between its transaction's id and its commit. If both are within a participant's outage, that participant has no PREPARE, so a report is never false.
 The primary logs both shards and raises `node_partial_transactions_total`, which `cluster status` and an alert show until its process restarts.
 
-It misses a transaction that began to commit before the older copy was taken, unless a later one shares the two shards. It says nothing about a shard after its forced recovery, which announces the loss itself.
+It misses a transaction that began to commit before the older copy was taken, unless a later one shares the two shards. It can also miss one whose positions the older shard uses again before it hears of the later clock. It says nothing about a shard after its forced recovery, which announces the loss itself.
 
-**Cost.** Two keys in each engine, and 16 bytes in each report, with cluster version 8. After an outage a primary asks for the reports that it lacks.
+**Cost.** Two keys in each engine, and 16 bytes for each recent outage in a report, with cluster version 8. After an unverified start a primary asks for the reports that it lacks.

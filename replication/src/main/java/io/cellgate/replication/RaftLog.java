@@ -130,7 +130,12 @@ public final class RaftLog implements ReplicatedLog {
     if (stopRecord != null) {
       rejoinAttempt =
           new RejoinAttempt(
-              stopRecord, copyHost, links, revertGuard, rollbackRecord.isVerified(shard));
+              stopRecord,
+              copyHost,
+              links,
+              revertGuard,
+              rollbackRecord.isVerified(shard),
+              loop.nanoTime());
     }
   }
 
@@ -189,7 +194,7 @@ public final class RaftLog implements ReplicatedLog {
         links.send(peer, clockMonitor.createRequest(getNodeId(peer)));
       }
     } else {
-      rejoinAttempt.sendRequestsIfDue(now);
+      rejoinAttempt.poll(now);
     }
   }
 
@@ -470,9 +475,15 @@ public final class RaftLog implements ReplicatedLog {
         getCommitted().index(),
         log.getLast().term(),
         log.getLast().index(),
-        diskProblem.isEmpty() ? consensus.describeProblem() : diskProblem,
+        diskProblem.isEmpty() ? describeProblem() : diskProblem,
         health.describeSlowness(),
         diskProblem.isEmpty() ? consensus.getHistoryComparisons() : Map.of());
+  }
+
+  private String describeProblem() {
+    return rejoinAttempt == null || replica.isVerified()
+        ? consensus.describeProblem()
+        : consensus.describeProblem() + rejoinAttempt.describeWait();
   }
 
   private final class Receiver implements PeerLinks.Receiver {

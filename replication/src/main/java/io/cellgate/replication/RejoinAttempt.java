@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,13 @@ import org.jspecify.annotations.Nullable;
 final class RejoinAttempt {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
-  /** Nodes that are stopped together do not take each other for absent. */
-  private static final long ABSENCE_NANOS = SECONDS.toNanos(2);
+  private static final long MAX_WITNESS_SILENCE_NANOS = SECONDS.toNanos(2);
+
+  /** Sites that are stopped one after the other do not take each other for lost. */
+  private static final long MIN_ABSENCE_NANOS = SECONDS.toNanos(30);
+
+  /** By then no witness confirms the record, even if its clock is slow. */
+  private static final long ANSWER_TIMEOUT_NANOS = RejoinWitness.MAX_RECORD_AGE_NANOS * 11 / 10;
 
   private final StopRecord record;
   private final LocalReplica replica;
@@ -40,6 +46,7 @@ final class RejoinAttempt {
   private final RevertGuard revertGuard;
   private final boolean hasRollbackRecord;
   private final boolean isLogComplete;
+  private final long answerDeadline;
 
   /** By witness, the incarnation of this replica to which it has confirmed the record. */
   private final Map<Integer, Long> confirmedIncarnations = new HashMap<>();
@@ -51,8 +58,10 @@ final class RejoinAttempt {
       CopyHost host,
       PeerLinks links,
       RevertGuard revertGuard,
-      boolean hasRollbackRecord) {
+      boolean hasRollbackRecord,
+      long now) {
     this.record = record;
+    this.answerDeadline = now + ANSWER_TIMEOUT_NANOS;
     this.replica = host.replica();
     this.peers = host.peers();
     this.health = host.health();
@@ -82,10 +91,14 @@ final class RejoinAttempt {
       }
       PeerNode node = host.health().getPeer(voter.nodeId());
       ClockSample sample = samples.get(voter.nodeId());
-      if (sample != null && node.hasReported() && node.getReportAgeNanos(now) < ABSENCE_NANOS) {
+      if (sample != null
+          && node.hasReported()
+          && node.getReportAgeNanos(now) < MAX_WITNESS_SILENCE_NANOS) {
         witnesses.add(new StopRecord.Witness(voter.id(), sample.reading()));
-      } else {
+      } else if (!node.hasReported() || node.getReportAgeNanos(now) >= MIN_ABSENCE_NANOS) {
         absentIds.add(voter.id());
+      } else {
+        return null;
       }
     }
     EntryLog log = host.log();
@@ -99,7 +112,25 @@ final class RejoinAttempt {
     return hasRollbackRecord && revertGuard.isTrusted();
   }
 
-  void sendRequestsIfDue(long now) {
+  /** Returns a suffix for the replica's status. */
+  String describeWait() {
+    return "; after its clean stop, this replica waits for %s%s"
+        .formatted(
+            record.witnesses().stream()
+                .map(StopRecord.Witness::replicaId)
+                .collect(Collectors.joining(isDiskCurrent() ? " or " : " and ")),
+            isDiskCurrent() ? ", for at most 11 minutes" : "");
+  }
+
+  void poll(long now) {
+    if (now >= answerDeadline && isDiskCurrent() && !replica.isForked()) {
+      replica.markVerified();
+    } else {
+      sendRequestsIfDue(now);
+    }
+  }
+
+  private void sendRequestsIfDue(long now) {
     if (now < nextRequestTime) {
       return;
     }

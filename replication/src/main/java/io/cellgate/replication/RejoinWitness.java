@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
@@ -18,6 +19,9 @@ import java.util.stream.Collectors;
  * entry of a later term. See journal/clean-reboots.md.
  */
 final class RejoinWitness {
+  /** It bounds the wait of a replica that restarts in the same boot and reaches no witness. */
+  static final long MAX_RECORD_AGE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   private record Answer(long time, RejoinMessage.Response response) {}
 
   private final ReplicatedLog log;
@@ -64,7 +68,7 @@ final class RejoinWitness {
         log.isVerified()
             && log.getLastAppended().term() <= record.term()
             && hasVotersOf(record, peers.getSpec(sender).id())
-            && hasReadingAfter(record, lastEventTime);
+            && hasReadingAfter(record, Math.max(lastEventTime, now - MAX_RECORD_AGE_NANOS));
     var response = new RejoinMessage.Response(request.incarnation(), isConfirmed);
     lastAnswersByPeer.put(sender, new Answer(now, response));
     return response;

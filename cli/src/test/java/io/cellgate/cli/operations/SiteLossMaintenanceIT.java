@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.DataLoss;
 import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.harness.Waiting;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.ProcessConfig;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +30,7 @@ class SiteLossMaintenanceIT {
               .toList();
       cluster.runCommand("cluster", "drain", "--id", String.join(",", spareIds)).requireSuccess();
       cluster.killSite("a");
+      long lossNanoTime = System.nanoTime();
 
       // B2: one of the last three replicas is stopped and started.
       String lastId = replicas.getLast().nodeId();
@@ -35,6 +38,9 @@ class SiteLossMaintenanceIT {
       cluster.runCommand("cluster", "start", "--id", lastId).requireSuccess();
       Notes.assertServing(() -> cluster.connect("b"));
 
+      Waiting.waitUntil(
+          "the site counts as lost",
+          () -> System.nanoTime() - lossNanoTime > Duration.ofSeconds(31).toNanos());
       // A reboot loses the rollback-detection record and the instance number.
       for (ReplicaSpec survivor : replicas.subList(3, 5)) {
         cluster.runCommand("cluster", "down", "--id", survivor.nodeId()).requireSuccess();

@@ -25,7 +25,6 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +36,9 @@ import org.slf4j.LoggerFactory;
 final class ResolveReports {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResolveReports.class);
   private static final int MAX_OPEN_LINKS = 8;
+
+  /** A replica that starts this early in the life of its cluster has nothing to restore. */
+  private static final long CREATION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** How long after its own outage a shard waits for the others to start. */
   private static final long OUTAGE_CHECK_NANOS = TimeUnit.MINUTES.toNanos(10);
@@ -74,19 +76,26 @@ final class ResolveReports {
     missingShards.or(shards);
   }
 
-  /** After an outage, which may have been a restore, asks each shard whose report is missing. */
+  /**
+   * After an unverified start, which may follow a restore, asks each shard whose report is missing.
+   */
   void markMissingAfterOutage() {
-    LogGap gap = getLastGap();
-    if (gap != null
-        && context.state().getApplied().position() - gap.endPosition() < OUTAGE_CHECK_NANOS) {
+    long startFloor = context.getStartFloor();
+    if (startFloor - topology.get().getInitialPosition() > CREATION_NANOS
+        && context.state().getApplied().position() - startFloor < OUTAGE_CHECK_NANOS
+        && !listRecentGaps().isEmpty()) {
       IntStream.range(0, topology.get().getShardCount())
           .filter(shard -> shard != context.spec().shard() && !reports.containsKey(shard))
           .forEach(missingShards::set);
     }
   }
 
-  private @Nullable LogGap getLastGap() {
-    return context.state().getOutcomes().getSharedCommits().getLastGap();
+  private List<LogGap> listRecentGaps() {
+    return context
+        .state()
+        .getOutcomes()
+        .getSharedCommits()
+        .listGapsAbove(context.state().getApplied().position() - OUTAGE_CHECK_NANOS);
   }
 
   private void checkGap(int shard, LogGap gap) {
@@ -147,7 +156,7 @@ final class ResolveReports {
         context.state().getApplied().position()
             - context.limits().outcomeRetentionNanos() / REPORT_DELAY_DIVISOR;
     return createReport(context.spec().shard(), context.state(), position)
-        .withLastGap(getLastGap());
+        .withGaps(listRecentGaps());
   }
 
   /**
@@ -172,9 +181,10 @@ final class ResolveReports {
       return;
     }
     reports.put(report.shard(), report);
-    LogGap gap = report.lastGap();
-    if (gap != null && (known == null || !gap.equals(known.lastGap()))) {
-      checkGap(report.shard(), gap);
+    for (LogGap gap : report.gaps()) {
+      if (known == null || !known.gaps().contains(gap)) {
+        checkGap(report.shard(), gap);
+      }
     }
     // A report below the watermark cannot confirm all that the next pass will check.
     if (report.position()

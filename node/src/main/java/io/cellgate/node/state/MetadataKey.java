@@ -18,7 +18,7 @@ public enum MetadataKey {
   CONFIGURATION('M'),
   WATERMARK('H'),
   /** This key and the next belong to {@link SharedCommits}. */
-  LAST_GAP('G'),
+  LAST_GAPS('G'),
   SHARED_COMMITS('S'),
   CUT_RECORDS('N'),
   OUTCOME('O'),

@@ -152,12 +152,10 @@ public final class ShardState {
       // A fence could now abort a transaction whose PREPARE was discarded after it had committed.
       current.change().metadata().add(outcomes.expireUnknownBelow(entry.position()));
     }
-    if (entry.term() != applied.term()) {
-      if (RecoveryEpoch.fromTerm(entry.term()) != RecoveryEpoch.fromTerm(applied.term())) {
-        cutRecords.clearRecords(current.change().metadata());
-      }
-      outcomes.getSharedCommits().recordGap(applied, entry.getId(), current.change().metadata());
+    if (RecoveryEpoch.fromTerm(entry.term()) != RecoveryEpoch.fromTerm(applied.term())) {
+      cutRecords.clearRecords(current.change().metadata());
     }
+    outcomes.getSharedCommits().recordGap(applied, entry, current.change().metadata());
     if (ShardConfiguration.isEntry(entry.payload())) {
       current
           .change()

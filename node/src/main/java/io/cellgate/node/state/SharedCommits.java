@@ -7,9 +7,11 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.LogGap;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +21,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What shows, after all nodes were restored from disks of different times, that another shard has
  * lost its part of a transaction: this shard's last commit with each other shard, and its own last
- * outage. See journal/bugs/X-restore-backups-of-different-times.md.
+ * gaps. See journal/bugs/X-restore-backups-of-different-times.md.
  */
 public final class SharedCommits {
-  /** Longer than an election, which must not replace the gap of a restore. */
-  private static final long MIN_GAP_NANOS = SECONDS.toNanos(5);
+  /** A primary appends more often, unless its clock jumps, as after a restore of other shards. */
+  private static final long MIN_GAP_IN_TERM_NANOS = SECONDS.toNanos(1);
+
+  /** Positions stop with the cluster, so the gap of a restore can be as short as an election's. */
+  private static final int MAX_GAP_COUNT = 8;
 
   /** Every PREPARE of the transaction is above {@code idPosition}, and not above its commit. */
   public record Commit(long idPosition, long commitPosition) {
@@ -40,11 +45,14 @@ public final class SharedCommits {
   /** Of the outcomes that {@link OutcomeTable} has deleted. */
   private final Map<Integer, Commit> lastCommitsByShard = new TreeMap<>();
 
-  private @Nullable LogGap lastGap;
+  private final List<LogGap> gaps = new ArrayList<>();
 
   SharedCommits(KeyValueReader engine) {
-    byte[] storedGap = engine.get(MetadataKey.LAST_GAP.getKey());
-    lastGap = storedGap == null ? null : LogGap.readFrom(new ByteReader(storedGap));
+    byte[] storedGaps = engine.get(MetadataKey.LAST_GAPS.getKey());
+    ByteReader gapReader = new ByteReader(storedGaps == null ? new byte[0] : storedGaps);
+    while (gapReader.getRemaining() > 0) {
+      gaps.add(LogGap.readFrom(gapReader));
+    }
     byte[] storedCommits = engine.get(MetadataKey.SHARED_COMMITS.getKey());
     ByteReader reader = new ByteReader(storedCommits == null ? new byte[0] : storedCommits);
     while (reader.getRemaining() > 0) {
@@ -52,21 +60,25 @@ public final class SharedCommits {
     }
   }
 
-  /** Returns the last outage that no forced recovery ended, or null. */
-  public @Nullable LogGap getLastGap() {
-    return lastGap;
+  /** Returns the last gaps that end above {@code position}. None is that of a forced recovery. */
+  public List<LogGap> listGapsAbove(long position) {
+    return gaps.stream().filter(gap -> gap.endPosition() > position).toList();
   }
 
   /** Adds to {@code metadata} the write that stores a gap between the two entries, if any. */
-  void recordGap(EntryId previous, EntryId next, List<Write> metadata) {
-    if (next.position() - previous.position() >= MIN_GAP_NANOS
+  void recordGap(EntryId previous, LogEntry next, List<Write> metadata) {
+    if ((next.term() != previous.term()
+            || next.position() - previous.position() >= MIN_GAP_IN_TERM_NANOS)
         && RecoveryEpoch.fromTerm(previous.term()) == RecoveryEpoch.fromTerm(next.term())
         && previous.index() > 0
         && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
-      lastGap = new LogGap(previous.position(), next.position());
+      gaps.add(new LogGap(previous.position(), next.position()));
+      if (gaps.size() > MAX_GAP_COUNT) {
+        gaps.removeFirst();
+      }
       ByteWriter value = new ByteWriter();
-      lastGap.writeTo(value);
-      metadata.add(new Write(MetadataKey.LAST_GAP.getKey(), value.toByteArray()));
+      gaps.forEach(gap -> gap.writeTo(value));
+      metadata.add(new Write(MetadataKey.LAST_GAPS.getKey(), value.toByteArray()));
     }
   }
 

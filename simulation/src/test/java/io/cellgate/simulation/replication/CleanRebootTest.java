@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica is stopped cleanly while two others are cut off. */
 final class CleanRebootTest {
@@ -22,7 +23,7 @@ final class CleanRebootTest {
 
   private Cancellable isolateReplicas(int... indexes) {
     Cancellable partition = shard.isolate(shard.getReplicas(indexes));
-    shard.runFor(6000);
+    shard.runFor(35_000);
     return partition;
   }
 
@@ -49,7 +50,7 @@ final class CleanRebootTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 100, 3000, 700_000})
+  @ValueSource(ints = {0, 100, 3000, 500_000})
   void eachSurvivorRejoinsAfterRepeatedReboots(int downtimeMillis) {
     isolateReplicas(0, 1);
 
@@ -152,6 +153,52 @@ final class CleanRebootTest {
     shard.waitUntilHealthy();
   }
 
+  /** Site a stops, then the replica in site c, then site b. Only the sites a and c start again. */
+  private void restartWithoutWitnesses(int siteDelayMillis) {
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::stopCleanly);
+    shard.runFor(siteDelayMillis);
+    shard.getReplicas(4, 2, 3).forEach(SimulatedReplica::stopCleanly);
+    shard.getReplicas(0, 1, 4).forEach(SimulatedReplica::start);
+  }
+
+  @Test
+  void sitesThatStopInTurnRestartWithoutTheLastOne() {
+    restartWithoutWitnesses(20_000);
+
+    waitUntilWriteCommits();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R173: a replica with a stop record waits for a witness",
+      withExceptions = AssertionError.class)
+  void replicaThatStoppedDuringASiteLossRestartsAtOnceWithoutItsWitnesses() {
+    restartWithoutWitnesses(60_000);
+
+    waitUntilWriteCommits();
+  }
+
+  @Test
+  void replicaCountsWithoutItsWitnessesOnlyOnceTheyNoLongerConfirmItsRecord() {
+    Cancellable partition = isolateReplicas(0, 1);
+    stopped.stopCleanly();
+    Backup backup = stopped.createBackup();
+    Cancellable witnessPartition = shard.isolate(shard.getReplicas(2, 3));
+    partition.cancel();
+    stopped.start();
+    shard.runFor(600_000);
+    assertThat(stopped.log.getStatus().problem()).contains("waits for b-0 or b-1");
+    shard.runFor(80_000);
+    waitUntilWriteCommits();
+
+    shard.getReplicas(0, 1, 4).forEach(SimulatedReplica::powerOff);
+    witnessPartition.cancel();
+    stopped.restore(backup);
+    stopped.start();
+
+    shard.assertNoProgress();
+  }
+
   /** {@code -Dseeds=N} runs more seeds. {@link LogInvariants} fails if a commit is lost. */
   @Test
   void randomStopsAndRestoredCopiesLoseNoCommit() {
@@ -190,6 +237,11 @@ final class CleanRebootTest {
                   ? Cancellable.NONE
                   : shard.isolate(others.subList(0, 2));
         } else if (action < 7) {
+          if (random.nextBoolean()) {
+            // A process that has never heard from two voters need not wait to take them for lost.
+            target.restart();
+            shard.runFor(4000);
+          }
           target.stopCleanly();
           backups.add(target.createBackup());
           boolean reboots = random.nextBoolean();

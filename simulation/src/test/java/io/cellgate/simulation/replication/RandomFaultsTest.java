@@ -257,8 +257,10 @@ final class RandomFaultsTest {
       }
       Collections.shuffle(running, random);
       Cancellable partition = shard.isolate(running.subList(0, 2));
-      shard.runFor(random.nextInt(2000, 6000));
       SimulatedReplica survivor = running.getLast();
+      // A process that has never heard from two voters need not wait to take them for lost.
+      survivor.restart();
+      shard.runFor(random.nextInt(2000, 6000));
       stopAndRestart(
           survivor,
           random.nextBoolean() ? SimulatedReplica::stopCleanly : SimulatedReplica::shutDown);

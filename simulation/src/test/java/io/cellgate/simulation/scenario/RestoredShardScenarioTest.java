@@ -160,7 +160,14 @@ final class RestoredShardScenarioTest extends Scenario {
 
   /** After 120 s, shard 1 has deleted the outcome of the transaction. */
   @ParameterizedTest
-  @CsvSource({"6000, true", "120000, true", "6000, false", "120000, false"})
+  @CsvSource({
+    "200, true",
+    "200, false",
+    "6000, true",
+    "120000, true",
+    "6000, false",
+    "120000, false"
+  })
   void restoreReportsAPartialTransactionOnlyIfAShardLacksIt(int delayMillis, boolean isPartial) {
     if (!isPartial) {
       incrementOnBothShards();
@@ -175,9 +182,10 @@ final class RestoredShardScenarioTest extends Scenario {
     cluster.getPrimaryCheck(1).expireCommits();
     List<SimulatedNode> nodes =
         Stream.concat(cluster.getNodes(0).stream(), cluster.getNodes(1).stream()).toList();
-    nodes.forEach(Member::crash);
-    runForMillis(6000);
+    // Positions stop while no process runs.
+    cluster.getMembers().forEach(Member::losePower);
     restoreNodes(nodes, Stream.concat(olderBackups.stream(), newerBackups.stream()).toList());
+    cluster.getMembers().stream().filter(member -> !nodes.contains(member)).forEach(Member::start);
     runForMillis(20_000);
 
     assertThat(cluster.getCounters().getCounter(NodeStatus.PARTIAL_TRANSACTIONS_COUNTER).sum() > 0)

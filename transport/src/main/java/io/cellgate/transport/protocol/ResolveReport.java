@@ -3,27 +3,27 @@ package io.cellgate.transport.protocol;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * States that every PREPARE of {@code shard} at or below {@code position} has a committed RESOLVE,
  * except those of {@code inDoubt}. That stays true, so any node may relay it at any later time.
  *
- * @param lastGap the shard's last outage; null before cluster version 8
+ * @param gaps the shard's recent gaps; empty before cluster version 8
  */
 public record ResolveReport(
-    int shard, long position, Set<TransactionId> inDoubt, @Nullable LogGap lastGap) {
-  /** Added to the shard number of a report that ends with a gap. */
+    int shard, long position, Set<TransactionId> inDoubt, List<LogGap> gaps) {
+  /** Added to the shard number of a report that ends with gaps. */
   private static final int GAP_FLAG = 1 << 30;
 
   public ResolveReport(int shard, long position, Set<TransactionId> inDoubt) {
-    this(shard, position, inDoubt, null);
+    this(shard, position, inDoubt, List.of());
   }
 
-  public ResolveReport withLastGap(@Nullable LogGap gap) {
-    return new ResolveReport(shard, position, inDoubt, gap);
+  public ResolveReport withGaps(List<LogGap> newGaps) {
+    return new ResolveReport(shard, position, inDoubt, newGaps);
   }
 
   /** Returns whether the RESOLVE of {@code id} is committed. No PREPARE is above its commit. */
@@ -32,10 +32,10 @@ public record ResolveReport(
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeVarInt(lastGap == null ? shard : shard | GAP_FLAG);
+    writer.writeVarInt(gaps.isEmpty() ? shard : shard | GAP_FLAG);
     writer.writeLong(position).writeList(inDoubt, TransactionId::writeTo);
-    if (lastGap != null) {
-      lastGap.writeTo(writer);
+    if (!gaps.isEmpty()) {
+      writer.writeList(gaps, LogGap::writeTo);
     }
   }
 
@@ -46,6 +46,6 @@ public record ResolveReport(
         header & ~GAP_FLAG,
         reader.readLong(),
         new LinkedHashSet<>(reader.readList(TransactionId::readFrom)),
-        (header & GAP_FLAG) == 0 ? null : LogGap.readFrom(reader));
+        (header & GAP_FLAG) == 0 ? List.of() : reader.readList(LogGap::readFrom));
   }
 }
