@@ -68,6 +68,9 @@ final class StartPositionScenarioTest extends Scenario {
       value = "F93: the clocks of suspended routers do not count the time of the restore",
       withExceptions = AbandonedPositionException.class)
   void startPositionsExceedTheAbandonedHistoryAfterAllRoutersWereSuspended() {
+    // Later than any restored clock, since the shards exchange their clocks after a restore.
+    runForMillis(1000);
+    abandonedPosition = run("a", planWrite(X)).getPosition();
     List<Cancellable> suspensions =
         cluster.getRouters().stream()
             .map(router -> router.getMachine().suspend(/* keepsWallClock= */ true))
