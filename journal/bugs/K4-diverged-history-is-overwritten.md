@@ -1,6 +1,6 @@
 # K4: The only holders of a diverged history are overwritten without a conflict
 
-Verdict: partly fixed. Test: `RevertedMajorityTest.replicaAcceptsNoSnapshotThatLacksItsCommitAfterManyElections`, `RevertedMajorityTest.replicaAcceptsNoSnapshotFromAnotherBranchOfItsTerm`
+Verdict: partly fixed. Test: `RevertedMajorityTest.replicaAcceptsNoSnapshotThatLacksItsCommitAfterManyElections`, `RevertedMajorityTest.replicaAcceptsNoSnapshotFromAnotherBranchOfItsTerm`; `replicaWithAShortBranchAcceptsNoSnapshotFromAnotherBranchOfItsTerm` is expected to fail
 
 Found by reading. The simulator shows it: three replicas are reverted, and purge their logs. An intact replica then accepts their snapshot, and reports no conflict.
 That happened after 40 elections, and with none if the reverted primary continued its term.

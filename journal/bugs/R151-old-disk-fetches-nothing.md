@@ -1,6 +1,6 @@
 # R151: A replica with an old disk fetches no log without a primary
 
-Verdict: fixed. Test: `EmptiedReplicaTest.replicaWithAnOldDiskFetchesTheWriteAndStaysUnverified`
+Verdict: partly fixed. Test: `EmptiedReplicaTest.replicaWithAnOldDiskFetchesTheWriteAndStaysUnverified`; `replicaWhoseOldDiskEndsInAReplacedEntryFetchesTheWrite` is expected to fail
 
 Found by a model tester of consensus, on real processes. Site b was down, the replica in site c was restored from an earlier copy, and site a was lost 25 s later. `force-recovery` lacked an acknowledged row, which an empty disk would have kept.
 

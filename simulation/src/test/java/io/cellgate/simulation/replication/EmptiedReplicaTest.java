@@ -3,8 +3,10 @@ package io.cellgate.simulation.replication;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.log.TermStarts;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -142,4 +144,32 @@ final class EmptiedReplicaTest {
     assertThat(restored.isVerified()).isFalse();
     shard.assertNoProgress();
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "R151: only a primary truncates a log",
+      withExceptions = MissingWriteException.class)
+  void replicaWhoseOldDiskEndsInAReplacedEntryFetchesTheWrite() {
+    SimulatedReplica restored = shard.getReplica(4);
+    shard.replicas.forEach(replica -> replica.flushEnabled = false);
+    shard.getReplica(0).log.transferPrimary(4);
+    shard.waitUntil("the transfer", () -> shard.getPrimaryIndex() == 4);
+    Cancellable partition = shard.isolate(List.of(restored));
+    shard.write(restored, 100);
+    shard.runFor(3000);
+    SimulatedReplica.Backup backup = restored.createBackup();
+    partition.cancel();
+    shard.waitUntil("the failback", () -> shard.getPrimaryIndex() == 0);
+    shard.waitUntilHealthy();
+    EntryId entry = commitEntryAndEmptySiteC(/* purgesLog= */ false);
+    restored.restore(backup);
+    restored.start();
+    shard.runFor(20_000);
+
+    if (EntryId.LOG_ORDER.compare(restored.log.getLastAppended(), entry) < 0) {
+      throw new MissingWriteException();
+    }
+  }
+
+  private static final class MissingWriteException extends RuntimeException {}
 }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas 2, 3 and 4 are reverted together. An intact replica keeps the write that they lost. */
 final class RevertedMajorityTest {
@@ -177,12 +178,29 @@ final class RevertedMajorityTest {
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void replicaAcceptsNoSnapshotFromAnotherBranchOfItsTerm(
       boolean advancesClocks, boolean changesPrimary) {
+    assertThat(keepsOtherBranch(advancesClocks, /* entryCount= */ 600, changesPrimary)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K4: a branch that ends before the next sample shows no fork",
+      withExceptions = OverwrittenBranchException.class)
+  void replicaWithAShortBranchAcceptsNoSnapshotFromAnotherBranchOfItsTerm() {
+    if (!keepsOtherBranch(
+        /* advancesClocks= */ false, /* entryCount= */ 1, /* changesPrimary= */ false)) {
+      throw new OverwrittenBranchException();
+    }
+  }
+
+  private static final class OverwrittenBranchException extends RuntimeException {}
+
+  private boolean keepsOtherBranch(boolean advancesClocks, int entryCount, boolean changesPrimary) {
     List<SimulatedReplica> majority = shard.getReplicas(0, 1, 2);
     SimulatedReplica holder = shard.getReplica(3);
     List<Runnable> reverts = majority.stream().map(SimulatedReplica::createMemorySnapshot).toList();
     long term = holder.log.getTerm();
     holder.flushEnabled = advancesClocks;
-    writeEntries(600, 500);
+    writeEntries(entryCount, 500);
     long routerPosition = holder.clock.getPosition();
     shard.getReplicas(3, 4).forEach(SimulatedReplica::kill);
     shard.invariants.expireHistory();
@@ -207,6 +225,6 @@ final class RevertedMajorityTest {
     EntryId last = holder.log.getLastAppended();
     shard.runFor(70_000);
 
-    assertThat(holder.log.getLastAppended()).isEqualTo(last);
+    return holder.log.getLastAppended().equals(last);
   }
 }
