@@ -1,14 +1,15 @@
 # F109: Inserts on a restarted primary need the counter's shard
 
-Verdict: partly fixed. Test: `RestoredCounterIT`; expected to fail: `IdCounterTest.insertOnRestartedPrimaryNeedsNoCounter`
+Verdict: open. Test: `IdCounterTest.insertOnRestartedPrimaryNeedsNoCounter`
 
-Found by a model tester of the fix of [F93](F93-restore-repeats-generated-ids.md): after a rolling restart and the loss of three nodes, 8 of 16 inserts on healthy shards got 9003.
+Known issue: if the shard of a table's `AUTO_INCREMENT` counter has no quorum, and an insert reaches a primary whose process started after the router last read that counter, the router's inserts into that table get 9003 on healthy shards too. No data is lost. Restore that shard's quorum.
 
-**Cause.** A primary could not tell a restart from a restore, so it refused a router's range until the router had read the counter.
+Found by a model tester of the fix of [F93](F93-restore-repeats-generated-ids.md): after a rolling restart and the loss of three nodes, 8 of 16 inserts on healthy shards failed.
 
-**Fix.** A node's rollback record shows that its disk is the previous process's. It now also has the time since which successive processes have kept it, and a primary refuses only ranges that were checked before then.
-A restore ends that chain, so a later restart cannot hide it from an idle router. That was the flaw of refusing only on a primary that started unverified.
+**Cause.** A primary cannot tell a restart from a restore, so it refuses the range until the router has read the counter.
 
-**Open.** A reboot, or a stop of over 10 minutes, loses the record, and looks like a restore. Inserts then need the counter's shard once. They also need it whenever a range is used up.
+**Not attempted.** A router could read its counters when any node restarts, which only shortens the exposure. Undoing F93 would bring back duplicate ids, which is worse than a refusal.
 
-**Cost.** Eight bytes in the record, which the earlier release ignores.
+Refusing only on a primary that started unverified was rejected by reading. After a restore and a second, verified restart, an idle router's old range would be accepted. That needs the position of the last unverified start on disk.
+
+**A second attempt** (5399bf55) kept the ranges across a restart with the same disk. It [repeated ids](R176-stopped-node-accepts-lost-range.md) after a restore, and was undone.

@@ -17,5 +17,5 @@ Comparing the counter with the range fails once another router has reserved the 
 during which the machines of all routers were suspended. The expected failure `StartPositionScenarioTest.startPositionsExceedTheAbandonedHistoryAfterAllRoutersWereSuspended`
 shows that the start positions then lie below the abandoned history. It reads a cut, since the simulator generates no ids. The tester's script found that the catalog follows the restore. Cached rows did not; see [F159](F159-cache-spans-restore.md).
 
-**Cost.** Eight bytes per insert request (protocol 5). Once a rebooted node is primary ([F109](F109-restarted-primary-needs-counter.md)), each router repeats an insert per table, which needs the counter's shard. If it is the counter's primary, the rest of each range is skipped.
+**Cost.** Eight bytes per insert request (protocol 5). Once a restarted node is primary, each router repeats an insert per table, which needs the counter's shard. If it is the counter's primary, the rest of each range is skipped.
 An `UPDATE` of the column takes one more round trip.

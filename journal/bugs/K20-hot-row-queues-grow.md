@@ -16,3 +16,5 @@ A plain limit on the length was rejected: it would refuse the waiters behind one
 
 **Runs.** In a burst of 15 s at twice the capacity, 54% succeeded, 46% were refused, and 4 of 4,260 timed out. All succeeded 3 s later. On a cluster that had just started and was moving its primaries, 12% timed out.
 The original run, with a node down for 28 s, was not repeated.
+
+[R178](R178-fixed-pool-is-refused.md) later raised the limit to at least 64 waiters, and ends the refusals each time that the queue has reached it.

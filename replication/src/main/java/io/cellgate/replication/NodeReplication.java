@@ -156,10 +156,6 @@ public final class NodeReplication {
     clockMonitor =
         new ClockMonitor(
             loop, environment.clock(), rollbackRecord.verifyLog(loop.nanoTime()), this::onAlarm);
-    Long firstTime = rollbackRecord.getFirstTime();
-    if (firstTime != null) {
-      environment.clock().setDiskAge(loop.nanoTime() - firstTime);
-    }
     clockMonitor.restoreSamples(rollbackRecord.readSamples(clockMonitor.getClockId()));
     closedPositions =
         new ClosedPositionExchange(

@@ -44,20 +44,12 @@ class RestoredCounterIT {
                 + " (buyer INT PRIMARY KEY, id BIGINT AUTO_INCREMENT, KEY (id))",
             "INSERT INTO " + table + " (buyer) VALUES (1)");
       }
-      execute(
-          first,
-          "CREATE TABLE restarted (id INT AUTO_INCREMENT PRIMARY KEY)",
-          "INSERT INTO restarted VALUES ()");
       cluster.kill(nodeIds);
       for (String id : nodeIds) {
         HistoryConflictIT.replaceTree(cluster.getProcessDirectory(id), backup.resolve(id));
       }
       cluster.startStopped();
       cluster.waitUntilServing();
-      execute(first, "INSERT INTO restarted VALUES ()");
-      assertThat(queryRows(first, "SELECT LAST_INSERT_ID()"))
-          .as("a restart with the same disks keeps the range")
-          .containsExactly("2");
       for (String table : FIRST_WRITES.keySet()) {
         execute(second, "INSERT INTO " + table + " (buyer) VALUES (2)");
         assertThat(queryRows(second, "SELECT LAST_INSERT_ID()")).containsExactly("129");
@@ -67,10 +59,6 @@ class RestoredCounterIT {
       for (String id : nodeIds) {
         HistoryConflictIT.replaceTree(backup.resolve(id), cluster.getProcessDirectory(id));
       }
-      cluster.startStopped();
-      cluster.waitUntilServing();
-      // A later restart with the same disks must not hide the restore from an idle router.
-      cluster.kill(nodeIds);
       cluster.startStopped();
       cluster.waitUntilServing();
 

@@ -27,7 +27,6 @@ public final class PositionClock {
   private final AtomicLong offset;
   private final WallClockSteps wallClockSteps;
   private volatile long jumpPropagatedNanoTime;
-  private volatile long diskStartNanoTime;
 
   /** Creates a clock with no wall clock, for a process that holds no lease or proof. */
   public PositionClock(LongSupplier nanoTime, long initialPosition) {
@@ -40,7 +39,6 @@ public final class PositionClock {
     this.initialPosition = initialPosition;
     this.initialOffset = initialPosition - nanoTime.getAsLong();
     this.jumpPropagatedNanoTime = initialPosition - initialOffset;
-    this.diskStartNanoTime = initialPosition - initialOffset;
     this.offset = new AtomicLong(initialOffset);
     this.wallClockSteps = new WallClockSteps(nanoTime, wallNanos);
   }
@@ -71,16 +69,6 @@ public final class PositionClock {
   /** Returns the position less the time since this clock was created. It never decreases. */
   public long getStartPosition() {
     return initialPosition + offset.get() - initialOffset;
-  }
-
-  /** Declares that earlier processes have used this one's disk, unrestored, for {@code nanos}. */
-  public void setDiskAge(long nanos) {
-    diskStartNanoTime = nanoTime.getAsLong() - nanos;
-  }
-
-  /** Like {@link #getStartPosition}, but counts the processes of {@link #setDiskAge} too. */
-  public long getDiskStartPosition() {
-    return offset.get() + diskStartNanoTime;
   }
 
   /** Returns how far the position has advanced since the cluster was created. */

@@ -51,9 +51,8 @@ public interface ShardView extends KeyValueReader {
   }
 
   /**
-   * Returns the position at which the primary's process started, or the first of the processes that
-   * are known to have left it their disk. A restore from a backup may have undone any write before
-   * it.
+   * Returns the position at which the primary's process started. A restore from a backup may have
+   * undone any write before it.
    */
   default long getProcessStartPosition() {
     return 0;

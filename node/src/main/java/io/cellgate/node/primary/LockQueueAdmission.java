@@ -15,10 +15,10 @@ import java.util.function.LongSupplier;
 final class LockQueueAdmission {
   private static final long WINDOW_NANOS = SECONDS.toNanos(1);
 
-  /** An overloaded queue keeps as many waiters as it grants in this time. */
+  /** An overloaded queue shrinks to as many waiters as it grants in this time. */
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(2);
 
-  private static final int MIN_REFUSED_QUEUE_LENGTH = 8;
+  private static final int MIN_REFUSED_QUEUE_LENGTH = 64;
   private static final int MIN_GRANT_COUNT = 2;
   private static final int MIN_EXCESS_COUNT = 3;
 
@@ -58,6 +58,7 @@ final class LockQueueAdmission {
     int grantCount;
     private int arrivalCount;
     private int score;
+    private boolean isRefusing;
     private long maxWaiterCount;
     private long windowStartNanoTime;
 
@@ -70,7 +71,15 @@ final class LockQueueAdmission {
         finishWindow(now);
       }
       arrivalCount++;
-      return score >= OVERLOAD_SCORE && waiterCount >= maxWaiterCount;
+      boolean wasRefusing = isRefusing;
+      isRefusing = score >= OVERLOAD_SCORE && waiterCount >= maxWaiterCount;
+      if (wasRefusing && !isRefusing) {
+        // The retries of refused clients look like an overload. Admitting them shows whether the
+        // queue still grows.
+        score = 0;
+        startWindow(now);
+      }
+      return isRefusing;
     }
 
     private void finishWindow(long now) {
@@ -81,6 +90,10 @@ final class LockQueueAdmission {
       maxWaiterCount =
           Math.max(
               MIN_REFUSED_QUEUE_LENGTH, grantCount * MAX_WAIT_NANOS / (now - windowStartNanoTime));
+      startWindow(now);
+    }
+
+    private void startWindow(long now) {
       windowStartNanoTime = now;
       arrivalCount = 0;
       grantCount = 0;

@@ -179,7 +179,7 @@ final class TransactionView implements ShardView {
 
   @Override
   public long getProcessStartPosition() {
-    return context.clock().getDiskStartPosition();
+    return context.clock().getStartPosition();
   }
 
   @Override

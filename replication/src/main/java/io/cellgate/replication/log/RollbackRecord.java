@@ -15,7 +15,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,9 +34,7 @@ public final class RollbackRecord {
   /** After this long, the node may have run on another machine since the record was written. */
   private static final long MAX_AGE_NANOS = SECONDS.toNanos(600);
 
-  /** {@code firstTime} is null in a record of cluster version 7. */
-  private record Content(
-      ClockCheckpoint clocks, long frameId, BitSet verifiedShards, @Nullable Long firstTime) {}
+  private record Content(ClockCheckpoint clocks, long frameId, BitSet verifiedShards) {}
 
   private final Disk disk;
   private final BitSet verifiedShards = new BitSet();
@@ -45,10 +42,6 @@ public final class RollbackRecord {
   private boolean previousFrameFound;
   private @Nullable DiskFile file;
   private long frameId;
-
-  /** The monotonic time since which successive processes have kept a record, or null. */
-  private @Nullable Long firstTime;
-
   private boolean changed;
   private long refreshTime = Long.MIN_VALUE;
 
@@ -60,10 +53,7 @@ public final class RollbackRecord {
       if (body != null) {
         previous =
             new Content(
-                ClockCheckpoint.readFrom(body),
-                body.readLong(),
-                BitSet.valueOf(body.readBytes()),
-                body.getRemaining() == 0 ? null : body.readLong());
+                ClockCheckpoint.readFrom(body), body.readLong(), BitSet.valueOf(body.readBytes()));
       }
     } catch (IOException error) {
       LOGGER.warn("Cannot read the rollback-detection record; starting unverified", error);
@@ -86,17 +76,11 @@ public final class RollbackRecord {
       long age = now - previous.clocks().time();
       if (age >= 0 && age <= MAX_AGE_NANOS) {
         verifiedShards.or(previous.verifiedShards());
-        firstTime = previous.firstTime();
         return previous.clocks();
       }
     }
     clear();
     return null;
-  }
-
-  /** Returns a time since which the disk was not restored, if an earlier process shows one. */
-  public @Nullable Long getFirstTime() {
-    return firstTime;
   }
 
   /** Returns the samples of peers' clocks that a process with {@code clockId} has left. */
@@ -156,8 +140,7 @@ public final class RollbackRecord {
     changed = false;
     ByteWriter body = new ByteWriter();
     clockMonitor.createCheckpoint(now).writeTo(body);
-    firstTime = Objects.requireNonNullElse(firstTime, now);
-    body.writeLong(frameId).writeBytes(verifiedShards.toByteArray()).writeLong(firstTime);
+    body.writeLong(frameId).writeBytes(verifiedShards.toByteArray());
     try {
       if (refreshDue) {
         refreshTime = now + ClockCheckpoint.MAX_INTERVAL_NANOS;
@@ -183,7 +166,6 @@ public final class RollbackRecord {
   /** Makes the next start of every replica unverified, until {@link #setVerified} is called. */
   public void clear() {
     verifiedShards.clear();
-    firstTime = null;
     refreshTime = Long.MIN_VALUE;
     deleteFile();
   }

@@ -6,7 +6,9 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -21,6 +23,10 @@ public final class WideReadQueue {
   public static final int MIN_REQUEST_COUNT = 16;
 
   private static final int MAX_OUTSTANDING_COUNT = 4096;
+
+  /** A program with fewer outstanding requests passes the waiters, up to twice the limit in all. */
+  private static final int PROGRAM_SHARE = MAX_OUTSTANDING_COUNT / 8;
+
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(1);
 
   private final DatabaseException refusal =
@@ -29,6 +35,7 @@ public final class WideReadQueue {
               .formatted(MIN_REQUEST_COUNT));
   private final EventLoop loop;
   private final SequencedMap<Long, Waiter> waiters = new LinkedHashMap<>();
+  private final Map<Integer, Integer> outstandingCountsByProgram = new HashMap<>();
   private long lastSequence;
   private int outstandingCount;
   private boolean isStartScheduled;
@@ -44,8 +51,13 @@ public final class WideReadQueue {
    * must call {@link #recordRequests} before it returns.
    */
   public void submitBatch(
-      BooleanSupplier isCancelled, Runnable start, Consumer<DatabaseException> onRefusal) {
-    if (waiters.isEmpty() && outstandingCount < MAX_OUTSTANDING_COUNT) {
+      int programHash,
+      BooleanSupplier isCancelled,
+      Runnable start,
+      Consumer<DatabaseException> onRefusal) {
+    if ((waiters.isEmpty() && outstandingCount < MAX_OUTSTANDING_COUNT)
+        || (outstandingCountsByProgram.getOrDefault(programHash, 0) < PROGRAM_SHARE
+            && outstandingCount < 2 * MAX_OUTSTANDING_COUNT)) {
       start.run();
       return;
     }
@@ -62,11 +74,14 @@ public final class WideReadQueue {
     waiters.put(sequence, new Waiter(isCancelled, start, timeout));
   }
 
-  public void recordRequests(int requestCount) {
+  public void recordRequests(int programHash, int requestCount) {
+    outstandingCountsByProgram.merge(programHash, requestCount, Integer::sum);
     outstandingCount += requestCount;
   }
 
-  public void recordReply() {
+  public void recordReply(int programHash) {
+    outstandingCountsByProgram.computeIfPresent(
+        programHash, (_, count) -> count == 1 ? null : count - 1);
     if (--outstandingCount < MAX_OUTSTANDING_COUNT && !waiters.isEmpty() && !isStartScheduled) {
       isStartScheduled = true;
       loop.execute(this::startWaiters);

@@ -21,6 +21,7 @@ import io.cellgate.router.cluster.ReplyCollector;
 import io.cellgate.router.cluster.WideReadQueue;
 import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.Reply;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -140,7 +141,9 @@ public final class CutSession implements ShardSession {
       @Override
       void send(ReplicaCall.Target target, Consumer<List<Reply>> onReplies) {
         meter.discardPages();
-        client.getWideReads().recordRequests(wideRequestCount);
+        if (wideRequestCount > 0) {
+          client.getWideReads().recordRequests(programHash, wideRequestCount);
+        }
         ReplyCollector.collect(
             requests.size(),
             (index, onReply) ->
@@ -149,7 +152,7 @@ public final class CutSession implements ShardSession {
                     target,
                     reply -> {
                       if (wideRequestCount > 0 && requests.get(index).continuation() == null) {
-                        client.getWideReads().recordReply();
+                        client.getWideReads().recordReply(programHash);
                       }
                       onReply.accept(meter.meterReply(reply));
                     }),
@@ -213,6 +216,8 @@ public final class CutSession implements ShardSession {
     /** The first pages of a wide batch, else 0. Nodes give later pages only their spare time. */
     final int wideRequestCount;
 
+    final int programHash;
+
     private final List<ShardRequest> requests;
     private final Callback<T> callback;
     private final long startNanoTime = client.getLoop().nanoTime();
@@ -223,6 +228,7 @@ public final class CutSession implements ShardSession {
       this.requests = requests;
       this.callback = callback;
       this.wideRequestCount = countWideRequests(requests);
+      this.programHash = wideRequestCount == 0 ? 0 : Arrays.hashCode(requests.getFirst().program());
     }
 
     abstract void send(ReplicaCall.Target target, Consumer<List<Reply>> onReplies);
@@ -249,7 +255,7 @@ public final class CutSession implements ShardSession {
         attempt.run();
       } else {
         isStatementAdmitted = footprint != null;
-        client.getWideReads().submitBatch(() -> closed, attempt, this::fail);
+        client.getWideReads().submitBatch(programHash, () -> closed, attempt, this::fail);
       }
     }
 

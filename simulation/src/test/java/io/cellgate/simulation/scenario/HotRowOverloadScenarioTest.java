@@ -28,9 +28,9 @@ final class HotRowOverloadScenarioTest extends Scenario {
 
     assertThat(refusedCount).isGreaterThan(100);
     assertThat(committedCount).isGreaterThan(100);
-    assertThat(waiting).hasSizeLessThan(30);
+    assertThat(waiting).hasSizeLessThan(100);
 
-    runSteps(100, step -> step % 5 == 0 ? 1 : 0);
+    runSteps(300, step -> step % 5 == 0 ? 1 : 0);
     refusedCount = 0;
     runSteps(100, step -> step % 5 == 0 ? 1 : 0);
 
@@ -44,6 +44,24 @@ final class HotRowOverloadScenarioTest extends Scenario {
     runSteps(400, _ -> 100 - waiting.size());
     finishTransactions();
 
+    assertThat(refusedCount).isZero();
+  }
+
+  @Test
+  void smallPoolThatStartsSlowlyWaits() {
+    runSteps(400, step -> Math.min(30, step) - waiting.size());
+    finishTransactions();
+    assertThat(refusedCount).isZero();
+  }
+
+  @Test
+  void refusalsOfALargePoolEndOnceItHasStarted() {
+    runSteps(300, step -> Math.min(100, step) - waiting.size());
+    assertThat(refusedCount).isPositive();
+
+    refusedCount = 0;
+    runSteps(200, _ -> 100 - waiting.size());
+    finishTransactions();
     assertThat(refusedCount).isZero();
   }
 

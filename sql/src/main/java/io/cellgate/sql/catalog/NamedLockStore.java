@@ -224,9 +224,13 @@ public record NamedLockStore(
       attempt.callback.onSuccess(attempt.createState(holder));
       return;
     }
+    boolean isRelease = change == Change.RELEASE || change == Change.RELEASE_IN_TRANSACTION;
+    // A router resumes a job whose statement has failed, so a released lock lasts until it ends.
     Optional<Holder> next =
-        change == Change.RELEASE || change == Change.RELEASE_IN_TRANSACTION
-            ? Optional.empty()
+        isRelease
+            ? holder
+                .map(released -> new Holder(owner, 0, released.job))
+                .filter(attempt::isUnexpired)
             : Optional.of(
                 new Holder(
                     owner,
@@ -239,7 +243,7 @@ public record NamedLockStore(
           getFenceKey(name, stored.get().owner)
               .createWrite(CatalogKeys.startValue().toByteArray()));
     }
-    attempt.commit(writes, _ -> attempt.createState(next));
+    attempt.commit(writes, _ -> attempt.createState(isRelease ? Optional.empty() : next));
   }
 
   private void checkNoCycle(

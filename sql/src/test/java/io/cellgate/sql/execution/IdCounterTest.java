@@ -321,7 +321,7 @@ class IdCounterTest {
 
   @Test
   @ExpectedToFail(
-      value = "F109: a rebooted primary refuses the range until the counter is read",
+      value = "F109: a restarted primary refuses the range until the counter is read",
       withExceptions = KnownBugException.class)
   void insertOnRestartedPrimaryNeedsNoCounter() {
     long tableId = database.catalogCache.getCatalog().findTable("app", "t").id();

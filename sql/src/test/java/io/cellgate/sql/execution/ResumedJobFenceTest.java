@@ -21,7 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
 
 /** The router of a named lock's holder crashes during the holder's schema job. */
 class ResumedJobFenceTest {
@@ -64,10 +65,12 @@ class ResumedJobFenceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void resumedJobDoesNotCompleteUnderNextHolder(boolean isRenewedDuringJob) {
-    if (isRenewedDuringJob) {
-      assertThat(changeLock(Change.RENEW, FIRST_OWNER)).isTrue();
+  @NullSource
+  @EnumSource(names = {"RENEW", "RELEASE", "RELEASE_IN_TRANSACTION"})
+  void resumedJobDoesNotCompleteUnderNextHolder(Change changeDuringJob) {
+    if (changeDuringJob != null) {
+      assertThat(changeLock(changeDuringJob, FIRST_OWNER))
+          .isEqualTo(changeDuringJob == Change.RENEW);
     }
     database.cluster.advancePosition(NamedLockStore.LEASE.toNanos() + 1);
     assertThat(changeLock(Change.ACQUIRE, SECOND_OWNER)).isFalse();
