@@ -45,6 +45,9 @@ final class HeldTableLocks {
   private long renewalNanos;
   private boolean isRemovingExpiredLocks;
 
+  /** The catalog of the latest plan, or null if it has no locks. */
+  private @Nullable Catalog catalogWithLocks;
+
   HeldTableLocks(SessionState state) {
     this.state = state;
   }
@@ -185,6 +188,7 @@ final class HeldTableLocks {
 
   /** Throws unless the locks in {@code catalog} let this connection run {@code plan}. */
   void checkPlan(Plan plan, Catalog catalog) {
+    catalogWithLocks = catalog.hasLocks() ? catalog : null;
     if (tables.isEmpty() && !catalog.hasLocks()) {
       return;
     }
@@ -201,6 +205,22 @@ final class HeldTableLocks {
         }
         throw TableLock.createLockedError(table.definition().name());
       }
+    }
+  }
+
+  /**
+   * Throws error 1027 if another connection has locked {@code table}, which a foreign key of the
+   * latest plan must access. No row lock protects the stored parts of a load. Every lock counts,
+   * since {@link TableLock#isLoading} changes without the table's version.
+   */
+  void checkRelatedTable(TableDefinition table) {
+    TableLock lock = catalogWithLocks == null ? null : catalogWithLocks.findLock(table.id());
+    if (lock != null && (tables.isEmpty() || lock.ownerId() != ownerId)) {
+      // The removal would also release this connection's own locks.
+      if (tables.isEmpty()) {
+        removeIfExpired(lock);
+      }
+      throw TableLock.createLockedError(table.name());
     }
   }
 

@@ -473,6 +473,11 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   }
 
   @Override
+  public void checkRelatedTableLock(TableDefinition table) {
+    tableLocks.checkRelatedTable(table);
+  }
+
+  @Override
   public boolean isZeroAutoIncrementKept() {
     return settings.keepsZeroAutoIncrement;
   }

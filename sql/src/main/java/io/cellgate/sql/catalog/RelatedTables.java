@@ -118,11 +118,14 @@ final class RelatedTables {
     }
   }
 
-  /** Returns the links of {@code addedKeys} that a schema job must validate. */
+  /**
+   * Returns the links of {@code addedKeys} that a schema job must validate, when it starts and when
+   * it completes. Throws error 1027 if a parent has the uncommitted rows of a load.
+   */
   List<ForeignKeyLink> resolveLinks(TableDefinition table, List<ForeignKey> addedKeys) {
     return checksForeignKeys
         ? addedKeys.stream()
-            .map(key -> ForeignKeyLink.resolve(key, table, findParent(key, table)))
+            .map(key -> ForeignKeyLink.resolve(key, table, findCommittedParent(key, table)))
             .toList()
         : List.of();
   }
@@ -280,6 +283,15 @@ final class RelatedTables {
     return key.refersTo(child)
         ? child
         : listOtherTables(child).filter(key::refersTo).findFirst().orElse(null);
+  }
+
+  private @Nullable TableDefinition findCommittedParent(ForeignKey key, TableDefinition child) {
+    TableDefinition parent = findParent(key, child);
+    TableLock lock = parent == null ? null : editor.getObjects().locks.get(parent.id());
+    if (lock != null && lock.isLoading()) {
+      throw TableLock.createLockedError(key.parentTable());
+    }
+    return parent;
   }
 
   private List<Reference> findReferences(TableDefinition parent) {

@@ -86,6 +86,7 @@ final class RouterWrite {
         execution.context.environment().checksForeignKeys()
             ? target.foreignKeys()
             : ForeignKeyGraph.EMPTY,
+        execution.context.environment(),
         readsByShard);
   }
 

@@ -95,6 +95,7 @@ final class ShardAttempt implements RemoteStore {
 
   @Override
   public void requireVersion(GuardedTable table) {
+    attempt.checkRelatedTableLock(table.definition());
     guardsByTableId.put(table.definition().id(), table.guard());
   }
 

@@ -54,6 +54,9 @@ public interface StatementEnvironment {
     return true;
   }
 
+  /** Throws if another connection has locked {@code table}, which a foreign key must access. */
+  default void checkRelatedTableLock(TableDefinition table) {}
+
   void setLastInsertId(long id);
 
   /** Returns the row limit of a SELECT without LIMIT, or {@link Long#MAX_VALUE}. */

@@ -10,6 +10,7 @@ import io.cellgate.sql.program.EntryProgram;
 import io.cellgate.sql.program.RemoteStore;
 import io.cellgate.sql.program.ShardSet;
 import io.cellgate.sql.schema.ShardHash;
+import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ final class WriteAttempt implements ShardSet {
 
   private final int shardCount;
   private final ForeignKeyGraph foreignKeys;
+  private final StatementEnvironment environment;
   private final Map<Integer, ShardAttempt> attemptsByShard = new TreeMap<>();
   private final Map<Integer, ShardReads> readsByShard;
   private long idCheckPosition = IdCounter.NO_RANGE_USED;
@@ -39,7 +41,12 @@ final class WriteAttempt implements ShardSet {
   private boolean isIncomplete;
 
   /** {@code readsByShard} has the results of earlier attempts, and gets those of this one. */
-  WriteAttempt(int shardCount, ForeignKeyGraph foreignKeys, Map<Integer, ShardReads> readsByShard) {
+  WriteAttempt(
+      int shardCount,
+      ForeignKeyGraph foreignKeys,
+      StatementEnvironment environment,
+      Map<Integer, ShardReads> readsByShard) {
+    this.environment = environment;
     this.shardCount = shardCount;
     this.foreignKeys = foreignKeys;
     this.readsByShard = readsByShard;
@@ -77,6 +84,10 @@ final class WriteAttempt implements ShardSet {
   @Override
   public void requireCheckedRange(long idCheckPosition) {
     this.idCheckPosition = idCheckPosition;
+  }
+
+  void checkRelatedTableLock(TableDefinition table) {
+    environment.checkRelatedTableLock(table);
   }
 
   boolean hasAssumptions() {
