@@ -291,6 +291,8 @@ final class Follower {
             new Stamp(replica.incarnation, replica.toProofTime(now)),
             replica.getRecoveryState(),
             replica.isEligible(),
-            replica.countReachedVoters()));
+            // A slow follower that reaches more voters gets the role although it is not eligible.
+            // A draining one would hand it back at once, and get it again.
+            replica.isDraining() ? 0 : replica.countReachedVoters()));
   }
 }

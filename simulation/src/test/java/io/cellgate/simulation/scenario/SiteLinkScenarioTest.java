@@ -1,9 +1,7 @@
 package io.cellgate.simulation.scenario;
 
-import static io.cellgate.core.KnownBugException.runCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.core.KnownBugException;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Member;
@@ -14,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two sites are cut from each other, and both reach the third. */
 final class SiteLinkScenarioTest extends PrimaryPlacementScenario {
@@ -78,9 +75,6 @@ final class SiteLinkScenarioTest extends PrimaryPlacementScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R171: a slow follower gets the role although it is draining, and hands it back",
-      withExceptions = KnownBugException.class)
   void primaryDoesNotOscillateIfTheOnlyReplicaThatReachesEverySiteIsSlowAndDraining() {
     HostedReplica draining = getReplica(0, 4);
     slowDownDisk(draining);
@@ -92,7 +86,7 @@ final class SiteLinkScenarioTest extends PrimaryPlacementScenario {
     runForMillis(30_000);
 
     long termCount = draining.findStatus().replication().term() - term;
-    runCheck("new terms", () -> assertThat(termCount).as("new terms").isZero());
+    assertThat(termCount).as("new terms").isZero();
     assertThat(cluster.findPrimary(0)).isNotNull().isNotEqualTo(draining);
   }
 
