@@ -87,3 +87,19 @@ connection's collation in its `utf8mb4` form. It now gets the `utf8mb3` one, and
 
 It no longer exists, so the tests of its refusals were removed: `CheckpointFreeDescriptorsTest`, and one each in `NamedCutScenarioTest` and `RetainedSnapshotScenarioTest`. `CheckpointDescriptorsTest` expected a start
 to delete checkpoints. It now requires that all survive, and counts the open descriptors.
+
+## Changed with the fixes since 7db1afcd
+
+A model that had not written the change compared each with its predecessor, by reading, unless the row says otherwise.
+
+| Test | Change | Second reading |
+|---|---|---|
+| `HotRowRetryScenarioTest`, `ResumedJobFenceTest` | Replaced with F146 and K12 | As strict |
+| `RowLoaderTest`, `HistoryConflictIT`, `SiteLossMaintenanceIT` | Setup, and more steps | As strict |
+| `ForcedRecoveryScenarioTest.returningHolderRefusesToScanCutOfDiscardedHistory` | Repeats its call during a reconnect backoff of 20 ms | As strict |
+| `CutsDuringMovesIT` | Waits until the cut is recorded, and repeats `repair` once instead of for 60 s | Narrower, but asserts more |
+| `readFromAnotherHostOfASmallSiteNeedsNoCheck` | Runs only with small sites (W1) | Follows the intended change |
+| `LogDecoderTest`, and K13's case of `BackupFaultIT` | Demand a refusal of the times that the log cannot place | The first is as strict as the log allows. **The second is weaker:** it accepts no time between the head and the first restart |
+| `CatalogRepairTest` | One case expects NULL instead of 1264 | Follows R144's design |
+| `HotRowOverloadScenarioTest` | A longer queue, with R178 | Not read |
+| `MalformedMessageIT`, `StartPositionScenarioTest`, `EmptiedReplicaTest`, and the 27 expected failures of K68 | Corrected setup, more cases, or a narrower exception | Not read |

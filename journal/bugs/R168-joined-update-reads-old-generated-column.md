@@ -8,4 +8,4 @@ Found by a model tester of clients. `UPDATE t JOIN s SET t.a = 7, s.x = t.g`, wh
 
 **Fix.** `JoinedModifyPlanner.addAssignedSlots` adds the generated columns that depend on them.
 
-**Cost.** That rare form is refused. Put the reading assignment first, or use two statements.
+**Cost.** That rare form is refused. Use two statements.

@@ -550,7 +550,6 @@ Seen once, or by reading. None has been reproduced as a bug of its own. The lead
 - `verify --rate 100` on 256 shards reported longest write outages of 11.8 and 14.3 s in site losses, on a busy machine. They were not traced.
 - By reading, a node that is restored from a backup older than its present replica of a shard starts that replica only once that shard and shard 0 have primaries.
 - By reading, a `force-recovery` that stalls for 30 s between its check and its request can split the cluster generation.
-- The simulator's `Machine.getUndetectableNanos` omits a backward step of the wall clock that a paused process has not read, so a seed can report a false `Freshness` failure.
 - Rows that a node loads from disk are in no memory budget, and a guard from another shard can read the disk on the event loop. Planning the largest join holds a router's event loop for about 1 s.
 
 **Checks since the merge.** Seeds 1 to 10,000 pass on 0dae52ac, and `verify --rate 100` passes on 93799e58 with 256 shards and three site losses. Before chained checksums, the second host
@@ -559,4 +558,4 @@ With early elections and the log archive, 1,500 seeds pass on f3b41511 and 150 o
 [failed on availability](X-verify-default-rate-overloads-256-shards.md), and worse than on 28e42ed3.
 All mutants apply, but only new ones and some refreshed ones were run. A hold of two hours was not run.
 
-**Fixes that no second tester has run on real processes:** C16, F155 and X-nodes-prepares-in-doubt's partial fix. The router's recheck of the epoch in F84 has no test.
+**Fixes that no second tester has run on real processes:** C16, F155 and X-nodes-prepares-in-doubt's partial fix.
