@@ -222,19 +222,24 @@ public final class ContinuousBackup {
     long elapsedNanos = cursor.position() - head.cursor().position();
     Instant time = head.time().plusNanos(elapsedNanos);
     StreamHead dated = head;
-    if (elapsedNanos > 0 && cursor.position() > window.firstPosition()) {
-      Instant presentTime = FullBackup.convertToTime(client, cursor.position());
+    Instant presentTime = FullBackup.convertToTime(client, cursor.position());
+    Duration downtime = Duration.between(time, presentTime);
+    if (elapsedNanos > 0
+        && (cursor.position() > window.firstPosition() || RestartWindow.hasClockJumped(downtime))) {
       OptionalLong inexactEnd =
           window.findInexactEnd(
               changes.isEmpty() ? cursor.position() : changes.getFirst().position(),
-              Duration.between(time, presentTime),
+              downtime,
               client.getPosition());
       time = presentTime;
       if (inexactEnd.isPresent()) {
+        // A restore to a time after the previous segment computes its position from this batch.
+        Instant inexactStart =
+            RestartWindow.hasClockJumped(downtime) ? head.time().plus(downtime) : head.time();
         dated =
             head.withInexactTimes(
                 new TimeRange(
-                    head.time(), FullBackup.convertToTime(client, inexactEnd.getAsLong())));
+                    inexactStart, FullBackup.convertToTime(client, inexactEnd.getAsLong())));
       }
     }
     StreamHead next = archive.appendChanges(dated, changes, cursor, time);

@@ -27,15 +27,25 @@ public record RestartWindow(long firstPosition, long resumePosition, long lastPo
         decoders.stream().mapToLong(LogDecoder::getNewestTermPosition).min().orElseThrow());
   }
 
+  /** Returns whether a negative {@code downtime} shows a forward jump of the cluster's clock. */
+  public static boolean hasClockJumped(Duration downtime) {
+    return downtime.negated().compareTo(MIN_DOWNTIME) > 0;
+  }
+
   /**
    * Returns the position below which the present clock can misdate a batch that passes {@code
-   * firstPosition}, or nothing if it dates the batch and all later ones exactly.
+   * firstPosition} or follows a jump of the clock, or nothing if it dates the batch and all later
+   * ones exactly.
    *
    * @param batchPosition that of the batch's first change, or else of its cut
    * @param downtime how far the cluster's clock has fallen behind since the previous batch
    * @param clockPosition the cluster's present position
    */
   public OptionalLong findInexactEnd(long batchPosition, Duration downtime, long clockPosition) {
+    if (hasClockJumped(downtime)) {
+      // The jump can be at any position up to the present one, and need not end a term.
+      return OptionalLong.of(clockPosition);
+    }
     if (downtime.compareTo(MIN_DOWNTIME) > 0) {
       // The downtime can be divided in any way among the restarts that the window allows.
       return batchPosition < lastPosition

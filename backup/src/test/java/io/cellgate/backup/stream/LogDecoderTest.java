@@ -103,6 +103,14 @@ class LogDecoderTest {
   }
 
   @Test
+  void clockJumpIsInexactWithoutATermChange() {
+    RestartWindow window = new RestartWindow(0, 0, 0);
+
+    assertThat(window.findInexactEnd(350, DOWNTIME.negated(), 400)).hasValue(400);
+    assertThat(window.findInexactEnd(350, Duration.ofMillis(-500), 400)).isEmpty();
+  }
+
+  @Test
   void restartWithoutLostTimeIsInexactUnlessItIsReadAtOnce() {
     RestartWindow window = RestartWindow.of(List.of(readThroughRestart(/* electionCount= */ 0)));
     long clockPosition = DOWNTIME.toNanos();
