@@ -7,6 +7,7 @@ Model testers left these without a reproduction. They are from reading, unless a
 - Two `backup --follow` that reach one position with different segment counts both continue, and a prune can then delete a needed segment.
 - A `backup --follow` that runs through `finalize-upgrade` can stamp version 7 for about a second.
 - X-restore: an election on a shard that was idle for 5 s can replace the stored gap before a primary that was down sees it.
+- F60: a loading connection that turns `foreign_key_checks` on, cascades into another table and turns it off again commits that cascade with the next part. No dump program sends this.
 - F60: after a restore to a point during a load, the table has the load's parts until a statement names it.
 - Seen: `INSERT ... SELECT ... ON DUPLICATE KEY UPDATE b = (SELECT a + 1)`, where both tables have `a`, reads the source's column. MySQL gives 1052.
 - Seen: under `read_cut`, `AUTO_INCREMENT` was 4 for a cut with ids 1 and 2. `INSERT ... SELECT` from an ordered view keeps an order that MySQL's plan did not.
@@ -20,7 +21,6 @@ Model testers left these without a reproduction. They are from reading, unless a
 - F146: `KILL QUERY` and the statement timeout may not end the wait for a reservation.
 - R17: if the fence of several named locks is granted on only some shards, `RELEASE_LOCK` waits for its own transaction. `GET_LOCK`'s timeout does not bound a takeover's wait for a paused holder.
 - Seen: R90's `SELECT ... FOR UPDATE` of the duplicate after 1062 gets 1213. Rails' `find_or_create_by` in a transaction probably sends that.
-- Seen: a prepared `IF(c, ?, json_column)` with text that is not JSON gets 3141, and MySQL returns the text.
 - Seen: a burst of 400 to 800 cheap reads of all shards loses 2 to 40% to 9002 after 1 s. 7db1afcd served them in 1.3 to 3 s.
 - F60: a dump with `--skip-extended-insert --no-autocommit` commits once for each row.
 - `CutRecords` keeps released cuts until their leases end, in one value that each record rewrites.

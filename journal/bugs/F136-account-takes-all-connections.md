@@ -1,6 +1,6 @@
 # F136: One account can take all connections of a router
 
-Verdict: fixed. Test: `AccountMemoryTest.accountLeavesConnectionsForOtherAccountsAndAdministrators`
+Verdict: partly fixed. Test: `AccountMemoryTest.accountLeavesConnectionsForOtherAccountsAndAdministrators`
 
 Found by a model tester of clients, on 9fd846e0. Beside about 19,760 idle connections, 12 of 12 logins failed with 1040, also those of `root`.
 

@@ -1,6 +1,6 @@
 # F141: An open `READ ONLY` transaction reads two states across a restore of all nodes
 
-Verdict: fixed. Test: `RestoredShardScenarioTest.restoredReplicasRefuseACutThatPrecedesTheirStart`
+Verdict: partly fixed. Test: `RestoredShardScenarioTest.restoredReplicasRefuseACutThatPrecedesTheirStart`
 
 Found by a model tester of the operator's commands. Routers kept running while all nodes were restored from a cold backup. 64 of 120 open transactions read one sum before the restore and another after it, with no error.
 

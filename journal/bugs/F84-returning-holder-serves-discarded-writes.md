@@ -1,6 +1,6 @@
 # F84: An export that resumes after a forced recovery completes with the discarded writes
 
-Verdict: fixed. Test: `ExportRecoveryIT`, `ForcedRecoveryScenarioTest.returningHolderRefusesToScanCutOfDiscardedHistory`, `ForcedRecoveryScenarioTest.longSnapshotFailsOnAHolderThatRestartsInItsRoutersIsolatedSite`
+Verdict: partly fixed. Test: `ExportRecoveryIT`, `ForcedRecoveryScenarioTest.returningHolderRefusesToScanCutOfDiscardedHistory`, `ForcedRecoveryScenarioTest.longSnapshotFailsOnAHolderThatRestartsInItsRoutersIsolatedSite`
 
 Found by a model tester of exports, at 72c9a310. A write reached three replicas, and an export retained its cut there. Two stopped, the third lost its disk, and
 `force-recovery --accept-data-loss` discarded the write. `export --resume` was running when the two holders started. In 3 of 3 runs it exited with 0 and wrote a manifest,

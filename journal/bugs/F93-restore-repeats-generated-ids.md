@@ -1,6 +1,6 @@
 # F93: After all nodes are restored, running routers generate duplicate ids
 
-Verdict: fixed. Test: `RestoredCounterIT.rangeThatWasReservedAfterTheBackupIsNotUsed`
+Verdict: partly fixed. Test: `RestoredCounterIT.rangeThatWasReservedAfterTheBackupIsNotUsed`
 
 Found by a model tester of the operator's commands. A router reserved a range of `AUTO_INCREMENT` values after a cold backup. All nodes were restored, and the counter gave that range to a second router.
 The test shows three siblings: the first router also took explicit values of `INSERT`, `REPLACE` and `UPDATE` to lie in its own range, and so did not fence them off.

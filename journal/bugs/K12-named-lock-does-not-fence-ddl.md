@@ -1,6 +1,6 @@
 # K12: A named lock does not fence DDL
 
-Verdict: fixed. Test: `NamedLockTest.ddlOfPreviousHolderDoesNotCommit`, `killedHolderKeepsLockUntilItsSchemaJobEnds`, `ResumedJobFenceTest`
+Verdict: partly fixed. Test: `NamedLockTest.ddlOfPreviousHolderDoesNotCommit`, `killedHolderKeepsLockUntilItsSchemaJobEnds`, `ResumedJobFenceTest`
 
 Found by a model that read the journal. In a unit test, a holder's `DROP TABLE` committed after another connection had taken its expired lock.
 

@@ -1,6 +1,6 @@
 # N35: An account without rights takes a router's command memory
 
-Verdict: fixed. Test: `ClientMemoryTest.payloadIsChargedAsItArrives`, `AccountMemoryTest`
+Verdict: partly fixed. Test: `ClientMemoryTest.payloadIsChargedAsItArrives`, `AccountMemoryTest`
 
 Found by a model tester of clients. About 20 connections each sent only the header of a 16 MB packet. Every other account then got 9002 for large commands and
 prepares, and Connector/J, which hides an error of PREPARE, committed half a transfer.

@@ -1,6 +1,6 @@
 # N66: Slow scans get 9001 after rows (also F21)
 
-Verdict: fixed. Test: `SlowScanScenarioTest`
+Verdict: partly fixed. Test: `SlowScanScenarioTest`
 
 Found by model testers of backups, of reads and (F21) of the core. The case of many concurrent scans is B8, which has its own file.
 

@@ -1,6 +1,6 @@
 # R132: A locking LIMIT on an ordered view with an IN subquery locks every row
 
-Verdict: fixed. Test: `LockingIT.limitOnOrderedViewWithInSubqueryLocksOnlyItsResult`
+Verdict: partly fixed. Test: `LockingIT.limitOnOrderedViewWithInSubqueryLocksOnlyItsResult`
 
 Found by a model tester of queries. After one worker's `LIMIT 1 FOR UPDATE SKIP LOCKED`, a second worker got no row. The fix of R36 caused it; no release has it.
 

@@ -4,7 +4,7 @@ Model testers found these in 8202c94 and in its fixes. N is a bug with a reprodu
 broken promises and suspect tests. F is a later find of a tester, X one that was made while fixing another, and M or P one from [the merge](../merge.md) or later.
 R is a bug that model testers found in 7db1afcd or in its fixes, and K one that its journal or manual recorded. [leads.md](../leads.md) has those testers' leads.
 
-Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced, and 34 break no promise.
+Of 578 files, 469 are fixed, 41 partly fixed, 21 are open, 7 were not reproduced, and 40 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -42,7 +42,7 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [N32](N32-serializable-read-only-lost-locks.md) | A SERIALIZABLE READ ONLY transaction commits after losing its locks | fixed | `ReadOnlyCommitTest` |
 | [N33](N33-show-cut-ignores-read-mode.md) | SHOW CUT ignores the read mode | fixed | `ShowCutIT` |
 | [N34](N34-surplus-locks-and-impossible-conditions.md) | sql_select_limit keeps surplus locks, and WHERE 1 = 0 takes the snapshot | fixed | `QueryFootprintTest` |
-| [N35](N35-account-takes-command-memory.md) | An account without rights takes a router's command memory | fixed | `ClientMemoryTest`, `AccountMemoryTest` |
+| [N35](N35-account-takes-command-memory.md) | An account without rights takes a router's command memory | partly fixed | `ClientMemoryTest`, `AccountMemoryTest` |
 | [N36](N36-unread-rows-have-no-budget.md) | Rows that clients have not read end the router | fixed | `RouterLimitsIT`, `ClientMemoryTest` |
 | [N37](N37-accounts-exceed-their-rights.md) | An account without rights takes long snapshots, and a demoted one reads primaries | fixed | `DumpSnapshotTest`, `SessionRulesTest` |
 | [N38](N38-idle-connections-fail-health-checks.md) | 64 idle sockets fail /health and /ready | fixed | `HttpEndpointTest` |
@@ -74,7 +74,7 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [N63](N63-status-page-blocks-health-checks.md) | In a site loss, the status page blocks /ready and /health | fixed | `HttpEndpointTest` |
 | [N64](N64-uninformed-router-reports-healthy.md) | A router that cannot reach a primary reports itself healthy | fixed | `RouterLinkScenarioTest` |
 | [N65](N65-snapshot-holders-in-one-site.md) | All holders of a long snapshot can be in one site (also B4) | fixed | `SlowScanScenarioTest` |
-| [N66](N66-slow-scans-fail-after-rows.md) | Slow scans get 9001 after rows (also F21) | fixed | `SlowScanScenarioTest` |
+| [N66](N66-slow-scans-fail-after-rows.md) | Slow scans get 9001 after rows (also F21) | partly fixed | `SlowScanScenarioTest` |
 | [N67](N67-table-error-rebuilds-node.md) | One EIO in one replica's flush discards every replica of the node | fixed | `EngineErrorsTest` |
 | [N68](N68-idle-transaction-drops-history.md) | One idle transaction gives younger readers 1213 | fixed | `LockQueueScenarioTest` |
 | [N69](N69-unloadable-table-definitions.md) | Some dumps do not load into MySQL or cellgate | fixed | `TableDefinitionIT` |
@@ -84,12 +84,12 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [N72](N72-long-waiter-loses-its-turn.md) | A write that has waited 20 s is requeued as the youngest | fixed | `LockQueueScenarioTest` |
 | [N73](N73-move-primary-election-storm.md) | move-primary to a lagging replica causes hundreds of elections | fixed | `RequestedTransferTest` |
 | [N74](N74-long-table-name-and-deployed-faults.md) | A long table name cannot be exported; a restart ends an injected fault | fixed | `ExportTextIT`, `DeployedFaultIT` |
-| [L1](L1-undetected-revert.md) | A short or traceless revert leaves a replica verified | open | `UndetectableFaultTest` |
+| [L1](L1-undetected-revert.md) | A short or traceless revert leaves a replica verified | open | `UndetectableFaultTest`, `RevertedPrimaryTest` |
 | [L2](L2-three-restored-replicas.md) | Three replicas that are restored together lose acknowledged writes | open | `UndetectableFaultTest` |
 | [L3](L3-node-returns-to-first-machine.md) | A node that ran on another machine is verified by its first machine's record | fixed | `NodeIdentityIT` |
 | [L6](L6-dump-rounds-floats.md) | A dump rounds FLOAT values to six digits | fixed | `DumpIT` |
-| [W1](W1-wall-clock-set-back-in-suspension.md) | A step back of the wall clock hides a suspension | open | `SuspendedHostScenarioTest` |
-| [W2](W2-resumed-before-clock-correction.md) | A resumed machine trusts its leases until its wall clock is corrected | open | `SuspendedHostScenarioTest` |
+| [W1](W1-wall-clock-set-back-in-suspension.md) | A step back of the wall clock hides a suspension | partly fixed | `SuspendedHostScenarioTest` |
+| [W2](W2-resumed-before-clock-correction.md) | A resumed machine trusts its leases until its wall clock is corrected | partly fixed | `SuspendedHostScenarioTest` |
 | [W3](W3-read-misses-router-write-in-failover.md) | A read misses its router's write in a failover | fixed | `RouterWritesScenarioTest` |
 | [W6](W6-surplus-locks.md) | A LIMIT over several shards locks rows that it does not return | partly fixed | `QueryFootprintTest`, `LockScopeScenarioTest` |
 | [W7](W7-documented-run-fails.md) | The documented run of 100,000 statements differs from MySQL | fixed | `DifferentialIT`, `ValuesIT` |
@@ -116,7 +116,7 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [C21](C21-abandoned-index-build.md) | A unique index whose rebuild fails refuses new keys until an operator acts | fixed | `CatalogRepairTest` |
 | [C22](C22-lost-client-with-unread-result.md) | A lost client with an unread result holds its locks for 5 minutes | fixed | `PeerLivenessTest`, `StalledClientTest` |
 | [C23](C23-native-heap-aborts.md) | Two aborts with a corrupted native heap | breaks no promise |  |
-| [B2](B2-reboot-during-site-loss.md) | A reboot during a site loss stops shards until the site returns | open | `UndetectableFaultTest` |
+| [B2](B2-reboot-during-site-loss.md) | A reboot during a site loss stops shards until the site returns | partly fixed | `CleanRebootTest`, `RandomFaultsTest`, `SiteLossMaintenanceIT`, `UndetectableFaultTest` |
 | [B3](B3-power-loss-with-missing-host.md) | After a power loss everywhere, one missing host stops its shards | open | `UndetectableFaultTest` |
 | [B5](B5-cut-off-router-keeps-clients.md) | A router that is cut off keeps its clients | fixed | `CutOffRouterTest` |
 | [B6](B6-rolling-restart-closes-connections.md) | A rolling restart gives clients connection errors | breaks no promise |  |
@@ -128,10 +128,10 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [B12](B12-lag-of-a-whole-shard.md) | The status and the log hide a shard that lags as a whole | fixed | `StatusAssemblerTest` |
 | [B13](B13-export-loses-all-holders.md) | An export fails if all holders of its cut lose their disks | breaks no promise |  |
 | [B14](B14-own-writes-wait-in-site-loss.md) | In a site loss, reads of a router's own writes wait for the new primary | breaks no promise | `RouterWritesScenarioTest` |
-| [B15](B15-no-shedding-during-recovery.md) | During a recovery, overload gives timeouts and not 9002 | open | `AdmissionControlTest` |
+| [B15](B15-no-shedding-during-recovery.md) | During a recovery, overload gives timeouts and not 9002 | partly fixed | `AdmissionControlTest` |
 | [B16](B16-conflicts-where-innodb-commits.md) | Error 1213 where InnoDB commits | breaks no promise |  |
 | [B17](B17-failed-build-keeps-clauses.md) | An ALTER TABLE whose index build fails keeps its other clauses | fixed | `IndexBuildTest` |
-| [B18](B18-shared-nodes-not-run-at-full-load.md) | Shared nodes have not held 400,000 reads/s | breaks no promise |  |
+| [B18](B18-shared-nodes-not-run-at-full-load.md) | Shared nodes have not held 400,000 reads/s | fixed | `ReadOverloadScenarioTest` |
 | [B19](B19-no-upgrade-steps.md) | The deployment manual has no upgrade steps | fixed | `CompatibilityIT` |
 | [T1](T1-site-loss-scenario-loosened.md) | The site-loss scenario allowed six slow reads | fixed | `ResilienceScenarioTest` |
 | [T4](T4-simulated-scans-limited.md) | Simulated SQL statements were limited to 8 shards after a failure | open | `WaitingRequestsScenarioTest` |
@@ -182,7 +182,7 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [F45](F45-refused-table-list-gives-empty-dump.md) | mysqldump exits with 0 and no table when the output budget refuses SHOW TABLES | fixed | `DumpSnapshotTest` |
 | [F46](F46-scan-cuts-stall-event-loop.md) | Slow scans beside a bulk commit stall nodes for seconds | fixed | `VersionStoreTest` |
 | [F47](F47-medium-writes-starve.md) | Writes that wait for memory are admitted in no order | fixed | `BulkWriteScenarioTest` |
-| [F48](F48-export-refused-with-free-descriptors.md) | Exports fail for lack of descriptors while most are free | fixed | `CheckpointFreeDescriptorsTest` |
+| [F48](F48-export-refused-with-free-descriptors.md) | Exports fail for lack of descriptors while most are free | fixed | `CheckpointDescriptorsTest` |
 | [F49](F49-scans-after-large-commit-fill-quota.md) | Slow scans after a large cross-shard commit fill the quota | fixed | `ScanOverlayScenarioTest` |
 | [F52](F52-alter-dropping-abandoned-index-fails.md) | An ALTER TABLE that drops an abandoned index and adds a key fails with 1091 | fixed | `IndexBuildTest` |
 | [F53](F53-router-without-nodes-keeps-clients.md) | A router that reaches other routers but no node keeps its clients | fixed | `CutOffRouterScenarioTest` |
@@ -192,7 +192,7 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [F57](F57-open-duplicate-blocks-all-ddl.md) | One open transaction blocks all DDL, whose 1205 hides an implicit commit | fixed | `ImplicitCommitErrorTest`, `OpenDuplicateIT` |
 | [F58](F58-long-having-does-not-yield.md) | A long HAVING still holds a router's event loop | fixed | `EvaluationCostTest` |
 | [F59](F59-local-transaction-state-skips-commit.md) | With useLocalTransactionState=true, Connector/J skips COMMIT and ROLLBACK | breaks no promise | `ClientDefectIT` |
-| [F60](F60-dump-without-autocommit-does-not-restore.md) | A dump with `--no-autocommit` does not restore a large table | open | `LargeRestoreIT` |
+| [F60](F60-dump-without-autocommit-does-not-restore.md) | A dump with `--no-autocommit` does not restore a large table | fixed | `LargeRestoreIT`, `TableLoadTest` |
 | [F61](F61-certificates-reports-unusable-files.md) | `certificates` exits with 0 and leaves certificates that the authority does not verify | fixed | `CertificateIssuerTest` |
 | [F62](F62-drain-reports-unreached-process.md) | `drain` exits with 0 although a selected process did not answer | fixed | `DrainIT` |
 | [F63](F63-down-leaves-replaced-node.md) | `cluster down` leaves a replaced node running on its old machine | fixed | `ReplacedProcessIT` |
@@ -210,7 +210,7 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [F81](F81-bad-sector-stops-site-rebuild.md) | One bad sector on the preferred primary stops the rebuild of a site | fixed | `MediaErrorElectionIT` |
 | [F82](F82-resumed-router-serves-dropped-account.md) | A resumed router runs the reads and writes of a dropped account | fixed | `StaleAccountTest`, `AccountFreshnessTest`, `PausedRouterAccountIT` |
 | [F83](F83-slow-router-holds-frame-reservations.md) | A router behind a slow link blocks the other sites' writes | fixed | `RequestBuffersTest` |
-| [F84](F84-returning-holder-serves-discarded-writes.md) | An export that resumes after a forced recovery completes with the discarded writes | fixed | `ExportRecoveryIT`, `ForcedRecoveryScenarioTest` |
+| [F84](F84-returning-holder-serves-discarded-writes.md) | An export that resumes after a forced recovery completes with the discarded writes | partly fixed | `ExportRecoveryIT`, `ForcedRecoveryScenarioTest` |
 | [F85](F85-queued-writes-commit-after-rollback.md) | Queued writes commit after their transaction was rolled back | fixed | `QueuedStatementsTest`, `PooledRollbackTest`, `RollbackErrorTest` |
 | [F86](F86-show-warnings-reports-rollback.md) | SHOW WARNINGS still reports a rollback after a committed write | fixed | `ShowWarningsMemoryTest` |
 | [F87](F87-parameter-type-outlasts-alter.md) | An earlier parameter's type outlasts ALTER TABLE | fixed | `ParameterHistoryTest` |
@@ -219,7 +219,7 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [F90](F90-late-kill-interrupts-later-statement.md) | A forwarded KILL QUERY interrupts a statement that follows its 9004 | fixed | `RemoteKillIT` |
 | [F91](F91-dead-connections-abort-restarted-router.md) | The dead connections of a router roll back transactions of its next process | fixed | `RequestBuffersTest` |
 | [F92](F92-abandoned-history-wins-election.md) | One node from an abandoned history erases or stops four verified replicas | fixed | `AbandonedHistoryTest` |
-| [F93](F93-restore-repeats-generated-ids.md) | After all nodes are restored, running routers generate duplicate ids | fixed | `RestoredCounterIT` |
+| [F93](F93-restore-repeats-generated-ids.md) | After all nodes are restored, running routers generate duplicate ids | partly fixed | `RestoredCounterIT` |
 | [F94](F94-router-pause-rolls-back-readers.md) | A router's pause of 1.3 s gives 1213 to transactions that have only read | fixed | `RouterPauseScenarioTest` |
 | [F95](F95-export-worker-resumes-without-option.md) | A worker above 0 resumes an earlier export without `--resume` | fixed | `ExportWorkerRestartIT` |
 | [F96](F96-down-misses-process-with-moved-directory.md) | `cluster down` exits with 0 and leaves a node running whose directory was moved | fixed | `MovedDirectoryIT` |
@@ -255,17 +255,17 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [F133](F133-deadlock-with-waiting-holders.md) | A deadlock stays undetected if many shared holders also wait | fixed | `WaitingHoldersScenarioTest`, `WideWaitScenarioTest` |
 | [F134](F134-typeorm-failed-savepoint.md) | After a caught 1213, nested TypeORM transactions commit alone | fixed | `SavepointAfterRollbackTest`, `ConnectionMemoryTest` |
 | [F135](F135-write-follows-rollback.md) | A write that is not awaited commits after the ROLLBACK | fixed | `QueuedStatementsTest` |
-| [F136](F136-account-takes-all-connections.md) | One account can take all connections of a router | fixed | `AccountMemoryTest` |
+| [F136](F136-account-takes-all-connections.md) | One account can take all connections of a router | partly fixed | `AccountMemoryTest` |
 | [F137](F137-failed-forced-recovery-empties-replicas.md) | force-recovery empties replicas and then reports only a timeout | partly fixed | `ForcedRecoveryHistoryIT`, `UndetectableFaultTest` |
 | [F138](F138-cast-of-coalesced-date.md) | CAST of a coalesced DATE appends the digits of a time | fixed | `ValuesIT` |
 | [F139](F139-small-sql-differences.md) | Three small differences from MySQL | fixed | `ValuesIT` |
 | [F140](F140-earlier-recovery-outranks-later.md) | Nodes of an earlier forced recovery erase the three verified replicas of a later one | fixed | `AbandonedHistoryTest` |
-| [F141](F141-cut-spans-restore.md) | An open `READ ONLY` transaction reads two states across a restore of all nodes | fixed | `RestoredShardScenarioTest` |
+| [F141](F141-cut-spans-restore.md) | An open `READ ONLY` transaction reads two states across a restore of all nodes | partly fixed | `RestoredShardScenarioTest` |
 | [F142](F142-insert-hangs-on-exhausted-counter.md) | an INSERT never returns if another router has exhausted the AUTO_INCREMENT counter | fixed | `SharedCatalogTest` |
 | [F143](F143-backfill-transaction-per-locked-row.md) | CREATE INDEX beside a locking scan opens a transaction for each row | fixed | `IndexBuildTest` |
 | [F144](F144-waiting-groups-depose-primary.md) | Deadlock probes among large groups of waiting shared holders depose the primary | fixed | `WaitingGroupsScenarioTest` |
 | [F145](F145-driver-failover-drops-read-mode.md) | A JDBC driver's failover drops `read_mode = 'strong'` | breaks no promise |  |
-| [F146](F146-retries-fail-on-a-hot-row.md) | A transaction that reads and then updates a frequently written row can fail in every retry | open | `HotRowRetryScenarioTest` |
+| [F146](F146-retries-fail-on-a-hot-row.md) | A transaction that reads and then updates a frequently written row can fail in every retry | fixed | `HotRowRetryScenarioTest` |
 | [F147](F147-disable-keys-aborts-transactions.md) | DISABLE KEYS and ENABLE KEYS abort other transactions | fixed | `SharedCatalogTest` |
 | [F148](F148-date-arithmetic-on-text-as-number.md) | Date arithmetic on a string, read as a number, gives the year | fixed | `ValuesIT` |
 | [F149](F149-refusals-of-statements-that-agreed.md) | The fixes of F126 and F138 refuse statements that agreed with MySQL | partly fixed | `OpenDifferenceIT` |
@@ -292,7 +292,7 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [X-identity](X-identity-undrain-reports-success.md) | `undrain` succeeds although a process stays drained | fixed | `DrainIT` |
 | [X-node](X-node-nested-merge-cursors.md) | A scan nests one cursor for each looked-up commit | fixed | `CommittedPreparesTest` |
 | [X-nodes](X-nodes-buffers-of-all-connections.md) | Arriving requests and queued replies end a node | fixed | `RequestBuffersTest`, `CallTest`, `HeldResultScenarioTest` |
-| [X-nodes](X-nodes-collation-keys.md) | Collation keys of large strings stall nodes and depose primaries | fixed | `ValueBudgetTest`, `CollatedMatcherTest`, `CollationTest`, `DistinctMergeTest` |
+| [X-nodes](X-nodes-collation-keys.md) | Collation keys of large strings stall nodes and depose primaries | partly fixed | `ValueBudgetTest`, `CollatedMatcherTest`, `CollationTest`, `DistinctMergeTest` |
 | [X-nodes](X-nodes-late-keepalives.md) | A busy process sends its keepalives late | fixed | `NettyNetworkTest` |
 | [X-nodes](X-nodes-limits-per-replica.md) | Waiting reads and commit outcomes are in no budget of the node | fixed | `CatchUpMemoryScenarioTest` |
 | [X-nodes](X-nodes-overlays-stall-event-loop.md) | Slow scans that start after a large cross-shard commit stall nodes | fixed | `VersionStoreTest` |
@@ -316,7 +316,7 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [X-recovery](X-recovery-unsynced-directories.md) | New directories are not synced into their parents | fixed | `EngineErrorsTest` |
 | [X-replication](X-replication-future-position.md) | A peer's position far in the future is trusted | breaks no promise | `FuturePositionTest` |
 | [X-replication](X-replication-running-follower-joins-histories.md) | A running follower joins two histories of a reverted primary | fixed | `ConsensusTest` |
-| [X-restore](X-restore-backups-of-different-times.md) | A whole cluster that is restored from backups of different times keeps half of a transaction | open | `RestoredShardScenarioTest` |
+| [X-restore](X-restore-backups-of-different-times.md) | A whole cluster that is restored from backups of different times keeps half of a transaction | partly fixed | `RestoredShardScenarioTest` |
 | [X-routers](X-routers-certificate-start-time.md) | A wall clock that is a day behind refuses all peers over TLS | fixed | `MutualTlsTest` |
 | [X-routers](X-routers-concurrent-fault-commands.md) | Concurrent `fault` commands remove each other's faults | fixed | `ConcurrentFaultsIT` |
 | [X-routers](X-routers-expired-certificates.md) | Certificates expire without a warning | breaks no promise |  |
@@ -361,10 +361,10 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [P602](P602-snapshot-leaves-no-term-starts.md) | A replica that was rebuilt from a snapshot can miss its primary's list of terms | fixed | `RevertedMajorityTest` |
 | [P701](P701-order-of-referential-actions.md) | Referential actions change other rows than in MySQL, also in a `DELETE` with a join | fixed | `ConstraintTest`, `ScriptComparisonIT` |
 | [P702](P702-frameworks-omit-checks.md) | Frameworks silently omit CHECK constraints | fixed | `ShellIT` |
-| [K4](K4-diverged-history-is-overwritten.md) | The only holders of a diverged history are overwritten without a conflict | open | `RevertedMajorityTest` |
+| [K4](K4-diverged-history-is-overwritten.md) | The only holders of a diverged history are overwritten without a conflict | partly fixed | `RevertedMajorityTest` |
 | [K7](K7-two-names-of-one-machine.md) | Two names of one machine count as two hosts | fixed | `MachineNamesTest` |
 | [K12](K12-named-lock-does-not-fence-ddl.md) | A named lock does not fence DDL | partly fixed | `NamedLockTest`, `ResumedJobFenceTest` |
-| [K13](K13-time-after-cluster-restart.md) | `restore --to-time` is inexact for changes that were archived after a restart of the whole cluster | partly fixed | `BackupFaultIT`, `LogDecoderTest` |
+| [K13](K13-time-after-cluster-restart.md) | `restore --to-time` is inexact for changes that were archived after a restart of the whole cluster | fixed | `BackupFaultIT`, `LogDecoderTest` |
 | [K16](K16-revoked-account-keeps-reading.md) | A revoked account keeps reading its long snapshot and cursors | partly fixed | `RevocationIT`, `AccountFreshnessTest`, `AccountRulesTest` |
 | [K17](K17-view-text-shows-hidden-tables.md) | A view's text shows a scoped account tables on which it has no right | fixed | `ScopedGrantTest` |
 | [K18](K18-views-report-definer.md) | Views report `SQL SECURITY DEFINER`, but act as `INVOKER` | fixed | `ScopedGrantTest` |
@@ -380,10 +380,10 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [R7](R7-late-put-reverts-head.md) | One delayed S3 request removes archived changes | fixed | `RandomArchiveTest` |
 | [R8](R8-cascade-follows-orphaned-entry.md) | ON DELETE CASCADE follows an orphaned index entry of 711bf83, and deletes another parent's child | fixed | `OrphanedEntryTest` |
 | [R9](R9-replaced-replica-with-conflict-is-deleted.md) | The controller deletes a replaced replica that has the only copy of acknowledged writes | fixed | `HistoryConflictIT` |
-| [R10](R10-emptied-replica-copies-nothing.md) | A write whose only remote replica is emptied stays in one site | partly fixed | `EmptiedReplicaTest` |
+| [R10](R10-emptied-replica-copies-nothing.md) | A write whose only remote replica is emptied stays in one site | fixed | `EmptiedReplicaTest` |
 | [R11](R11-key-change-then-old-image.md) | After a key change, a forced recovery from an older image loses rows of any age (K1) | partly fixed | `CatalogRepairTest` |
 | [R12](R12-recovery-overlooks-moved-voters.md) | A forced recovery with an outdated placement leaves three voters running | fixed | `RecoveryPlanTest` |
-| [R13](R13-removal-deletes-last-cut-copy.md) | `cluster repair` ends the removal of the node with the last copy of a named cut | partly fixed | `DeletionRulesTest`, `CutsDuringMovesIT` |
+| [R13](R13-removal-deletes-last-cut-copy.md) | `cluster repair` ends the removal of the node with the last copy of a named cut | fixed | `DeletionRulesTest`, `CutsDuringMovesIT` |
 | [R14](R14-locking-statement-sees-half.md) | At READ COMMITTED, a locking statement of several batches sees half of a transaction | fixed | `StatementCutScenarioTest` |
 | [R15](R15-upsert-subquery-loses-update.md) | At READ COMMITTED, an upsert with a subquery overwrites the commit for which it waited | partly fixed | `StatementCutScenarioTest`, `StatementCutIT` |
 | [R16](R16-serializable-limit-releases-shared-locks.md) | At SERIALIZABLE, LIMIT ... FOR UPDATE releases the locks of its subqueries | fixed | `QueryFootprintTest` |
@@ -408,7 +408,7 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [R35](R35-locked-parent-gets-children.md) | A locked parent still gets children | fixed | `LockScopeScenarioTest` |
 | [R36](R36-ordered-view-beside-in.md) | A view's ORDER BY is lost beside an IN subquery | fixed | `PlanIndependenceTest` |
 | [R37](R37-random-order-not-uniform.md) | ORDER BY RAND() LIMIT n is no uniform sample of a join or derived table | fixed | `VolatileFunctionTest` |
-| [R38](R38-expression-index-truncates.md) | An expression index truncates long values | fixed | `LongKeyExpressionTest` |
+| [R38](R38-expression-index-truncates.md) | An expression index truncates long values | partly fixed | `LongKeyExpressionTest` |
 | [R39](R39-read-cut-shows-current-counter.md) | Under `read_cut`, `AUTO_INCREMENT` is the current counter | fixed | `ReadCutTest` |
 | [R40](R40-killed-holder-commits-late.md) | A killed holder commits under the next holder | fixed | `NamedLockTest`, `NamedLockIT` |
 | [R41](R41-committed-insert-gets-9002.md) | An INSERT commits and then gets 9002 | fixed | `RouterWriteTest` |
@@ -460,7 +460,7 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [R87](R87-standby-fails-schema-job.md) | A standby's router fails a restored schema job | fixed | `SchemaJobTest` |
 | [R88](R88-read-committed-join-rolls-back.md) | At READ COMMITTED, a plain join gets 1213, and INSERT ... SELECT starves | fixed | `StatementCutScenarioTest` |
 | [R89](R89-statements-lock-unrelated-rows.md) | With a global index, statements lock and wait for rows that they do not select | partly fixed | `LockScopeScenarioTest` |
-| [R90](R90-find-or-create-fails-in-a-race.md) | Sequelize's `findOrCreate` fails in a race | open | `FindOrCreateIT` |
+| [R90](R90-find-or-create-fails-in-a-race.md) | Sequelize's `findOrCreate` fails in a race | fixed | `FindOrCreateIT` |
 | [R91](R91-drain-fails-pre-ping.md) | A drain fails SQLAlchemy's requests despite `pool_pre_ping` | fixed | `ClientGateTest` |
 | [R92](R92-dumps-do-not-load.md) | Three kinds of dump do not load | fixed | `DumpIT`, `replaced_columns.txt` |
 | [R93](R93-dump-fails-for-scoped-account.md) | `mysqldump` 9 fails for an account with a grant on one database | fixed | `AccountRulesTest` |
@@ -481,7 +481,7 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [R106](R106-skip-locked-meets-reservation.md) | SKIP LOCKED and NOWAIT get an internal error beside a retried transaction | fixed | `RowReservationScenarioTest` |
 | [R107](R107-follow-exits-0-without-cluster.md) | `backup --follow` that reaches no node exits with 0 at SIGTERM | fixed | `BackupFaultIT` |
 | [R108](R108-latest-skips-ended-stream.md) | While a new stream has no backup, a restore of the latest state returns an older one | fixed | `ArchiveTest` |
-| [R109](R109-recreated-cluster-replaces-backup.md) | A cluster that is created again replaces the latest state of its archive | partly fixed | `BackupFaultIT` |
+| [R109](R109-recreated-cluster-replaces-backup.md) | A cluster that is created again replaces the latest state of its archive | fixed | `BackupFaultIT` |
 | [R110](R110-two-followers-back-up-forever.md) | Two `backup --follow` that start together take full backups without end | fixed | `BackupFaultIT` |
 | [R111](R111-recovered-rows-violate-column-type.md) | After a forced recovery, rows that a completed MODIFY ruled out give wrong answers | fixed | `CatalogRepairTest` |
 | [R112](R112-ddl-converts-offset-text-in-utc.md) | Outside UTC, DDL converts text with an offset in UTC | fixed | `differences.txt` |
@@ -501,10 +501,10 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [R126](R126-killed-holder-ddl-lands-late.md) | DDL of a killed lock holder commits under the next holder | fixed | `NamedLockTest` |
 | [R127](R127-repeated-update-cascade-read-stale.md) | A default read misses the cascade of a repeated UPDATE | fixed | `DefaultReadIT` |
 | [R128](R128-released-restore-end-deletes-all-rows.md) | Before `finalize-upgrade`, the released `restore --end` deletes every row | fixed | `RestoreProgramsTest` |
-| [R129](R129-lost-copy-misses-variants.md) | The repeated copy of a lost key change stores invalid rows, and skips some key changes | partly fixed | `CatalogRepairTest` |
+| [R129](R129-lost-copy-misses-variants.md) | The repeated copy of a lost key change stores invalid rows, and skips some key changes | fixed | `CatalogRepairTest` |
 | [R130](R130-lease-check-ignores-hidden-suspension.md) | The log's lease check ignores a hidden suspension | breaks no promise | `HiddenSuspensionTest`, `SuspendedHostScenarioTest` |
 | [R131](R131-resumed-job-swaps-indexes.md) | An ALTER TABLE that is resumed across the upgrade exchanges two indexes | fixed | `SchemaJobTest` |
-| [R132](R132-ordered-view-locks-whole-queue.md) | A locking LIMIT on an ordered view with an IN subquery locks every row | fixed | `LockingIT` |
+| [R132](R132-ordered-view-locks-whole-queue.md) | A locking LIMIT on an ordered view with an IN subquery locks every row | partly fixed | `LockingIT` |
 | [R133](R133-join-key-fails-for-unmatched-row.md) | A join on <=> or OR fails for a row that never reaches the operand | fixed | `reports.txt` |
 | [R134](R134-alias-hides-outer-column-in-aggregate.md) | An aggregate in ORDER BY gets error 1111 if an alias has the name of an outer column | fixed | `reports.txt` |
 | [R135](R135-old-password-lists-and-kills-sessions.md) | A connection with the old password lists and kills the account's connections | fixed | `AccountRulesTest` |
@@ -516,10 +516,76 @@ Of 512 files, 424 are fixed, 21 partly fixed, 29 are open, 4 were not reproduced
 | [R141](R141-backup-option-fails-with-damaged-head.md) | With a damaged stream head, `restore` advises `--backup ID`, and that fails too | fixed | `ChangeReaderTest` |
 | [R142](R142-small-regressions.md) | Four small regressions of the fixes | partly fixed | `time_zones.txt`, `ConstraintTest` |
 | [fatal](fatal-request-is-repeated.md) | A request that stops a node is sent to one node after another | partly fixed | `FatalRequestScenarioTest`, `NodeFailureCounterTest` |
-| [R143](R143-begin-hides-rollback-after-savepoint.md) | BEGIN succeeds after ROLLBACK TO a savepoint that was lost | open | `SavepointAfterRollbackTest` |
-| [R144](R144-recovered-rows-violate-added-column.md) | After a forced recovery, a column that was added and then restricted gives wrong answers | open | `CatalogRepairTest` |
-| [R145](R145-read-misses-repeated-replace.md) | A default read returns a child that a repeated REPLACE has deleted | open |  |
+| [R143](R143-begin-hides-rollback-after-savepoint.md) | BEGIN succeeds after ROLLBACK TO a savepoint that was lost | fixed | `SavepointAfterRollbackTest` |
+| [R144](R144-recovered-rows-violate-added-column.md) | After a forced recovery, a column that was added and then restricted gives wrong answers | fixed | `CatalogRepairTest` |
+| [R145](R145-read-misses-repeated-replace.md) | A default read returns a child that a repeated REPLACE has deleted | fixed | `DefaultReadIT` |
 | [R146](R146-transfer-rolls-back-reader.md) | A reader gets 1213 if it takes its snapshot during a planned transfer | fixed | `LockingScenarioTest` |
+| [K2](K2-dump-without-table-locks-exits-with-0.md) | A dump with `--skip-lock-tables` is incomplete and exits with 0 | breaks no promise | `ClientDefectIT` |
+| [K9](K9-K10-results-that-mysql-gives-too.md) | K9, K10: Differences for which MySQL has another plan or statement | breaks no promise | `ScriptComparisonIT`, `MySqlDefectIT`, `DocumentedDifferenceIT` |
+| [K14](K14-released-cut-returns.md) | A holder that missed a release copies the cut again | fixed | `NamedCutScenarioTest` |
+| [K15](K15-removed-host-connects.md) | A removed host can still connect, and any host can relay placement changes | partly fixed | `NettyNetworkTest`, `OutdatedPlacementIT` |
+| [K20](K20-hot-row-queues-grow.md) | The lock queues of hot rows grow until their clients time out | fixed | `HotRowOverloadScenarioTest` |
+| [K23](K23-catalog-fills-router-heap.md) | A router's catalog has no memory budget | partly fixed | `RouterLimitsIT` |
+| [K27](K27-one-statement-holds-router-loop.md) | One statement holds a router's event loop for about a second | open | `LongPlanningTest` |
+| [K32](K32-create-finalizes-upgrade.md) | `cluster create` on an empty host finalizes an upgrade | fixed | `RollingUpgradeIT` |
+| [K33](K33-old-release-opens-finalized-directory.md) | The old release opens a finalized directory whose `version.json` is unusable | fixed | `VersionFileTest` |
+| [K36](K36-overloaded-nodes-refuse-exports.md) | An export cannot retain its cut on overloaded nodes | partly fixed | `ReadQueueTest` |
+| [K44](K44-recovered-row-fails-its-conversion.md) | A recovered row that does not fit a converted column cannot be read or updated | open | `CatalogRepairTest` |
+| [K46](K46-manual-contradicts-itself.md) | The manual contradicts itself, and has dropped promises | fixed |  |
+| [K60](K60-dictionary-test-repeated.md) | DictionaryReadIT repeated an observation whose snapshot had moved | fixed | `DictionaryReadIT` |
+| [K61](K61-tests-raise-slow-host-margin.md) | The integration tests raise the margin for slow hosts | open |  |
+| [K62](K62-revocation-test-inverted.md) | RevocationIT required a dropped account's read to succeed | fixed | `RevocationIT` |
+| [K63](K63-stalled-disk-test-repeated.md) | ColdDataIT repeats its stalled-disk case if the term changes | fixed | `FailoverTest`, `ColdDataIT` |
+| [K64](K64-tests-changed-under-load.md) | Three integration tests were changed after failures under load | breaks no promise | `OperatorStatusIT`, `ResizeIT`, `SchemaVerificationIT` |
+| [K65](K65-reverts-avoided.md) | The fault generators avoid reverts that are no limits | partly fixed | `RevertedPrimaryTest` |
+| [K66](K66-simulator-checks-relaxed.md) | Checks of the simulator were relaxed after failing seeds | breaks no promise | `RandomFaultsTest`, `HiddenSuspensionTest` |
+| [K67](K67-limits-changed.md) | Limits or workloads of five tests were changed | breaks no promise | `EventLoopsTest`, `BenchIT`, `LogRetentionTest`, `ReadRoutingScenarioTest` |
+| [K68](K68-expected-failures-accept-any-reason.md) | Expected failures accept any failed assertion | partly fixed | `KnownBugExceptionTest` |
+| [K70](K70-mutants-not-run.md) | 57 mutants were not run, and three parts had none | fixed | `HistoryCheckTest`, `LogDecoderTest`, `ShardStateTest`, `OutcomeScenarioTest`, `ReadCacheScenarioTest` |
+| [K73](K73-fixes-without-tests.md) | Six behaviours had no test | partly fixed | `BackgroundThrottleTest`, `ForcedRecoveryScenarioTest`, `StorageErrorIT`, `BackupIT` |
+| [K74](K74-encoders-are-unchecked.md) | Nothing detects an encoder that lacks its check of the cluster version | partly fixed | `Version7FormsTest` |
+| [K76](K76-decoders-and-alerts-untested.md) | Some decoders are not fuzzed, and alert rules see only synthetic series | fixed | `DecoderFuzzScenarioTest`, `OperatorStatusIT` |
+| [K77](K77-bugs-name-missing-tests.md) | Three fixed bugs name tests that no longer exist | fixed | `LogRetentionTest`, `CheckpointDescriptorsTest`, `MalformedMessageIT` |
+| [K80](K80-K97-inherited-leads.md) | K24, K26, K80 to K97: Inherited leads | not reproduced |  |
+| [K83](K83-launcher-signals-another-cluster.md) | The launcher accepts another cluster's process with the same id and pid | fixed | `ProcessSignalIT` |
+| [K85](K85-largest-position-is-adopted.md) | A process adopts a position of `Long.MAX_VALUE` from a peer | fixed | `MalformedMessageIT` |
+| [K92](K92-position-jump-raises-start-floor.md) | A jump of positions raises the start floor | breaks no promise | `StartPositionScenarioTest` |
+| [R147](R147-duplicate-fails-other-rebuilds.md) | After a forced recovery, one duplicate fails the rebuild of a table's other indexes | fixed | `CatalogRepairTest` |
+| [R148](R148-prune-beside-two-backups.md) | A prune beside two overlapping backups deletes segments that the later one needs | fixed | `ArchiveTest` |
+| [R149](R149-latest-state-compares-two-clocks.md) | The latest state depends on the clocks of two machines | fixed | `ArchiveTest` |
+| [R150](R150-standby-serves-half-loaded-table.md) | A standby serves a table that a dump is loading | fixed | `StandbyIT` |
+| [R151](R151-old-disk-fetches-nothing.md) | A replica with an old disk fetches no log without a primary | partly fixed | `EmptiedReplicaTest` |
+| [R152](R152-json-table-drops-offset.md) | JSON_TABLE drops an offset or zone after a time without seconds | fixed | `time_zones.txt` |
+| [R153](R153-lock-timeout-lets-snapshot-move.md) | After error 1205, a plain SELECT can move a REPEATABLE READ snapshot | fixed | `LockingScenarioTest` |
+| [R154](R154-fetch-plans-statement-again.md) | A cursor's fetch plans its statement again | fixed | `AccountRulesTest` |
+| [R155](R155-change-user-keeps-named-locks.md) | Named locks outlast COM_CHANGE_USER | fixed | `NamedLockTest` |
+| [R156](R156-set-autocommit-twice-does-not-commit.md) | SET autocommit = 1, autocommit = 0 does not commit | fixed | `TransactionTest` |
+| [R157](R157-repeated-insert-skips-an-id.md) | An INSERT that the router repeats skips a generated id | fixed | `IdCounterTest` |
+| [R158](R158-folding-rounds-json-decimals.md) | A DECIMAL in a JSON value is rounded once the value is folded or passed to a subquery | fixed | `framework_functions.txt`, `ValuesIT` |
+| [R159](R159-convert-tz-adds-digits.md) | CONVERT_TZ of a literal has six fractional digits outside the select list | fixed | `framework_functions.txt` |
+| [R160](R160-default-takes-connection-collation.md) | A DEFAULT expression takes the collation of the inserting connection | fixed | `framework_functions.txt` |
+| [R161](R161-auto-increment-option-without-column.md) | The AUTO_INCREMENT option applies to a table without such a column | fixed | `framework_functions.txt` |
+| [R162](R162-temporary-table-waits-for-own-fence.md) | A named lock's holder waits for itself in CREATE TEMPORARY TABLE | fixed | `NamedLockIT` |
+| [R163](R163-clock-jump-misdates-changes.md) | `restore --to-time` includes later writes if `backup --follow` was paused across a restart | fixed | `LogDecoderTest` |
+| [R164](R164-restored-generation-is-no-position.md) | In a restored cluster, table locks do not expire, and a lost generation repeats | fixed | `RestoredGenerationTest` |
+| [R165](R165-reader-lease-and-wall-clock.md) | A wall clock that jumps a day ahead ends a stopped backup's log lease | not reproduced |  |
+| [R166](R166-ddl-checks-zone-in-old-catalog.md) | ALTER TABLE checks its time zone against a cached catalog | fixed | `AccountFreshnessTest` |
+| [R167](R167-queued-retention-fails-long-statements.md) | Long statements that wait for their retention fail on an idle cluster | fixed | `ReadOverloadScenarioTest` |
+| [R168](R168-joined-update-reads-old-generated-column.md) | A joined UPDATE reads a generated column that an earlier assignment has changed | fixed | `differences.txt` |
+| [R169](R169-temporary-job-is-taken-over.md) | A waiting schema job of a temporary table fails with "Query was empty" | fixed | `StatementJobTest` |
+| [R170](R170-late-wide-batch-is-not-paced.md) | Locking statements whose first batch is narrow are not paced | partly fixed | `WideBurstScenarioTest` |
+| [R171](R171-slow-draining-follower-oscillates.md) | In a partition, a primary oscillates between a slow, draining replica and the others | fixed | `SiteLinkScenarioTest` |
+| [R172](R172-detection-misses-close-copies.md) | The detection of a split transaction misses disk copies that are seconds apart | fixed | `RestoredShardScenarioTest` |
+| [R173](R173-stop-record-delays-restart.md) | After a clean stop during a site loss, a replica does not count without its witnesses | partly fixed | `CleanRebootTest` |
+| [R174](R174-foreign-keys-use-uncommitted-parts.md) | Foreign keys of other connections use the uncommitted parts of a dump's load | fixed | `TableLoadForeignKeyTest` |
+| [R175](R175-name-resolves-to-failed-attempt.md) | Readers of one named cut disagree if an attempt of `cuts create` fails | open | `NamedCutRetryIT` |
+| [R176](R176-stopped-node-accepts-lost-range.md) | A node that was down from a cold copy to its restore accepts a lost id range | fixed | `RestoredCounterIT` |
+| [R177](R177-released-lock-leaves-running-job.md) | A released named lock leaves its holder's schema job running | fixed | `ResumedJobFenceTest` |
+| [R178](R178-fixed-pool-is-refused.md) | A fixed pool on one row gets 1213 without end | fixed | `HotRowOverloadScenarioTest` |
+| [R179](R179-wide-reads-starve-others.md) | One account's scans make the router refuse all other reads of every shard | fixed | `WideReadQueueTest` |
+| [R180](R180-clock-jump-after-observed-restart.md) | `restore --to-time` includes later writes if the cluster's clock jumps after an observed restart | fixed | `LogDecoderTest` |
+| [X-session](X-session-leads-of-named-locks-and-drivers.md) | Leads on named locks, tokens and drivers | not reproduced |  |
+| [X](X-sql-date-beside-text.md) | A DATE column equals text with a time of day only in MySQL | breaks no promise | `mysql-defects.txt` |
 
 ## Entries in another's file
 

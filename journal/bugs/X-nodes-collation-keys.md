@@ -1,6 +1,6 @@
 # X: Collation keys of large strings stall nodes and depose primaries
 
-Verdict: fixed. Test: `ValueBudgetTest`, `CollatedMatcherTest`, `CollationTest.comparisonHasTheOrderOfKeys`, `DistinctMergeTest`
+Verdict: partly fixed. Test: `ValueBudgetTest`, `CollatedMatcherTest`, `CollationTest.comparisonHasTheOrderOfKeys`, `DistinctMergeTest`
 
 Found by a model, from what remained of the [routers' allocations](X-routers-uncharged-allocations.md). One run each on six real nodes with default heaps, on a busy machine.
 No process exited, but one statement stalled several nodes in turn for over 2 s.

@@ -60,6 +60,8 @@ class ValuesIT {
                   client,
                   "SELECT JSON_EXTRACT(COALESCE(?, document), '$[0]') FROM t with STRING:[1.10]"))
           .isEqualTo("1.1");
+      assertThat(runStatement(client, "SELECT IF(id = 2, document, ?) FROM t with STRING:abc"))
+          .isEqualTo("abc");
       assertThat(
               runStatement(client, "UPDATE t SET document = IFNULL(?, document) with STRING:abc"))
           .isEqualTo("error 3141");

@@ -110,7 +110,7 @@ public final class Binder {
     SqlType type = value.type();
     TypeFamily columnFamily = columnType.getFamily();
     if (columnType.kind() == TypeKind.JSON && JsonDecimals.canHaveDecimals(value)) {
-      return Call.of(Operator.JSON_DOCUMENT, type, value);
+      return Call.of(Operator.JSON_DOCUMENT, type, JsonDecimals.normalizeBranches(value));
     }
     if (columnFamily == TypeFamily.BYTES && MalformedText.isMalformed(value)) {
       return coercions.convert(value, SqlType.BYTES);

@@ -27,12 +27,7 @@ final class Coercions {
     if (source.kind() == TypeKind.NULL) {
       return new Constant(null, type);
     }
-    if (type.kind() == TypeKind.JSON
-        && source.kind() == TypeKind.JSON
-        && operand instanceof ParameterSlot) {
-      // The client's text is not in normal form, unlike the other branches.
-      return Call.of(Operator.CAST, type, operand);
-    }
+
     if (type.getFamily() == TypeFamily.BYTES && MalformedText.isMalformed(operand)) {
       return convert(operand.getOperands().getFirst(), type);
     }

@@ -57,7 +57,8 @@ final class JsonConstructionBinder {
                     : bindText(argument);
           });
     }
-    return new Call(operator, SqlType.JSON, operands);
+    return new Call(
+        operator, SqlType.JSON, operands.stream().map(JsonDecimals::normalizeBranches).toList());
   }
 
   /** Returns {@code value}, which is not a condition, as a JSON value. */
