@@ -4,7 +4,7 @@ Model testers found these in 8202c94 and in its fixes. N is a bug with a reprodu
 broken promises and suspect tests. F is a later find of a tester, X one that was made while fixing another, and M or P one from [the merge](../merge.md) or later.
 R is a bug that model testers found in 7db1afcd or in its fixes, and K one that its journal or manual recorded. [leads.md](../leads.md) has those testers' leads.
 
-Of 578 files, 469 are fixed, 41 partly fixed, 21 are open, 7 were not reproduced, and 40 break no promise.
+Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced, and 40 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -586,6 +586,7 @@ Of 578 files, 469 are fixed, 41 partly fixed, 21 are open, 7 were not reproduced
 | [R180](R180-clock-jump-after-observed-restart.md) | `restore --to-time` includes later writes if the cluster's clock jumps after an observed restart | fixed | `LogDecoderTest` |
 | [X-session](X-session-leads-of-named-locks-and-drivers.md) | Leads on named locks, tokens and drivers | not reproduced |  |
 | [X](X-sql-date-beside-text.md) | A DATE column equals text with a time of day only in MySQL | breaks no promise | `mysql-defects.txt` |
+| [R181](R181-restart-undoes-forced-recovery.md) | A restart just after a forced recovery needs another one | open | `EmptiedReplicaTest` |
 
 ## Entries in another's file
 

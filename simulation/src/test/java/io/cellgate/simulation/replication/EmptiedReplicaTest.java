@@ -52,6 +52,31 @@ final class EmptiedReplicaTest {
     assertThat(shard.getReplica(2).log.getCommitted().index()).isGreaterThan(entry.index());
   }
 
+  /** The only failure that the test of R181 accepts. */
+  private static final class NoPrimaryException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R181: a restart forgets the acceptance of data loss",
+      withExceptions = NoPrimaryException.class)
+  void forcedRecoveryOutlastsARestartBeforeEmptiedReplicasAreVerified() {
+    shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::wipe);
+    shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::start);
+    shard.assertNoProgress();
+    shard.acceptDataLoss();
+    shard.waitUntil("a primary", () -> shard.getPrimaryIndex() >= 0);
+
+    shard.replicas.forEach(SimulatedReplica::kill);
+    shard.replicas.forEach(SimulatedReplica::start);
+    shard.runFor(30_000);
+
+    if (shard.getPrimaryIndex() < 0) {
+      throw new NoPrimaryException();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3000, 3500, 4000, 4500, 20_000})
   void siteThatReturnsDuringOrAfterTheFetchRestartsTheShard(int downtimeMillis) {
