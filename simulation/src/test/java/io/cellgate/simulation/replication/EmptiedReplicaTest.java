@@ -68,13 +68,19 @@ final class EmptiedReplicaTest {
     shard.acceptDataLoss();
     shard.waitUntil("a primary", () -> shard.getPrimaryIndex() >= 0);
 
+    assertThat(shard.getReplicas(2, 3, 4)).noneMatch(SimulatedReplica::isVerified);
     shard.replicas.forEach(SimulatedReplica::kill);
     shard.replicas.forEach(SimulatedReplica::start);
     shard.runFor(30_000);
 
     if (shard.getPrimaryIndex() < 0) {
+      assertThat(shard.getReplicas(2, 3, 4))
+          .allMatch(replica -> replica.log.getStatus().emptyDisk());
       throw new NoPrimaryException();
     }
+    shard.waitUntilHealthy();
+    EntryId entry = shard.write(shard.getReplica(shard.getPrimaryIndex()), 100);
+    shard.waitUntil("the commit", () -> shard.invariants.isCommitted(entry));
   }
 
   @ParameterizedTest
