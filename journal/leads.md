@@ -31,7 +31,6 @@ Model testers left these without a reproduction. They are from reading, unless a
 - Seen: `NodeFailureCounter` counts closed connections, so a read on starved cores got 9001 with no fault.
 - Seen: after R137's fix, 3 of 140 paced statements got 1213 on a busy machine. R58's pacing has no share per account.
 - Seen: R50 also refuses statements that lock no row of the view. A stored view with `DAYNAME(d) + 0` now gets 1235 for all its columns.
-- Seen: in 7 of 12 runs of `benchmarks/main_job.py`, of 7db1afcd and of the fixes, `bench` printed no report. Three of them were read, and logged "channel not registered to an event loop" from `AsyncConnection.close`.
 - Seen in the simulator: in seed 8661, two reverted machines beside three suspended ones lost a commit. In seed 35200 of the unmerged log-only voters, the fault generator reverted four replicas of a shard.
 - Seen: R98's reproduction still showed its bug twice on saturated cores, and passed once. Compaction is suspected.
 

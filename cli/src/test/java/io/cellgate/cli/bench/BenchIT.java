@@ -107,6 +107,20 @@ class BenchIT {
         .contains("client index");
   }
 
+  @Test
+  void namesTheLimitOnOpenFilesIfItHasTooFewSockets() {
+    List<String> command =
+        CommandResult.createCommand(
+            "bench",
+            "--buyers=1002",
+            "--read-rate=20000",
+            "--data-dir=" + cluster.getDataDirectory());
+    command.addAll(0, List.of("bash", "-c", "ulimit -n 300 && exec \"$@\"", "bash"));
+
+    assertThat(CommandResult.run(new ProcessBuilder(command)).requireFailure())
+        .contains("Raise the limit on open files");
+  }
+
   private void runClient(
       int clientIndex, String driverOption, String secondOption, String thirdOption) {
     cluster

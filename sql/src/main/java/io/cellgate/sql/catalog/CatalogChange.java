@@ -24,6 +24,10 @@ final class CatalogChange {
   /** Every router holds the decoded catalog, which can be 11 times as large as its entries. */
   private static final int HEAP_BYTES_PER_ENTRY_BYTE = 32;
 
+  /** Read once, because the parallel collector changes maxMemory() with its survivor spaces. */
+  private static final long MAX_BYTES =
+      Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ENTRY_BYTE;
+
   /** A null value deletes the key. */
   private final NavigableMap<byte[], byte @Nullable []> writes = new TreeMap<>(KeyRange.KEY_ORDER);
 
@@ -68,11 +72,10 @@ final class CatalogChange {
   }
 
   private static void checkGrowth(long oldBytes, long newBytes) {
-    long maxBytes = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ENTRY_BYTE;
-    if (newBytes > Math.max(oldBytes, maxBytes)) {
+    if (newBytes > Math.max(oldBytes, MAX_BYTES)) {
       throw SqlError.unsupported(
           "a catalog larger than %d bytes (1/%d of this router's heap)"
-              .formatted(maxBytes, HEAP_BYTES_PER_ENTRY_BYTE));
+              .formatted(MAX_BYTES, HEAP_BYTES_PER_ENTRY_BYTE));
     }
   }
 

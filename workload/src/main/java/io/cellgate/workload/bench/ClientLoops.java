@@ -5,6 +5,7 @@ import io.cellgate.workload.client.SqlErrors;
 import io.cellgate.workload.client.Tasks;
 import io.cellgate.workload.protocol.StacklessSqlException;
 import io.cellgate.workload.report.RequestClass;
+import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -99,6 +100,7 @@ final class ClientLoops {
     } catch (CompletionException e) {
       switch (SqlErrors.unwrapFailure(e)) {
         case SQLException error -> throw error;
+        case UncheckedIOException error -> throw error;
         case TimeoutException _ ->
             throw new StacklessSqlException(
                 "a router did not answer within " + SET_UP_TIMEOUT_SECONDS + " s", "08S01", 0);

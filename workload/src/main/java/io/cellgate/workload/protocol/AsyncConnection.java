@@ -160,10 +160,12 @@ public final class AsyncConnection extends ByteToMessageDecoder {
     return future;
   }
 
-  private void closeWithCause(Throwable cause) {
+  void closeWithCause(Throwable cause) {
     if (closeCause == null) {
       closeCause = cause;
-      var _ = requireNonNull(channel).close();
+      if (channel != null) {
+        var _ = channel.close();
+      }
       closeFuture.complete(true);
       Command<?> interrupted = command;
       command = null;

@@ -3,6 +3,9 @@ package io.cellgate.workload.protocol;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -16,6 +19,8 @@ import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -44,13 +49,27 @@ public final class Connector implements AutoCloseable {
     return group.next();
   }
 
-  /** Starts to connect and log in. Only {@code loop} may call this and use the connection. */
+  /**
+   * Starts to connect and log in. Only {@code loop} may call this and use the connection. If this
+   * process cannot open a socket, the login fails with an {@link UncheckedIOException}.
+   */
   public AsyncConnection connect(EventLoop loop, String host, int port) {
     AsyncConnection connection = new AsyncConnection(new Login(settings, tls, host, port));
+    Channel channel;
+    try {
+      channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    } catch (ChannelException e) {
+      String message =
+          "cannot open a socket (%s). Raise the limit on open files, or lower the rate"
+              .formatted(e.getMessage());
+      connection.closeWithCause(new UncheckedIOException(message, new IOException(message, e)));
+      return connection;
+    }
+    ChannelFactory<Channel> channelFactory = () -> channel;
     connection.attachChannel(
         new Bootstrap()
             .group(loop)
-            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .channelFactory(channelFactory)
             .option(ChannelOption.TCP_NODELAY, true)
             .handler(connection)
             .connect(host, port));
