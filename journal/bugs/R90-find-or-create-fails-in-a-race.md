@@ -18,3 +18,13 @@ Never moving the snapshot was rejected by reading: an index entry of the snapsho
 **Cost.** A program that reads and then inserts inside a retry loop gets 1062, as on MySQL, where it retried after 1213. After 1062 the snapshot lacks the duplicate, as on MySQL.
 A successful `INSERT` whose key or parent has changed since the snapshot can take one more round trip. So does each `INSERT` with a global unique key after such a read.
 Inserts of one key that follow no read can still deadlock, unless they are their transactions' first statements. The first part needs cluster version 8.
+
+## A locking read of the duplicate
+
+A model tester of the fix saw `SELECT ... FOR UPDATE` get 1213 after 1062. `FindOrCreateIT.lockingReadReturnsTheDuplicateAndKeepsTheSnapshot` showed it with the statements of Rails 7.1's `find_or_create_by`. Rails itself was not run.
+
+**Cause.** The locking read had to move the snapshot, at which the key was absent.
+
+**Fix.** While the previous statement has read rows that the snapshot lacks, a locking `SELECT` leaves the snapshot too, as in InnoDB. Deferring for every locking read was rejected by reading: later plain reads would no longer see what the lock's previous holder wrote.
+
+**Limit.** A write that locks the duplicate, such as its update or the insert of its child, still gets 1213, so that no update is lost (`lostUpdateAfterTheLockingReadOfADuplicateIsAConflict`).

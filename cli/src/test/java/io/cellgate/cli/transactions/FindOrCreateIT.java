@@ -71,6 +71,33 @@ class FindOrCreateIT extends AbstractTransactionIT {
     }
   }
 
+  /** The statements of Rails' find_or_create_by in a transaction, since version 7.1. */
+  @ParameterizedTest
+  @ValueSource(strings = {"FOR UPDATE", "FOR SHARE"})
+  void lockingReadReturnsTheDuplicateAndKeepsTheSnapshot(String clause) throws Exception {
+    first.execute(FIND, "UPDATE t SET v = 1 WHERE id = 120", "SAVEPOINT creation");
+    second.execute("INSERT INTO users VALUES (1, 5, NULL)");
+    assertThat(first.run("INSERT INTO users VALUES (2, 5, NULL)")).isEqualTo("error 1062");
+
+    assertThat(first.run("ROLLBACK TO creation", FIND + " LIMIT 1 " + clause)).isEqualTo("1");
+
+    assertThat(second.run(FIND + " FOR UPDATE NOWAIT")).isEqualTo("error 3572");
+    assertThat(first.run("SELECT COUNT(*) FROM users")).isEqualTo("0");
+    first.execute("UPDATE t SET v = v + 1 WHERE id = 120", "COMMIT", "SET read_mode = 'replica'");
+    assertThat(first.run(FIND)).isEqualTo("1");
+    assertThat(third.run("SELECT v FROM t WHERE id = 120")).isEqualTo("2");
+  }
+
+  @Test
+  void lostUpdateAfterTheLockingReadOfADuplicateIsAConflict() throws Exception {
+    first.execute("SELECT v FROM t WHERE id = 10");
+    second.execute("INSERT INTO users VALUES (1, 5, NULL)", "UPDATE t SET v = 7 WHERE id = 10");
+    assertThat(first.run("INSERT INTO users VALUES (2, 5, NULL)")).isEqualTo("error 1062");
+    assertThat(first.run("SELECT v FROM t WHERE id = 10 FOR UPDATE")).isEqualTo("7");
+
+    assertThat(first.run("UPDATE t SET v = 1 WHERE id = 10")).isEqualTo("error 1213");
+  }
+
   @Test
   void updateOfTheDuplicateIsAConflict() throws Exception {
     first.execute(FIND);

@@ -41,7 +41,9 @@ final class SnapshotState {
     isStatementDeclared = true;
     isPaced = false;
     isPaged = false;
-    defersMove = false;
+    // After a duplicate that the snapshot lacks, a locking SELECT returns it, as in InnoDB. Each
+    // write still moves the snapshot to the rows that it locks, so no update is lost.
+    defersMove = getDeferredPosition() > 0 && footprint.locks() && !footprint.mayWrite();
     currentPosition = 0;
     locksRows = footprint.locks();
     readsWithoutLocks = !locksRows;
