@@ -1,6 +1,7 @@
 package io.cellgate.router.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
@@ -19,6 +20,9 @@ import java.util.function.Consumer;
  */
 final class LockAcquisition implements Cancellable {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Other calls lock the key of a free lock too, and a failed router until a node notices that. */
+  private static final long MIN_KEY_WAIT_NANOS = SECONDS.toNanos(5);
 
   private final SessionState state;
   private final NamedLocks locks;
@@ -94,7 +98,9 @@ final class LockAcquisition implements Cancellable {
             loop.schedule(POLL_INTERVAL_NANOS, this::pollLock);
           }
         };
-    runningOperation = store.findHolder(name, Callback.of(onState, this::failCall));
+    runningOperation =
+        getStoreUntilDeadline()
+            .findHolder(name, Callback.of(onState, error -> retryOrFail(error, this::pollLock)));
   }
 
   private void tryAcquire(Owner owner) {
@@ -103,7 +109,7 @@ final class LockAcquisition implements Cancellable {
         error -> {
           state.server.namesInAcquisition.remove(name);
           store.changeLock(name, Change.RELEASE, owner, Callback.of(_ -> {}, _ -> {}));
-          failCall(error);
+          retryOrFail(error, this::pollLock);
         };
     Consumer<LockState> onState =
         lock -> {
@@ -123,7 +129,25 @@ final class LockAcquisition implements Cancellable {
           }
         };
     runningOperation =
-        store.changeLock(name, Change.ACQUIRE, owner, Callback.of(onState, onFailure));
+        getStoreUntilDeadline()
+            .changeLock(name, Change.ACQUIRE, owner, Callback.of(onState, onFailure));
+  }
+
+  private NamedLockStore getStoreUntilDeadline() {
+    return store.limitLockWaits(Math.max(MIN_KEY_WAIT_NANOS, deadlineNanoTime - loop.nanoTime()));
+  }
+
+  /** The lock counts as held while its key or its fence is, as by a commit that is undecided. */
+  private void retryOrFail(DatabaseException error, Runnable retry) {
+    if (!error.hasCode(ClusterError.LOCK_WAIT_TIMEOUT)) {
+      failCall(error);
+    } else if (isInterrupted()) {
+      failCall(ClusterClient.createInterruptedError());
+    } else if (deadlineNanoTime - loop.nanoTime() <= 0) {
+      endWait(() -> callback.onSuccess(false));
+    } else {
+      retry.run();
+    }
   }
 
   private boolean isInterrupted() {
@@ -138,10 +162,18 @@ final class LockAcquisition implements Cancellable {
       loop.schedule(Math.min(remainingNanos, POLL_INTERVAL_NANOS), this::pollLock);
     } else {
       // Only a connection that holds a lock can be part of a deadlock.
-      hasBegunWait = true;
-      runningOperation =
-          store.beginWait(sessionId, name, Callback.of(_ -> waitForHolder(), this::failCall));
+      beginWait();
     }
+  }
+
+  private void beginWait() {
+    hasBegunWait = true;
+    runningOperation =
+        getStoreUntilDeadline()
+            .beginWait(
+                sessionId,
+                name,
+                Callback.of(_ -> waitForHolder(), error -> retryOrFail(error, this::beginWait)));
   }
 
   private void failCall(DatabaseException error) {

@@ -220,23 +220,15 @@ final class LockCalls {
                   callback::onFailure));
       case RELEASE_LOCK -> {
         String name = evaluateName(call);
-        locks.release(
-            name,
-            Callback.of(
-                wasHeld -> {
-                  if (wasHeld) {
-                    callback.onSuccess(Optional.of(1L));
-                  } else {
-                    locks.findHolder(
-                        name,
-                        Callback.of(
-                            holder -> callback.onSuccess(holder.map(_ -> 0L)),
-                            callback::onFailure));
-                  }
-                },
-                callback::onFailure));
+        locks.completeFence(
+            name::equals, Callback.of(_ -> releaseLock(name, callback), callback::onFailure));
       }
-      case RELEASE_ALL_LOCKS -> locks.releaseAll(count -> callback.onSuccess(Optional.of(count)));
+      case RELEASE_ALL_LOCKS ->
+          locks.completeFence(
+              _ -> true,
+              Callback.of(
+                  _ -> locks.releaseAll(count -> callback.onSuccess(Optional.of(count))),
+                  callback::onFailure));
       case IS_FREE_LOCK ->
           locks.findHolder(
               evaluateName(call),
@@ -250,6 +242,21 @@ final class LockCalls {
                   holder -> callback.onSuccess(holder.map(held -> held.owner().connectionId())),
                   callback::onFailure));
     }
+  }
+
+  private void releaseLock(String name, Callback<Optional<Long>> callback) {
+    Consumer<Boolean> respond =
+        wasHeld -> {
+          if (wasHeld) {
+            callback.onSuccess(Optional.of(1L));
+          } else {
+            state.namedLocks.findHolder(
+                name,
+                Callback.of(
+                    holder -> callback.onSuccess(holder.map(_ -> 0L)), callback::onFailure));
+          }
+        };
+    state.namedLocks.release(name, Callback.of(respond, callback::onFailure));
   }
 
   private String evaluateName(Expression.Call call) {

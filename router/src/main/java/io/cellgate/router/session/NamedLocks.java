@@ -3,6 +3,7 @@ package io.cellgate.router.session;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,9 @@ final class NamedLocks {
 
     /** The last transaction that has locked the fence key. */
     private @Nullable Transaction fencedTransaction;
+
+    /** The last one that has requested that key. If its batch failed, it can hold it or not. */
+    private @Nullable Transaction requestingTransaction;
 
     HeldLock(Owner owner, long validUntilTime) {
       this.owner = owner;
@@ -286,12 +291,45 @@ final class NamedLocks {
    * {@link #checkLeases} cannot, since the router can pause after it, and a request can be delayed.
    */
   void fenceTransaction(Transaction transaction, Callback<Boolean> callback) {
+    lockFenceKeys(transaction, new HashMap<>(locks), callback);
+  }
+
+  /**
+   * Repeats the open transaction's failed fence of the locks that {@code isReleased} selects. Their
+   * release could otherwise neither wait for the fence key nor skip it.
+   */
+  void completeFence(Predicate<String> isReleased, Callback<Boolean> callback) {
+    Map<String, HeldLock> undecided = new HashMap<>();
+    Transaction transaction = null;
+    for (Map.Entry<String, HeldLock> lock : locks.entrySet()) {
+      Transaction requester = lock.getValue().requestingTransaction;
+      if (isReleased.test(lock.getKey())
+          && requester != null
+          && requester.isActive()
+          && !requester.equals(lock.getValue().fencedTransaction)) {
+        undecided.put(lock.getKey(), lock.getValue());
+        transaction = requester;
+      }
+    }
+    if (transaction == null) {
+      callback.onSuccess(true);
+    } else {
+      transaction.beginStatement(Footprint.LOCK);
+      lockFenceKeys(transaction, undecided, callback);
+    }
+  }
+
+  private void lockFenceKeys(
+      Transaction transaction, Map<String, HeldLock> locksByName, Callback<Boolean> callback) {
     List<ShardRequest> requests = new ArrayList<>();
-    locks.forEach((name, held) -> requests.add(getStore().createFenceRequest(name, held.owner)));
+    locksByName.forEach((name, held) -> {
+      held.requestingTransaction = transaction;
+      requests.add(getStore().createFenceRequest(name, held.owner));
+    });
     Consumer<List<Page>> onPages =
         pages -> {
           if (pages.stream().allMatch(page -> page.output().length == 0)) {
-            locks.values().forEach(held -> held.fencedTransaction = transaction);
+            locksByName.values().forEach(held -> held.fencedTransaction = transaction);
             callback.onSuccess(true);
           } else {
             closeConnection(

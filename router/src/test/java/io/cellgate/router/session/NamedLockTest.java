@@ -296,6 +296,43 @@ class NamedLockTest extends SessionFixture {
     assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo("61");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"RELEASE_LOCK('job')", "RELEASE_ALL_LOCKS()"})
+  void releaseDoesNotWaitForAPartlyGrantedFence(String call) throws SQLException {
+    Sql.execute(connection, "DO GET_LOCK('job', 0), GET_LOCK('other', 0)", "BEGIN", TOTAL);
+    cluster.failsAfterCatalogLocks = true;
+    Sql.assertFails(connection, INCREMENT, 1205);
+
+    assertThat(startStatement(connection, "DO " + call))
+        .succeedsWithin(Duration.ofSeconds(20))
+        .isEqualTo(0);
+
+    assertThat(Sql.queryRow(server.connect(), "SELECT GET_LOCK('job', 0)")).isEqualTo("1");
+    Sql.execute(connection, INCREMENT, "COMMIT");
+    assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
+  @Test
+  void timeoutEndsTheWaitOfATakeoverForAnUndecidedCommit() throws SQLException {
+    Connection holder = server.connect();
+    Sql.execute(holder, "DO GET_LOCK('job', 0)", "BEGIN", INCREMENT);
+    cluster.delaysCommits = true;
+    CompletableFuture<Integer> commit = startStatement(holder, "COMMIT");
+    TestServer.waitUntil(() -> !cluster.delayedCommits.isEmpty());
+    cluster.delaysCommits = false;
+    cluster.advancePosition(NamedLockStore.LEASE.toNanos() + 1);
+
+    assertThat(startStatement(connection, "SET @acquired = GET_LOCK('job', 1)"))
+        .succeedsWithin(Duration.ofSeconds(25))
+        .isEqualTo(0);
+
+    assertThat(Sql.queryRow(connection, "SELECT @acquired")).isEqualTo("0");
+    cluster.delayedCommits.remove().run();
+    assertThat(Sql.queryRow(connection, "SELECT GET_LOCK('job', 20)")).isEqualTo("1");
+    assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo("61");
+    commit.join();
+  }
+
   /** Each such batch blocks the holder's renewal and release for a round trip. */
   @Test
   void waiterLocksKeyForOneRoundTripOnly() throws SQLException {

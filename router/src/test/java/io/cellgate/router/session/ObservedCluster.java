@@ -1,5 +1,7 @@
 package io.cellgate.router.session;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
@@ -18,7 +20,6 @@ import io.cellgate.sql.program.ProgramDecoder;
 import io.cellgate.sql.testing.MemoryCluster;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +121,9 @@ final class ObservedCluster implements Cluster {
 
   final Queue<Runnable> delayedCommits = new ConcurrentLinkedQueue<>();
 
+  /** If true, the next batch of a client's session on catalog keys locks them, and gets 1205. */
+  volatile boolean failsAfterCatalogLocks;
+
   /** The number of batches on catalog keys after which a transaction has kept its locks. */
   final AtomicInteger lockingCatalogBatchCount = new AtomicInteger();
 
@@ -134,7 +138,9 @@ final class ObservedCluster implements Cluster {
 
   final Queue<Runnable> heldReplies = new ConcurrentLinkedQueue<>();
 
-  private final Set<ByteKey> delayedCommitKeys = new HashSet<>();
+  /** The sessions whose locks on catalog keys block other sessions. */
+  private final Set<ObservedSession> lockHolders = new HashSet<>();
+
   private final Queue<Runnable> lockWaiters = new ArrayDeque<>();
   private final Map<String, NamedCut> namedCuts = new ConcurrentHashMap<>();
   private final EventLoop loop;
@@ -337,16 +343,55 @@ final class ObservedCluster implements Cluster {
       if (opening.kind() == Kind.TRANSACTION && isCatalogProgram(requests)) {
         lockingCatalogBatchCount.incrementAndGet();
         requests.forEach(request -> catalogKeys.add(new ByteKey(request.arguments())));
-        if (!Collections.disjoint(catalogKeys, delayedCommitKeys)) {
-          lockWaiters.add(() -> execute(requests, callback));
+        if (failsAfterCatalogLocks && hasDeclaredStatement) {
+          failsAfterCatalogLocks = false;
+          lockHolders.add(this);
+          callback.onFailure(ClusterError.LOCK_WAIT_TIMEOUT.toException("injected"));
           return;
         }
       }
-      runBatch(requests, callback, () -> session.execute(requests, callback));
+      if (!tryWaitForLocks(requests, callback, () -> execute(requests, callback))) {
+        runBatch(requests, callback, () -> session.execute(requests, callback));
+      }
+    }
+
+    private boolean tryWaitForLocks(
+        List<ShardRequest> requests, Callback<List<Page>> callback, Runnable retry) {
+      if (lockHolders.stream()
+          .noneMatch(holder -> !equals(holder) && requests.stream().anyMatch(holder::blocks))) {
+        return false;
+      }
+      lockWaiters.add(retry);
+      loop.schedule(
+          opening.limitNanos(),
+          () -> {
+            if (lockWaiters.remove(retry)) {
+              callback.onFailure(ClusterError.LOCK_WAIT_TIMEOUT.toException("timed out"));
+            }
+          });
+      return true;
+    }
+
+    /** The arguments of a named lock's read or write contain its key. */
+    private boolean blocks(ShardRequest request) {
+      String arguments = new String(request.arguments(), ISO_8859_1);
+      return catalogKeys.stream()
+          .anyMatch(key -> arguments.contains(new String(key.bytes(), ISO_8859_1)));
+    }
+
+    private void releaseLocks() {
+      if (lockHolders.remove(this)) {
+        List<Runnable> waiters = List.copyOf(lockWaiters);
+        lockWaiters.clear();
+        waiters.forEach(Runnable::run);
+      }
     }
 
     @Override
     public void executeAndCommit(List<ShardRequest> requests, Callback<List<Page>> callback) {
+      if (tryWaitForLocks(requests, callback, () -> executeAndCommit(requests, callback))) {
+        return;
+      }
       runBatch(
           requests,
           callback,
@@ -375,14 +420,11 @@ final class ObservedCluster implements Cluster {
       ClusterError failure = commitFailures.poll();
       if (delaysCommits) {
         isCommitDelayed = true;
-        delayedCommitKeys.addAll(catalogKeys);
+        lockHolders.add(this);
         Runnable finish =
             () -> {
               getTransaction().commit(callback);
-              delayedCommitKeys.clear();
-              while (!lockWaiters.isEmpty()) {
-                lockWaiters.remove().run();
-              }
+              releaseLocks();
             };
         delayedCommits.add(() -> loop.execute(finish));
       } else if (failure == null) {
@@ -424,6 +466,7 @@ final class ObservedCluster implements Cluster {
     public void close() {
       if (!isCommitDelayed) {
         session.close();
+        releaseLocks();
       }
       if (isRecorded) {
         isRecorded = false;

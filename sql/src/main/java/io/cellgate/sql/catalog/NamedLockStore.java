@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
@@ -38,10 +39,30 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * @param minPosition what the calling connection has observed, which each call is ordered after
+ * @param lockWaitTimeoutNanos after which a call fails with 1205 while a transaction holds its key
  */
 public record NamedLockStore(
-    Cluster cluster, EventLoop loop, CatalogCache catalogs, long minPosition) {
+    Cluster cluster,
+    EventLoop loop,
+    CatalogCache catalogs,
+    long minPosition,
+    long lockWaitTimeoutNanos) {
   public static final Duration LEASE = Duration.ofSeconds(30);
+
+  private static final List<ClusterError> RETRYABLE_ERRORS =
+      DdlExecutor.TRANSIENT_ERRORS.stream()
+          .filter(error -> error != ClusterError.LOCK_WAIT_TIMEOUT)
+          .toList();
+
+  public NamedLockStore(Cluster cluster, EventLoop loop, CatalogCache catalogs, long minPosition) {
+    this(cluster, loop, catalogs, minPosition, Sessions.LOCK_WAIT_TIMEOUT_NANOS);
+  }
+
+  /** Returns a store whose calls wait at most {@code timeoutNanos} for a key. */
+  public NamedLockStore limitLockWaits(long timeoutNanos) {
+    return new NamedLockStore(
+        cluster, loop, catalogs, minPosition, Math.min(lockWaitTimeoutNanos, timeoutNanos));
+  }
 
   /** One acquisition of a lock. Both ids are random, since connection ids are used again. */
   public record Owner(long acquisitionId, long sessionId, long connectionId) {}
@@ -274,8 +295,8 @@ public record NamedLockStore(
     DdlOperation operation = new DdlOperation(cluster, loop);
     operation.runTransaction(
         minPosition,
-        Sessions.LOCK_WAIT_TIMEOUT_NANOS,
-        DdlExecutor.TRANSIENT_ERRORS,
+        lockWaitTimeoutNanos,
+        RETRYABLE_ERRORS,
         (transaction, onResult) -> body.accept(new Attempt<>(transaction, onResult)),
         callback);
     return operation::cancel;
