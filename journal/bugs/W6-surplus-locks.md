@@ -10,12 +10,16 @@ Found by reading the manual; a model tester of transactions added `SELECT MIN(id
 A shard's partial aggregate carries the key of its row, and the router unlocks beyond the lowest.
 From cluster version 8, a join that the shards compute also releases the surplus of its first table, unless it is a self-join. That costs a round trip in a transaction.
 
+It releases the row locks of its later tables too (`limitOfAJoinKeepsOnlyItsInnerRows`). `ScanLocks` records the lowest and highest outer key that used each lock, and releases it only if both are surplus.
+The first user alone is not enough: after a lock wait the page runs again, and a new outer row can use an inner row that a later one has locked (`limitOfAJoinKeepsAnInnerRowThatASurplusRowLockedFirst`).
+That costs a hash map entry instead of a list entry for each lock of such a scan.
+
 ## What remains
 
 | Case | Why it is no wrong answer |
 |---|---|
 | While the statement runs, `SKIP LOCKED` passes over its surplus, and `NOWAIT` fails on it | Those rows are locked at that moment. No row goes to two transactions, and 3572 has no effect. MySQL promises no consistent view to `SKIP LOCKED` either |
 | No index gives the order | InnoDB also locks every row that it sorts |
-| A join keeps the surplus of its other tables until the transaction ends (`limitOfAJoinKeepsOnlyItsInnerRows`) | It only makes others wait, skip or fail. The release names one range of one index, and the inner tables' range locks do not record which outer row took them |
+| A join that the router computes keeps its surplus (`limitOfAJoinAcrossShardsKeepsOnlyItsInnerRows`), and so do the range locks of later tables | It only makes others wait, skip or fail. Neither the router's lookups nor range locks record which outer row took them |
 
 Locking one shard after another would avoid all surplus, at a round trip per shard. Reading first and locking afterwards makes all workers choose the same row; see `journal/locking.md`.

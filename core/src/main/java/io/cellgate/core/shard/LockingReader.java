@@ -42,6 +42,9 @@ public interface LockingReader {
   /** Assigns the row locks that follow to {@code scanKey}, for {@link #unlockSurplus}. */
   void setScanKey(byte[] scanKey);
 
-  /** Releases the running statement's locks on {@code range}, and those of its scan keys there. */
+  /**
+   * Releases the running statement's locks on {@code range}, and the row locks that only scan keys
+   * in {@code range} have used.
+   */
   void unlockSurplus(KeyRange range);
 }

@@ -89,8 +89,10 @@ final class CurrentReader implements LockingReader {
     if (locks.grant(key, request.mode(), transaction.owner) || transaction.claimKey(key)) {
       coverPreviousHolders();
       if (scanKey != null) {
-        transaction.addScanLock(scanKey, key);
+        transaction.scanLocks.addLock(scanKey, key);
       }
+    } else {
+      transaction.scanLocks.recordUse(scanKey, key);
     }
     coverVersion(key);
   }
@@ -98,6 +100,7 @@ final class CurrentReader implements LockingReader {
   @Override
   public byte @Nullable [] get(byte[] key, Locking locking) {
     startRead(locking);
+    transaction.scanLocks.recordUse(scanKey, key);
     byte[] value = readValue(key);
     LockMode mode = value == null ? LockMode.GAP : locking.mode();
     List<LockOwner> blockers = checkConflict(key, mode, locking, false);
@@ -190,7 +193,7 @@ final class CurrentReader implements LockingReader {
 
   @Override
   public void unlockSurplus(KeyRange range) {
-    locks.releaseKeys(transaction.owner, transaction.removeScanLocks(range));
+    locks.releaseKeys(transaction.owner, transaction.scanLocks.removeLocks(range));
     locks.releaseRanges(transaction.owner, transaction.getStatementRangeIndex(), range);
   }
 

@@ -41,9 +41,6 @@ final class OpenTransaction {
 
   private record Undo(Write write, @Nullable Write replaced) {}
 
-  /** A key lock that the running statement took while its scan was at {@code scanKey}. */
-  private record ScanLock(byte[] scanKey, byte[] key) {}
-
   final Connection connection;
   final LockOwner owner;
 
@@ -62,6 +59,9 @@ final class OpenTransaction {
   final NavigableMap<byte[], Write> writes = new TreeMap<>(KeyRange.KEY_ORDER);
   final ArrayList<Batched<KeyRange>> reads = new ArrayList<>();
   final Map<ByteKey, byte[]> guards = new LinkedHashMap<>();
+
+  /** Those of the running statement. */
+  final ScanLocks scanLocks = new ScanLocks();
 
   /** The keys whose current rows were read since the last reply. */
   final KeyHashSet unreportedKeys = new KeyHashSet();
@@ -85,7 +85,6 @@ final class OpenTransaction {
 
   private final List<Batched<Undo>> undoLog = new ArrayList<>();
   private final List<Batched<KeyRange>> discardedRanges = new ArrayList<>();
-  private final List<ScanLock> scanLocks = new ArrayList<>(0);
 
   /** Locks that the running batch got by waiting, and has not asked for again. */
   private final Set<ByteKey> unclaimedKeys = new LinkedHashSet<>(0);
@@ -145,17 +144,6 @@ final class OpenTransaction {
   /** Adds a guard that was read on another shard, so that this shard's stored value is unknown. */
   void addRemoteGuard(Guard guard) {
     addGuard(new ByteKey(guard.key()), guard.value(), -1);
-  }
-
-  void addScanLock(byte[] scanKey, byte[] key) {
-    scanLocks.add(new ScanLock(scanKey, key));
-  }
-
-  /** Forgets and returns the locked keys whose scan keys are in {@code range}. */
-  Set<ByteKey> removeScanLocks(KeyRange range) {
-    Set<ByteKey> keys = new LinkedHashSet<>();
-    scanLocks.removeIf(lock -> range.contains(lock.scanKey()) && keys.add(new ByteKey(lock.key())));
-    return keys;
   }
 
   void addUnclaimedKey(byte[] key) {

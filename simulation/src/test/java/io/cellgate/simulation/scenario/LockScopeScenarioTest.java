@@ -132,10 +132,25 @@ final class LockScopeScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W6: a join keeps the inner rows of its surplus locked",
-      withExceptions = KnownBugException.class)
   void limitOfAJoinKeepsOnlyItsInnerRows() throws InterruptedException {
+    createJobs();
+    runDdl("CREATE TABLE details (id INT PRIMARY KEY)");
+    commit("INSERT INTO details VALUES (1), (2), (3), (4), (5), (6), (7), (8)");
+
+    for (IsolationLevel level : List.of(READ_COMMITTED, REPEATABLE_READ)) {
+      assertLockedJobs(
+          level,
+          "SELECT j.id FROM details d LEFT JOIN jobs j ON d.id = j.id ORDER BY d.id LIMIT 2 FOR UPDATE",
+          1,
+          2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W6: a join in the router keeps the inner rows of its surplus locked",
+      withExceptions = KnownBugException.class)
+  void limitOfAJoinAcrossShardsKeepsOnlyItsInnerRows() throws InterruptedException {
     createJobs();
     runDdl("CREATE TABLE details (id INT PRIMARY KEY)");
     commit("INSERT INTO details VALUES (1), (2), (3), (4), (5), (6), (7), (8)");
@@ -145,9 +160,32 @@ final class LockScopeScenarioTest extends Scenario {
         () ->
             assertLockedJobs(
                 READ_COMMITTED,
-                "SELECT j.id FROM details d LEFT JOIN jobs j ON d.id = j.id ORDER BY d.id LIMIT 2 FOR UPDATE",
+                "SELECT j.id FROM details d LEFT JOIN jobs j ON d.id = j.code ORDER BY d.id LIMIT 2 FOR UPDATE",
                 1,
                 2));
+  }
+
+  /** Sale 3 locks the buyer, and is surplus once the page runs again after its wait for sale 4. */
+  @Test
+  void limitOfAJoinKeepsAnInnerRowThatASurplusRowLockedFirst() {
+    runDdl("CREATE TABLE buyers (id INT PRIMARY KEY, score INT)");
+    runDdl(
+        "CREATE TABLE sales (buyer_id INT, id INT, PRIMARY KEY (buyer_id, id), KEY by_id (id)) PARTITION BY KEY (buyer_id)");
+    commit("INSERT INTO buyers VALUES (1, 0)");
+    commit("INSERT INTO sales VALUES (1, 3), (1, 4)");
+    other.beginTransaction(READ_COMMITTED);
+    assertThat(other.runStatement("DELETE FROM sales WHERE buyer_id = 1 AND id = 4")).isEqualTo(OK);
+    holder.beginTransaction(READ_COMMITTED);
+    holder.startStatement(
+        "SELECT s.id FROM sales s FORCE INDEX (by_id) LEFT JOIN buyers b ON b.id = s.buyer_id ORDER BY s.id LIMIT 1, 1 FOR UPDATE");
+    runForMillis(300);
+    assertThat(other.runStatement("INSERT INTO sales VALUES (1, 1), (1, 2)")).isEqualTo(OK);
+    assertThat(other.startCommit().await()).isEqualTo(OK);
+    assertThat(holder.await()).isEqualTo(OK);
+
+    other.beginTransaction(READ_COMMITTED);
+    assertThat(other.runStatement("UPDATE buyers SET score = 1 WHERE id = 1"))
+        .isEqualTo("error 1205");
   }
 
   @Test

@@ -201,10 +201,7 @@ final class JoinScanner {
   }
 
   private void startEntry(int level, byte[] key) {
-    if (mergesByKey && level > 0) {
-      // A surplus row can share an inner row with a used one, so no unlocked range has this key.
-      view.getLockingReader().setScanKey(EncodedRow.NO_KEY);
-    } else if (mergesByKey) {
+    if (mergesByKey && level == 0) {
       view.getLockingReader().setScanKey(key);
       page.setSortKey(UnlockProgram.orientKey(key, scans.getFirst().path().descending()));
     }
