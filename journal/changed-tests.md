@@ -103,3 +103,4 @@ A model that had not written the change compared each with its predecessor, by r
 | `CatalogRepairTest` | One case expects NULL instead of 1264 | Follows R144's design |
 | `HotRowOverloadScenarioTest` | A longer queue, with R178 | Not read |
 | `MalformedMessageIT`, `StartPositionScenarioTest`, `EmptiedReplicaTest`, and the 27 expected failures of K68 | Corrected setup, more cases, or a narrower exception | Not read |
+| `DdlInDoubtScenarioTest.catalogLoadsWhileDdlOnAnotherTableIsInDoubt`, an expected failure | Replaced by `priorCatalogLoadsWhileDdlOnAnotherTableIsInDoubt`, which demands the cached catalog and a refused refresh | It demanded that a refresh return a catalog that may lack acknowledged DDL (F131) |

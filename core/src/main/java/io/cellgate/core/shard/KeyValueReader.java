@@ -7,4 +7,9 @@ public interface KeyValueReader {
   byte @Nullable [] get(byte[] key);
 
   Cursor scan(KeyRange range, boolean descending);
+
+  /** Returns the state before the undecided write of {@code key}, or null if it knows of none. */
+  default @Nullable PriorState findPriorState(byte[] key) {
+    return null;
+  }
 }

@@ -6,6 +6,7 @@ import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
+import io.cellgate.core.shard.PriorState;
 import io.cellgate.node.state.Intent;
 import io.cellgate.node.state.ShardState;
 import io.cellgate.node.state.Suspension;
@@ -117,6 +118,28 @@ final class CutReader implements KeyValueReader {
     }
     cursor = MergeCursor.mergeAll(cursor, committedWrites, descending);
     return state.getInDoubt().guard(cursor, range, descending, this::isBlocking);
+  }
+
+  @Override
+  public @Nullable PriorState findPriorState(byte[] key) {
+    Intent intent = state.getInDoubt().findBlocking(key, position);
+    if (intent == null) {
+      return null;
+    }
+    keyCount = MAX_RECORDED_KEYS + 1;
+    KeyValueReader committed =
+        new KeyValueReader() {
+          @Override
+          public byte @Nullable [] get(byte[] committedKey) {
+            return state.getVersions().get(committedKey, position);
+          }
+
+          @Override
+          public Cursor scan(KeyRange range, boolean descending) {
+            return state.getVersions().scan(range, descending, position, _ -> {});
+          }
+        };
+    return new PriorState(committed, intent.getPosition() - 1);
   }
 
   private boolean isBlocking(Intent intent) {

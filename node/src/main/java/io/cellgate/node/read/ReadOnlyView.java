@@ -5,6 +5,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
+import io.cellgate.core.shard.PriorState;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.node.service.ProgramRunner;
 import java.util.Arrays;
@@ -20,6 +21,11 @@ record ReadOnlyView(KeyValueReader reader) implements ShardView {
   @Override
   public Cursor scan(KeyRange range, boolean descending) {
     return reader.scan(range, descending);
+  }
+
+  @Override
+  public @Nullable PriorState findPriorState(byte[] key) {
+    return reader.findPriorState(key);
   }
 
   @Override

@@ -53,7 +53,21 @@ final class CatalogRefresher {
         repairCatalog();
       });
       refreshCatalog();
+      schedulePriorCatalog();
     });
+  }
+
+  /** DDL in doubt blocks each read of the catalog, without which a new router serves no shard. */
+  private void schedulePriorCatalog() {
+    loop.schedule(
+        INTERVAL_NANOS,
+        () -> {
+          if (!isStopped
+              && catalogs.getLastReadStart(Staleness.REPLICA_READ) == null
+              && catalogs.getCatalog().getGeneration() == 0) {
+            catalogs.loadPriorCatalog(cluster, loop, this::schedulePriorCatalog);
+          }
+        });
   }
 
   void stop() {

@@ -1,10 +1,9 @@
 package io.cellgate.simulation.scenario;
 
-import static io.cellgate.core.KnownBugException.runCheck;
 import static io.cellgate.simulation.workload.ScriptedSql.OK;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cellgate.core.KnownBugException;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.simulation.fault.CommitStep;
@@ -12,15 +11,23 @@ import io.cellgate.simulation.workload.Gateway;
 import io.cellgate.simulation.workload.ScriptedSql;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache;
+import io.cellgate.sql.catalog.CatalogCache.Staleness;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A router with an empty catalog cache loads a table while shard 1 has no quorum. */
 @OneReplicaPerNode
 final class DdlInDoubtScenarioTest extends Scenario {
+  private static final int WIDE_TABLE_COUNT = 8;
+
+  private final CatalogCache catalogs = new CatalogCache();
   private ScriptedSql admin;
 
   @BeforeEach
@@ -47,29 +54,78 @@ final class DdlInDoubtScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F131: DDL in doubt blocks the catalog's generation key on every shard",
-      withExceptions = KnownBugException.class)
-  void catalogLoadsWhileDdlOnAnotherTableIsInDoubt() {
-    leaveDdlInDoubt();
+  void priorCatalogLoadsWhileDdlOnAnotherTableIsInDoubt() {
+    leaveDdlInDoubt("CREATE TABLE ledger (id BIGINT PRIMARY KEY)");
 
-    runCheck(
-        "holds a row of the read in an undecided transaction",
-        () -> assertThat(loadCatalog().findTable("app", "orders")).isNotNull());
+    Catalog prior = loadPriorCatalog();
+
+    assertThat(prior.findTable("app", "orders")).isNotNull();
+    assertThat(prior.findTable("app", "ledger")).isNull();
+    assertThat(catalogs.getLastReadStart(Staleness.REPLICA_READ)).isNull();
+    assertThatThrownBy(this::loadCatalog).hasMessageContaining("undecided transaction");
+  }
+
+  @Test
+  void priorCatalogOfSeveralPagesIsComplete() {
+    String columns =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "c%d INT COMMENT '%s'".formatted(index, "x".repeat(1000)))
+            .collect(Collectors.joining(", "));
+    for (int index = 0; index < WIDE_TABLE_COUNT; index++) {
+      String sql = "CREATE TABLE wide%d (id INT PRIMARY KEY, %s)".formatted(index, columns);
+      assertThat(admin.startDdl(sql).await()).isEqualTo(OK);
+    }
+    runForMillis(500);
+    leaveDdlInDoubt("DROP TABLE orders");
+
+    Catalog prior = loadPriorCatalog();
+
+    for (int index = 0; index < WIDE_TABLE_COUNT; index++) {
+      assertThat(prior.findTable("app", "wide" + index)).isNotNull();
+    }
+  }
+
+  @Test
+  void priorCatalogConfirmsOnlyUnchangedAccounts() {
+    for (String user : List.of("kept", "dropped")) {
+      assertThat(admin.startDdl("CREATE USER %s IDENTIFIED BY 'secret'".formatted(user)).await())
+          .isEqualTo(OK);
+    }
+    runForMillis(500);
+    leaveDdlInDoubt("DROP USER dropped");
+    loadPriorCatalog();
+    Gateway gateway = getRouter("c").findGateway();
+    List<String> confirmedUsers = new ArrayList<>();
+
+    for (String user : List.of("kept", "dropped")) {
+      gateway
+          .process()
+          .execute(() ->
+              catalogs.confirmAccount(
+                  gateway.cluster(), gateway.process(), user, () -> confirmedUsers.add(user)));
+    }
+    runForMillis(6000);
+
+    assertThat(confirmedUsers).containsExactly("kept");
+  }
+
+  @Test
+  void noPriorCatalogExistsWithoutDdlInDoubt() {
+    assertThat(loadPriorCatalog().getGeneration()).isZero();
   }
 
   @Test
   void catalogLoadsOnceTheQuorumIsRestored() {
-    leaveDdlInDoubt();
+    leaveDdlInDoubt("CREATE TABLE ledger (id BIGINT PRIMARY KEY)");
     heal();
     runForMillis(10_000);
 
     assertThat(loadCatalog().findTable("app", "orders")).isNotNull();
   }
 
-  private void leaveDdlInDoubt() {
+  private void leaveDdlInDoubt(String sql) {
     injectFaultAt(CommitStep.PREPARE, 1, _ -> removeQuorum());
-    admin.startDdl("CREATE TABLE ledger (id BIGINT PRIMARY KEY)");
+    admin.startDdl(sql);
     runForMillis(10_000);
     assertThat(cluster.findPrimary(0).findStatus().inDoubt()).hasSize(1);
     assertThat(run("c", planWrite(X)).getError()).isNull();
@@ -79,14 +135,25 @@ final class DdlInDoubtScenarioTest extends Scenario {
     cluster.getReplicas(1).forEach(this::isolateFromPeers);
   }
 
+  private Catalog loadPriorCatalog() {
+    Gateway gateway = getRouter("c").findGateway();
+    AtomicBoolean isDone = new AtomicBoolean();
+    gateway
+        .process()
+        .execute(() ->
+            catalogs.loadPriorCatalog(
+                gateway.cluster(), gateway.process(), () -> isDone.set(true)));
+    simulation.waitUntilSolved(() -> isDone.get() ? null : "the catalog read does not finish");
+    return catalogs.getCatalog();
+  }
+
   private Catalog loadCatalog() {
     Gateway gateway = getRouter("c").findGateway();
     CompletableFuture<Catalog> result = new CompletableFuture<>();
     Callback<Catalog> callback = Callback.of(result::complete, result::completeExceptionally);
     gateway
         .process()
-        .execute(() ->
-            new CatalogCache().refresh(gateway.cluster(), gateway.process(), _ -> true, callback));
+        .execute(() -> catalogs.refresh(gateway.cluster(), gateway.process(), _ -> true, callback));
     simulation.waitUntilSolved(() -> result.isDone() ? null : "the catalog read does not finish");
     if (result.isCompletedExceptionally()) {
       throw (DatabaseException) result.exceptionNow();

@@ -13,8 +13,10 @@ import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.TransactionOptions;
+import io.cellgate.core.version.ClusterVersion;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -216,6 +218,28 @@ public final class CatalogCache {
       Cluster cluster, EventLoop loop, CutOptions cut, Callback<Catalog> callback) {
     List<Integer> shards = chooseShards(cluster, loop, false, MAX_REPLICA_ATTEMPTS);
     readFromReplicas(cluster, loop, cut, shards.isEmpty() ? List.of(0) : shards, callback);
+  }
+
+  /**
+   * Caches the catalog that preceded DDL in doubt, if one random shard has such DDL. That counts as
+   * no read, so shards still check each table and account, and no object is known to be missing.
+   */
+  public void loadPriorCatalog(Cluster cluster, EventLoop loop, Runnable onCompletion) {
+    List<Integer> shards = chooseShards(cluster, loop, false, 1);
+    if (shards.isEmpty() || !ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+      onCompletion.run();
+      return;
+    }
+    ShardSession session = cluster.openCut(SITE_CUT);
+    Callback<Optional<Catalog>> publish =
+        Callback.of(
+            prior -> {
+              prior.ifPresent(this::publishCatalog);
+              onCompletion.run();
+            },
+            _ -> onCompletion.run());
+    new PriorCatalogReader(session, shards.getFirst(), Sessions.closeBefore(session, publish))
+        .start();
   }
 
   /** Keeps {@code candidate} if it is newer than the cached catalog, and returns the newer one. */

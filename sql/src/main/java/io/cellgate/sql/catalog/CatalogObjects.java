@@ -44,6 +44,13 @@ final class CatalogObjects {
     return copy;
   }
 
+  /** Adds the object of each remaining key and value of {@code reader}. */
+  void addEntries(ByteReader reader, Catalog known) {
+    while (reader.getRemaining() > 0) {
+      addEntry(reader.readBytes(), reader.readBytes(), known);
+    }
+  }
+
   /** Adds the object stored in one entry of {@link CatalogKeys#OBJECT_RANGE}. */
   void addEntry(byte[] key, byte[] value, Catalog known) {
     ByteReader reader = CatalogKeys.openValue(value);

@@ -34,7 +34,8 @@ public final class CatalogPrograms {
     REQUIRE_NO_DATA_LOSS(CatalogRepair::requireNoDataLoss),
     FIND_ENTRIES(RestorePrograms::findEntries),
     REPEAT_LOST_COPY(LostCopy::copyPage),
-    FIND_ROW(EmptyTableScan::scanPage);
+    FIND_ROW(EmptyTableScan::scanPage),
+    READ_PRIOR_CATALOG(PriorCatalogReader::readPage);
 
     @SuppressWarnings("ImmutableEnumChecker") // A ShardProgram is immutable by contract.
     private final ShardProgram program;

@@ -9,6 +9,7 @@ import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the catalog from one shard, unless it is no newer than a known one. */
 public final class CatalogReader {
-  private static final int MAX_PAGE_BYTES = 256 * 1024;
+  static final int MAX_PAGE_BYTES = 256 * 1024;
 
   /** Every connection of a router can have a page of this size in flight. */
   private static final int SMALL_PAGE_BYTES = 16 * 1024;
@@ -146,9 +147,7 @@ public final class CatalogReader {
     ByteReader reader = new ByteReader(page.output());
     long generation = reader.readVarLong();
     try {
-      while (reader.getRemaining() > 0) {
-        objects.addEntry(reader.readBytes(), reader.readBytes(), known);
-      }
+      objects.addEntries(reader, known);
     } catch (DatabaseException unknownFormat) {
       callback.onFailure(unknownFormat);
       return;
@@ -178,7 +177,12 @@ public final class CatalogReader {
     if (generation <= reader.readVarLong()) {
       return null;
     }
-    int pageBytes = reader.readVarInt();
+    return writeObjects(view, continuation, reader.readVarInt(), output);
+  }
+
+  /** Outputs keys and values from {@code continuation} on, and returns the next key or null. */
+  static byte @Nullable [] writeObjects(
+      KeyValueReader view, byte @Nullable [] continuation, int pageBytes, ByteWriter output) {
     KeyRange range =
         continuation == null
             ? CatalogKeys.OBJECT_RANGE

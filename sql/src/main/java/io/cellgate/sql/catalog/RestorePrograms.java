@@ -8,6 +8,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
+import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
@@ -239,7 +240,7 @@ public final class RestorePrograms {
   }
 
   /** Returns whether a restore has begun on the shard, and has made nothing visible yet. */
-  static boolean isLoading(ShardView view) {
+  static boolean isLoading(KeyValueReader view) {
     return view.get(CatalogKeys.RESTORE_KEY) != null
         && view.get(RestoredCatalog.PROGRESS_KEY) == null;
   }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -91,6 +92,8 @@ final class ProgramBoundsTest {
     assertCallsAreBounded("ANALYZE TABLE");
     assertThat(isTableEmpty("files")).isFalse();
     assertCallsAreBounded("the search for a row");
+    loadPriorCatalog();
+    assertCallsAreBounded("the read of the prior catalog");
     repairLostKeyChange();
 
     assertCallsAreBounded("the repair of a lost key change");
@@ -200,6 +203,12 @@ final class ProgramBoundsTest {
   private void createSmallRows(int rowCount) {
     database.run("CREATE TABLE t (id INT PRIMARY KEY, k INT NOT NULL)");
     database.run("INSERT INTO t VALUES " + joinTerms(rowCount, id -> "(%d, %d)".formatted(id, id)));
+  }
+
+  private void loadPriorCatalog() {
+    AtomicBoolean isDone = new AtomicBoolean();
+    database.catalogCache.loadPriorCatalog(cluster, database.loop, () -> isDone.set(true));
+    database.loop.runUntil(isDone::get);
   }
 
   private void repairLostKeyChange() {
