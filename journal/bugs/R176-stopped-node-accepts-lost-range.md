@@ -1,6 +1,6 @@
 # R176: A node that was down from a cold copy to its restore accepts a lost id range
 
-Verdict: fixed. Test: `RestoredCounterIT` covers the restore, but not the stopped node
+Verdict: fixed. Test: `RestoredCounterIT.primaryThatWasDownFromTheBackupToTheRestoreRefusesTheLostRange`
 
 Found by a model tester of the fix of [F109](F109-restarted-primary-needs-counter.md); 7db1afcd does not have it. Six nodes were copied, five ran on, and all were restored within 10 minutes beside running routers. 4 and 12 of 12 tables then had an id twice.
 
