@@ -18,16 +18,13 @@ Model testers left these without a reproduction. They are from reading, unless a
 - W1: with two required hosts, a write needs readable replicas on two other hosts, and a new router needs three hosts. It finds only two if its site's nodes are lost and each other site has one host.
 - B2: starting a wrong image once uses up the witnesses' confirmation, and the status does not say why a stop record was refused.
 - K12: after a forced recovery lowers the catalog's generation, a crashed holder's lock may not expire until further DDL.
-- F146: `KILL QUERY` and the statement timeout may not end the wait for a reservation.
-- R17: if the fence of several named locks is granted on only some shards, `RELEASE_LOCK` waits for its own transaction. `GET_LOCK`'s timeout does not bound a takeover's wait for a paused holder.
-- Seen: R90's `SELECT ... FOR UPDATE` of the duplicate after 1062 gets 1213. Rails' `find_or_create_by` in a transaction probably sends that.
 - Seen: a burst of 400 to 800 cheap reads of all shards loses 2 to 40% to 9002 after 1 s. 7db1afcd served them in 1.3 to 3 s.
 - F60: a dump with `--skip-extended-insert --no-autocommit` commits once for each row.
 - `CutRecords` keeps released cuts until their leases end, in one value that each record rewrites.
 - `restore --end` refuses a standby whose upgrade is not finalized. After a forced recovery during an upgrade, moves need `finalize-upgrade`.
 - Seen: `DROP INDEX` during `ADD FOREIGN KEY` ends the job with 1105 instead of 1317. A query of `information_schema` that also reads a hidden view gets 1065 instead of 1142.
 - Seen: a rolling upgrade under load had four outages of 33 to 93 s while three clusters shared three cores. A shorter run alone had none.
-- Seen: on saturated cores, replica reads took 9 to 14 s just after a site's restart, for three testers. `ReplicaCall.checkProgress` has no timeout while a request is outstanding.
+- Seen: on saturated cores, replica reads took 9 to 14 s just after a site's restart, for three testers. `ReplicaCall` has no timeout of its own while a request is outstanding, but no read hung: with all nodes stopped, or running for 2% of the time, each of 11 reads got 9001 within 4.8 s.
 - Seen: `NodeFailureCounter` counts closed connections, so a read on starved cores got 9001 with no fault.
 - Seen: after R137's fix, 3 of 140 paced statements got 1213 on a busy machine. R58's pacing has no share per account.
 - Seen: R50 also refuses statements that lock no row of the view. A stored view with `DAYNAME(d) + 0` now gets 1235 for all its columns.

@@ -16,3 +16,8 @@ The earlier test gave no attempt the previous one's state, and awaited the other
 
 **Cost and limits.** Other writers of the row wait for such a transaction as if it had locked the row, and its first statement can wait. The fix needs cluster version 8.
 Retries on other connections, over 2 s apart, or with several hot rows or over 6.4 s between read and write can still all fail.
+
+## KILL QUERY during a reservation
+
+A model tester of the fix suspected this by reading, and `cancellationEndsTheWaitForAReservation` showed it: no shard had the batch, so a cancellation did nothing. By reading, the router closed the session 2 s later.
+The wait is now the batch's delayed start, which a cancellation ends at once. No cost is known.

@@ -1,6 +1,7 @@
 package io.cellgate.core.shard;
 
 import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.topology.ReplicaSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,14 @@ public interface Transaction extends ShardSession {
 
   /** Replaces the timeout of {@link TransactionOptions} for all later batches. */
   default void setLockWaitTimeout(long timeoutNanos) {}
+
+  /** Receives each loss of a connection to a primary that had a request of the transaction. */
+  @FunctionalInterface
+  interface NodeFailureListener {
+    void onNodeFailure(int shard, ReplicaSpec primary, long sendNanoTime);
+  }
+
+  default void setNodeFailureListener(NodeFailureListener listener) {}
 
   /** Marks the current state. It costs nothing, so each statement can take one. */
   int createSavepoint();

@@ -85,7 +85,7 @@ final class Batch {
   private boolean awaitsReplies;
   private boolean isCancelled;
 
-  /** The start of the batch, while the pacer delays it. */
+  /** The start of the batch, while the pacer or a row reservation delays it. */
   private @Nullable Runnable delayedStart;
 
   /** The error of the last attempt, if it must hold at the strong cut before it is reported. */
@@ -136,9 +136,14 @@ final class Batch {
     if (delayNanos == 0) {
       start(minPosition);
     } else {
-      delayedStart = () -> start(minPosition);
-      client.getLoop().schedule(delayNanos, this::runDelayedStart);
+      client.getLoop().schedule(delayNanos, delayStart(() -> start(minPosition)));
     }
+  }
+
+  /** Returns what runs {@code action}, unless {@link #cancel} has run it earlier. */
+  Runnable delayStart(Runnable action) {
+    delayedStart = action;
+    return this::runDelayedStart;
   }
 
   private void runDelayedStart() {

@@ -138,13 +138,7 @@ final class PrimaryCall {
   private void recordNodeFailure(long sendNanoTime) {
     for (ShardLinks.Member member : client.getLinks(participant.shard).getMembers()) {
       if (member.link().equals(participant.link)) {
-        transaction
-            .getNodeFailures()
-            .recordFailure(
-                member.spec().nodeId(),
-                member.spec().site(),
-                sendNanoTime,
-                client.getLoop().nanoTime());
+        transaction.recordNodeFailure(participant.shard, member.spec(), sendNanoTime);
       }
     }
   }

@@ -16,6 +16,7 @@ import io.cellgate.core.shard.RetryState;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.StrongCut;
@@ -70,6 +71,7 @@ public final class PrimaryTransaction implements Transaction {
   /** Those of the running statement. The first statement continues the previous attempt's. */
   private NodeFailureCounter nodeFailures;
 
+  private NodeFailureListener nodeFailureListener = (_, _, _) -> {};
   private long lockWaitTimeoutNanos;
   private long position;
   private int nextBatch;
@@ -263,6 +265,17 @@ public final class PrimaryTransaction implements Transaction {
     return nodeFailures;
   }
 
+  void recordNodeFailure(int shard, ReplicaSpec primary, long sendNanoTime) {
+    nodeFailures.recordFailure(
+        primary.nodeId(), primary.site(), sendNanoTime, client.getLoop().nanoTime());
+    nodeFailureListener.onNodeFailure(shard, primary, sendNanoTime);
+  }
+
+  @Override
+  public void setNodeFailureListener(NodeFailureListener listener) {
+    nodeFailureListener = listener;
+  }
+
   PageMeter getPageMeter() {
     return pageMeter;
   }
@@ -401,16 +414,16 @@ public final class PrimaryTransaction implements Transaction {
     openTransactions.add(this);
     Batch batch = new Batch(client, this, nextBatch++, requests, ending, callback);
     running = batch;
-    if (nextBatch > 1 || !tryReserveRow(() -> batch.startInTurn(minPosition))) {
+    if (nextBatch > 1 || !tryReserveRow(batch)) {
       batch.startInTurn(minPosition);
     }
   }
 
   /**
    * Keeps other writers off the row that has failed the previous attempts. Without that, the site
-   * with the shortest time from read to write always wins. Returns whether {@code next} will run.
+   * with the shortest time from read to write always wins. Returns whether it starts {@code batch}.
    */
-  private boolean tryReserveRow(Runnable next) {
+  private boolean tryReserveRow(Batch batch) {
     if (previousAttempt == null
         || previousAttempt.attemptCount() < MIN_CONFLICTS_FOR_RESERVATION
         || isAutocommit
@@ -428,6 +441,7 @@ public final class PrimaryTransaction implements Transaction {
                 previousAttempt.attemptCount() - MIN_CONFLICTS_FOR_RESERVATION,
                 MAX_RESERVATION_DOUBLINGS)
             : 0;
+    Runnable next = batch.delayStart(() -> batch.startInTurn(minPosition));
     primary.call(
         new PrimaryRequest.ReserveRow(id, key, 1 << doublingCount),
         _ -> {

@@ -49,6 +49,28 @@ final class HotRowRetryScenarioTest extends Scenario {
     assertThat(writer.findResult()).containsOnlyDigits();
   }
 
+  @Test
+  void cancellationEndsTheWaitForAReservation() {
+    transaction = beginTransaction(REPEATABLE_READ);
+    for (int attempt = 1; attempt <= 6; attempt++) {
+      assertThat(runAttempt(5000)).isEqualTo("error 1213");
+      transaction = transaction.beginRetry(REPEATABLE_READ);
+    }
+    ScriptedTransaction holder = beginTransaction(READ_COMMITTED);
+    holder.run(Action.INCREMENT, 0, 0);
+    transaction.start(Action.SUM, 0, 0);
+    runForMillis(500);
+    assertThat(transaction.isFinished()).isFalse();
+
+    transaction.cancelStatement();
+    runForMillis(100);
+
+    assertThat(transaction.findResult()).isEqualTo("error 1317");
+    assertThat(holder.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
+    assertThat(transaction.run(Action.INCREMENT, 0, 0)).containsOnlyDigits();
+    assertThat(transaction.commit()).isEqualTo(ScriptedTransaction.COMMITTED);
+  }
+
   /** Returns the number of attempts. */
   private int retryUntilCommitted(IsolationLevel level, long thinkMillis) {
     transaction = beginTransaction(level);

@@ -330,7 +330,8 @@ public final class DdlExecutor {
             error -> {
               if (error.hasCode(ClusterError.SCHEMA_CHANGED)
                   || error.hasCode(SqlError.READ_ONLY_SERVER)
-                  || TRANSIENT_ERRORS.stream().anyMatch(error::hasCode)) {
+                  || (TRANSIENT_ERRORS.stream().anyMatch(error::hasCode)
+                      && !DdlOperation.hasLostPrimaries(error))) {
                 callback.onFailure(error);
               } else {
                 failJob(job, error, callback);

@@ -8,10 +8,13 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
+import io.cellgate.core.shard.NodeFailureCounter;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class DdlOperation {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final long RETRY_TIMEOUT_NANOS = SECONDS.toNanos(40);
+  private static final String LOST_PRIMARIES_MESSAGE =
+      "Refused: a shard " + NodeFailureCounter.CAUSE;
 
   private final Cluster cluster;
   private final EventLoop loop;
@@ -38,6 +43,11 @@ final class DdlOperation {
     this.fence = fence;
     this.cluster = cluster;
     this.loop = loop;
+  }
+
+  /** Returns whether {@code error} ended a transaction that no router must send again. */
+  static boolean hasLostPrimaries(DatabaseException error) {
+    return LOST_PRIMARIES_MESSAGE.equals(error.getMessage());
   }
 
   DdlExecutor.Fence getFence() {
@@ -101,6 +111,12 @@ final class DdlOperation {
     private final BiConsumer<Transaction, Callback<T>> body;
     private final Callback<T> callback;
 
+    /**
+     * Only successive primaries of one shard count, since an outage of many nodes, which a job must
+     * outlast, also closes one connection after another.
+     */
+    private final Map<Integer, NodeFailureCounter> failuresByShard = new HashMap<>(0);
+
     /** Set once an attempt may have committed. The error of a later attempt must not deny that. */
     private @Nullable DatabaseException unknownOutcome;
 
@@ -122,6 +138,14 @@ final class DdlOperation {
       }
       Transaction transaction = beginTransaction.get();
       openTransactions.add(transaction);
+      transaction.setNodeFailureListener((shard, primary, sendNanoTime) -> {
+        failuresByShard
+            .computeIfAbsent(shard, _ -> new NodeFailureCounter())
+            .recordFailure(primary.nodeId(), primary.site(), sendNanoTime, loop.nanoTime());
+        if (isFailureLimitReached()) {
+          loop.execute(transaction::close);
+        }
+      });
       body.accept(
           transaction,
           Sessions.closeBefore(
@@ -137,6 +161,10 @@ final class DdlOperation {
                   })));
     }
 
+    private boolean isFailureLimitReached() {
+      return failuresByShard.values().stream().anyMatch(NodeFailureCounter::isExhausted);
+    }
+
     private void fail(DatabaseException error) {
       callback.onFailure(Objects.requireNonNullElse(unknownOutcome, error));
     }
@@ -146,7 +174,9 @@ final class DdlOperation {
         unknownOutcome = error;
       }
       boolean isRetryable = retryableErrors.stream().anyMatch(error::hasCode);
-      if (isRetryable && loop.nanoTime() - deadlineNanos < 0) {
+      if (isFailureLimitReached()) {
+        fail(ClusterError.NO_PRIMARY.toException(LOST_PRIMARIES_MESSAGE));
+      } else if (isRetryable && loop.nanoTime() - deadlineNanos < 0) {
         loop.schedule(loop.getRandom().nextLong(RETRY_DELAY_NANOS), this::start);
       } else if (isRetryable || cancelled || error.hasCode(ClusterError.INTERRUPTED)) {
         fail(error);
