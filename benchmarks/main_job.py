@@ -90,6 +90,8 @@ def run_job(arguments: argparse.Namespace, directory: Path, cluster: list[str]) 
     bench += [
         "--skip-load", "--scenario=site-kill", f"--fault-site={LOST_SITE}", f"--fault-duration={FAULT_SECONDS}s",
         f"--read-rate={arguments.read_rate}", f"--warmup={WARMUP_SECONDS}s", "--duration=35s",
+        # With the default factor, the pools exceed 20,000 open files in the site loss.
+        "--connection-factor=2",
         "--start-at=" + time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(load_time)),
     ]
     with subprocess.Popen(bench):

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,10 +71,10 @@ public record NamedLockStore(
   /**
    * The holder of a lock.
    *
-   * @param expiryPosition the position from which the lock is free, once {@code job} has ended
-   * @param job the last schema job that the owner has started. It needs cluster version 8.
+   * @param expiryPosition the position from which the lock is free, once {@code jobs} have ended
+   * @param jobs the owner's schema jobs that may still run. They need cluster version 8.
    */
-  public record Holder(Owner owner, long expiryPosition, @Nullable StartedJob job) {
+  public record Holder(Owner owner, long expiryPosition, List<StartedJob> jobs) {
     private byte[] encode() {
       ByteWriter writer =
           CatalogKeys.startValue()
@@ -81,19 +82,29 @@ public record NamedLockStore(
               .writeLong(owner.sessionId)
               .writeVarLong(owner.connectionId)
               .writeVarLong(expiryPosition);
-      if (job != null) {
+      for (StartedJob job : jobs) {
         writer.writeVarLong(job.tableId).writeVarInt(job.jobId).writeVarLong(job.generation);
       }
       return writer.toByteArray();
     }
 
     private static Holder decode(ByteReader reader) {
+      Owner owner = new Owner(reader.readLong(), reader.readLong(), reader.readVarLong());
+      long expiryPosition = reader.readVarLong();
+      List<StartedJob> jobs = new ArrayList<>();
+      while (reader.getRemaining() > 0) {
+        jobs.add(new StartedJob(reader.readVarLong(), reader.readVarInt(), reader.readVarLong()));
+      }
+      return new Holder(owner, expiryPosition, jobs);
+    }
+
+    private Stream<StartedJob> findRunningJobs(Catalog catalog) {
+      return jobs.stream().filter(job -> !job.hasEnded(catalog));
+    }
+
+    private Holder addJob(StartedJob job, Catalog catalog) {
       return new Holder(
-          new Owner(reader.readLong(), reader.readLong(), reader.readVarLong()),
-          reader.readVarLong(),
-          reader.getRemaining() == 0
-              ? null
-              : new StartedJob(reader.readVarLong(), reader.readVarInt(), reader.readVarLong()));
+          owner, expiryPosition, Stream.concat(findRunningJobs(catalog), Stream.of(job)).toList());
     }
   }
 
@@ -223,7 +234,7 @@ public record NamedLockStore(
             openValue(List.of(pages.get(index)))
                 .map(Holder::decode)
                 .filter(holder -> holder.owner.equals(ownersByName.get(key.name)))
-                .map(holder -> new Holder(holder.owner, holder.expiryPosition, job))
+                .map(holder -> holder.addJob(job, catalogs.getCatalog()))
                 .ifPresent(holder -> writes.add(key.createWrite(holder.encode())));
           }
           transaction.execute(
@@ -250,13 +261,13 @@ public record NamedLockStore(
     Optional<Holder> next =
         isRelease
             ? holder
-                .map(released -> new Holder(owner, 0, released.job))
+                .map(released -> new Holder(owner, 0, released.jobs))
                 .filter(attempt::isUnexpired)
             : Optional.of(
                 new Holder(
                     owner,
                     attempt.transaction.getPosition() + LEASE.toNanos(),
-                    holder.map(Holder::job).orElse(null)));
+                    holder.map(Holder::jobs).orElse(List.of())));
     List<ShardRequest> writes = new ArrayList<>();
     writes.add(getKey(name).createWrite(next.map(Holder::encode).orElse(null)));
     if (stored.isPresent() && !stored.get().owner.equals(owner)) {
@@ -353,7 +364,7 @@ public record NamedLockStore(
 
     boolean isUnexpired(Holder holder) {
       return holder.expiryPosition > transaction.getPosition()
-          || (holder.job != null && !holder.job.hasEnded(catalogs.getCatalog()));
+          || holder.findRunningJobs(catalogs.getCatalog()).findAny().isPresent();
     }
 
     void commit(List<ShardRequest> requests, Function<List<Page>, T> createResult) {

@@ -5,6 +5,7 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.plan.Plan;
+import io.cellgate.sql.plan.SafeUpdates;
 
 /** One run of a {@link Plan}. It belongs to the event loop of its {@link StatementEnvironment}. */
 public interface Execution {
@@ -18,6 +19,7 @@ public interface Execution {
       context.getTransaction().declareSingleStatement();
     }
     ExecutionContext complete = context.appendSessionValues(plan.sessionValues());
+    SafeUpdates.checkPatterns(plan.keyLikes(), complete.parameters());
     return switch (plan.operation()) {
       case Operation.PointRead read -> new PointReadExecution(read, complete, sink, callback);
       case Operation.KeyListRead read ->

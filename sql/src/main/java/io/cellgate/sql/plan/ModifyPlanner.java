@@ -9,11 +9,7 @@ import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableSource;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.expression.BoundExpression;
-import io.cellgate.sql.expression.Call;
-import io.cellgate.sql.expression.ColumnSlot;
-import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.program.AccessPath;
-import io.cellgate.sql.program.KeyCondition;
 import io.cellgate.sql.program.ModifyProgram;
 import io.cellgate.sql.program.RowUpdate;
 import io.cellgate.sql.program.SortKey;
@@ -95,33 +91,13 @@ final class ModifyPlanner {
     }
   }
 
-  /** Returns whether a filter is like {@code id <> 0}, which MySQL reads as ranges of an index. */
-  private static boolean hasKeyInequality(TableScan scan) {
-    return scan.filters().stream()
-        .filter(filter ->
-            filter instanceof Call call
-                && call.operator() == Operator.NOT_EQUAL
-                && call.operands().stream().anyMatch(BoundExpression::isConstant))
-        .flatMap(filter -> filter.getOperands().stream())
-        .anyMatch(operand ->
-            operand instanceof ColumnSlot column
-                && scan.table().definition().indexes().stream()
-                    .anyMatch(index ->
-                        index.readable()
-                            && scan.firstSlot() + index.columns().getFirst() == column.slot()));
-  }
-
   private Plan createPlan(@Nullable RowUpdate update) {
     List<SortKey> sortKeys = keySelect.orderBy().stream().map(this::bindOrderItem).toList();
     JoinPlanner.Join join =
         new JoinPlanner(from, ScanOrder.ofRequired(sortKeys), null).chooseJoin();
     TableScan scan = join.scans().getFirst().withEntryLocks(binder.getForeignKeys());
-    if (binder.getOptions().requiresSafeUpdates()
-        && keySelect.limit() == null
-        && scan.path().conditions().contains(KeyCondition.ALL_KEYS)
-        && !hasKeyInequality(scan)) {
-      throw SqlError.UNSAFE_UPDATE.toException(
-          "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column.");
+    if (binder.getOptions().requiresSafeUpdates() && keySelect.limit() == null) {
+      binder.requirePatternPrefixes(SafeUpdates.checkScan(scan));
     }
     // InnoDB waits for every row that it must sort.
     Select.Lock lock =

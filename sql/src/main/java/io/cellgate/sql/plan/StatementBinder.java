@@ -16,6 +16,7 @@ import io.cellgate.sql.catalog.TableStatistics;
 import io.cellgate.sql.catalog.View;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.expression.ParameterInference;
 import io.cellgate.sql.expression.ParameterSlot;
@@ -43,6 +44,7 @@ final class StatementBinder {
   private final PlanContext context;
   private final @Nullable ParameterInference inference;
   private final List<SessionValue> sessionValues = new ArrayList<>();
+  private final List<Call> keyLikes = new ArrayList<>();
   private final List<GuardedTable> tables = new ArrayList<>();
   private final TimeLookups timeLookups = new TimeLookups();
   private final PlanExpansion expansion = new PlanExpansion();
@@ -217,6 +219,11 @@ final class StatementBinder {
         : createBinder(_ -> null).bindWithActualType(node, SqlType.UNSIGNED_BIGINT);
   }
 
+  /** Makes each execution pass {@code likes} to {@link SafeUpdates#checkPatterns}. */
+  void requirePatternPrefixes(List<Call> likes) {
+    keyLikes.addAll(likes);
+  }
+
   Plan createPlan(List<ResultColumn> columns, Plan.Access access, Operation operation) {
     if (!context.options().timeZone().isUtc()) {
       tables.forEach(
@@ -229,6 +236,7 @@ final class StatementBinder {
         volatileCallCount > 0,
         List.copyOf(tables),
         List.copyOf(sessionValues),
+        List.copyOf(keyLikes),
         operation);
   }
 

@@ -39,26 +39,8 @@ class ResumedJobFenceTest {
     database.run("CREATE TABLE t (id INT PRIMARY KEY, code INT)");
     database.run("INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)");
     assertThat(changeLock(Change.ACQUIRE, FIRST_OWNER)).isTrue();
-    DdlExecutor.Fence fence =
-        new DdlExecutor.Fence() {
-          @Override
-          public void fenceTransaction(Transaction transaction, Callback<Boolean> callback) {
-            transaction.execute(
-                List.of(locks.createFenceRequest(LOCK_NAME, FIRST_OWNER)),
-                Callback.of(_ -> callback.onSuccess(true), callback::onFailure));
-          }
-
-          @Override
-          public void recordJob(
-              Transaction transaction, NamedLockStore.StartedJob job, Callback<Boolean> callback) {
-            locks.recordJob(transaction, Map.of(LOCK_NAME, FIRST_OWNER), job, callback);
-          }
-        };
-    DdlStatement statement =
-        (DdlStatement) Parser.parse("ALTER TABLE t ADD KEY (code)").statement();
     long generation = database.catalogCache.getCatalog().getGeneration();
-    new DdlExecutor(database.cluster, database.loop, database.catalogCache)
-        .execute(statement, "app", "root", DdlChecks.ALL, fence, Callback.of(_ -> {}, _ -> {}));
+    var _ = startUnderLock("ALTER TABLE t ADD KEY (code)");
     database.loop.runUntil(() -> database.catalogCache.getCatalog().getGeneration() > generation);
     database.loop.discardTasks();
     assertThat(listJobStates()).containsExactly("RUNNING");
@@ -93,6 +75,48 @@ class ResumedJobFenceTest {
     database.run("DROP TABLE t");
 
     assertThat(changeLock(Change.ACQUIRE, SECOND_OWNER)).isTrue();
+  }
+
+  @Test
+  void laterJobDoesNotReplaceTheRunningOne() {
+    database.run("CREATE TABLE other (id INT PRIMARY KEY, code INT)");
+    CompletableFuture<Boolean> laterJob = startUnderLock("ALTER TABLE other ADD KEY (code)");
+    database.loop.runUntil(laterJob::isDone);
+    assertThat(laterJob).isCompleted();
+    assertThat(listJobStates()).containsExactlyInAnyOrder("RUNNING", "COMPLETED");
+
+    assertThat(changeLock(Change.RELEASE, FIRST_OWNER)).isFalse();
+
+    assertThat(changeLock(Change.ACQUIRE, SECOND_OWNER)).isFalse();
+  }
+
+  private CompletableFuture<Boolean> startUnderLock(String sql) {
+    DdlExecutor.Fence fence =
+        new DdlExecutor.Fence() {
+          @Override
+          public void fenceTransaction(Transaction transaction, Callback<Boolean> callback) {
+            transaction.execute(
+                List.of(locks.createFenceRequest(LOCK_NAME, FIRST_OWNER)),
+                Callback.of(_ -> callback.onSuccess(true), callback::onFailure));
+          }
+
+          @Override
+          public void recordJob(
+              Transaction transaction, NamedLockStore.StartedJob job, Callback<Boolean> callback) {
+            locks.recordJob(transaction, Map.of(LOCK_NAME, FIRST_OWNER), job, callback);
+          }
+        };
+    DdlStatement statement = (DdlStatement) Parser.parse(sql).statement();
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    new DdlExecutor(database.cluster, database.loop, database.catalogCache)
+        .execute(
+            statement,
+            "app",
+            "root",
+            DdlChecks.ALL,
+            fence,
+            Callback.of(_ -> result.complete(true), result::completeExceptionally));
+    return result;
   }
 
   /** Returns whether {@code owner} then holds the lock. */

@@ -49,12 +49,17 @@ public final class Tasks {
         executor.shutdownNow();
       }
     } catch (ExecutionException e) {
-      switch (requireNonNull(e.getCause())) {
-        case SQLException cause -> throw cause;
-        case RuntimeException cause -> throw cause;
-        case Error cause -> throw cause;
-        case Throwable cause -> throw new IllegalStateException(cause);
-      }
+      throwCause(e);
+    }
+  }
+
+  private static void throwCause(ExecutionException failure) throws SQLException {
+    switch (requireNonNull(failure.getCause())) {
+      case ExecutionException cause -> throwCause(cause);
+      case SQLException cause -> throw cause;
+      case RuntimeException cause -> throw cause;
+      case Error cause -> throw cause;
+      case Throwable cause -> throw new IllegalStateException(cause);
     }
   }
 

@@ -1,0 +1,11 @@
+# R196: `sql_safe_updates` lets `LIKE '%...'` delete a whole table
+
+Verdict: fixed. Test: `session_settings.txt`
+
+Found by a model tester of clients, also in 7db1afcd. `DELETE FROM account WHERE email LIKE '%@%'` deleted all rows if `email` had an index. MySQL gives 1175.
+
+**Cause.** The planner counted every `LIKE` on an index as a restriction. A plan serves all patterns, so it cannot see a leading wildcard.
+
+**Fix.** The plan lists each `LIKE` that is an index's only restriction, and each execution checks its pattern. `SafeUpdates` also accepts `NOT IN` on a key, as MySQL does.
+
+**Cost.** `NOT BETWEEN` on a key and `WHERE 0` still get 1175, which MySQL runs. So does a statement with such a `LIKE` for which MySQL would choose another index.
