@@ -9,9 +9,7 @@ Model testers left these without a reproduction. They are from reading, unless a
 - X-restore: an election on a shard that was idle for 5 s can replace the stored gap before a primary that was down sees it.
 - F60: a loading connection that turns `foreign_key_checks` on, cascades into another table and turns it off again commits that cascade with the next part. No dump program sends this.
 - F60: after a restore to a point during a load, the table has the load's parts until a statement names it.
-- Seen: `INSERT ... SELECT ... ON DUPLICATE KEY UPDATE b = (SELECT a + 1)`, where both tables have `a`, reads the source's column. MySQL gives 1052.
-- Seen: under `read_cut`, `AUTO_INCREMENT` was 4 for a cut with ids 1 and 2. `INSERT ... SELECT` from an ordered view keeps an order that MySQL's plan did not.
-- Seen: `decimal | UNIX_TIMESTAMP(time with a fraction)` rounds otherwise than MySQL. `REPLACE` with only a prefix key reports 2 rows for MySQL's 1. `HEX` of a `CAST` on latin1 differs.
+- Seen: under `read_cut`, `AUTO_INCREMENT` was 4 for a cut with ids 1 and 2.
 
 ## Could hang or refuse
 

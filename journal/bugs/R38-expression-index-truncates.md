@@ -1,6 +1,6 @@
 # R38: An expression index truncates long values
 
-Verdict: partly fixed. Test: `LongKeyExpressionTest`; expected to fail: `rowThatAnIndexBuildAcceptedCanBeInsertedAgain`
+Verdict: fixed. Test: `LongKeyExpressionTest`
 
 Found by a model tester of schemas. With `UNIQUE ((LOWER(url)))`, `INSERT IGNORE` stored a URL of over 768 characters that no lookup found, and skipped a distinct one.
 
@@ -9,6 +9,10 @@ Found by a model tester of schemas. With `UNIQUE ((LOWER(url)))`, `INSERT IGNORE
 **Fix.** The report offered two fixes, and both are needed. A write refuses to truncate that value, in every mode, with 1406. A seek treats the column as a prefix, which finds the rows that 7db1afcd stored.
 The refusal is not in the conversion itself: a row that is older than its index computes the value when it is read, and one with excess spaces could then not have been deleted.
 
-**Left.** Building a unique index cuts excess trailing spaces, so two values that differ only in those fail it with 1062. Any index build accepts such a row, which an `INSERT` refuses with 1406, so the table's dump does not load.
+**The dump.** An index build accepted a value that was too long only by trailing spaces, which an `INSERT` refused, so the table's dump did not load.
+Now a write accepts it too unless a unique key has the expression, and a unique key's job refuses it with 1406. Refusing every build would not have helped tables that already have such a row.
+The first attempt asked the job's target for its established unique keys, which do not include the new one.
+
+A table in which 7db1afcd stored a value that an `INSERT` now refuses still needs that value shortened before it is dumped.
 
 **Cost.** `<` and `>` on such an index also read the entries that equal the bound.

@@ -119,6 +119,28 @@ class ConnectionIT {
   }
 
   @Test
+  void bytesOfACastAreRefusedIfTheConnectionEncodesThemOtherwise() throws IOException {
+    observer.query("CREATE TABLE notes (id INT PRIMARY KEY, note VARCHAR(8))");
+    observer.query("INSERT INTO notes VALUES (1, 'e'), (2, 'é'), (3, '😀')");
+    try (CommandClient latin1 = connect(8);
+        CommandClient utf8mb3 = connect(33)) {
+      for (String value :
+          List.of(
+              "HEX(CAST(note AS CHAR))",
+              "LENGTH(CAST(note AS CHAR(4)))",
+              "MD5(CONCAT(CAST(note AS CHAR), id))",
+              "HEX(CAST(CAST(note AS CHAR) AS BINARY))")) {
+        String query = "SELECT " + value + " FROM notes WHERE id = ";
+        assertThat(latin1.query(query + 1)).startsWith(getRows(observer.query(query + 1)));
+        assertThat(latin1.query(query + 2)).as(value).startsWith("ERROR 1235");
+        assertThat(utf8mb3.query(query + 2)).startsWith(getRows(observer.query(query + 2)));
+        assertThat(utf8mb3.query(query + 3)).as(value).startsWith("ERROR 1235");
+      }
+      assertThat(latin1.query("SELECT HEX(note), CAST(note AS CHAR) FROM notes")).contains("C3A9");
+    }
+  }
+
+  @Test
   void utf8mb3ClientGetsQuestionMarksForFourByteCharacters() throws IOException {
     observer.query("CREATE TABLE notes (id INT PRIMARY KEY, note VARCHAR(8))");
     observer.query("INSERT INTO notes VALUES (1, 'é😀€')");

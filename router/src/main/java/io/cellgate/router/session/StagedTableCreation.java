@@ -72,9 +72,11 @@ final class StagedTableCreation {
         throw SqlError.unsupported(
             "a foreign key in CREATE TABLE ... SELECT; add it with ALTER TABLE");
       }
-      Plan source =
-          createTemplate(select.query()).bindPlan(catalog, parameters, state).compiled().plan();
-      List<ResultColumn> columns = source.getColumns();
+      StatementTemplate query = createTemplate(select.query());
+      StatementTemplate.CompiledPlan compiled =
+          query.bindPlan(catalog, parameters, state).compiled();
+      Plan source = compiled.plan();
+      List<ResultColumn> columns = query.describeStoredColumns(compiled, catalog, state);
       createPrivateTable(
           SelectedColumns.completeDefinition(select.definition(), columns),
           storedName -> {

@@ -16,6 +16,7 @@ import io.cellgate.sql.expression.MalformedText;
 import io.cellgate.sql.expression.ParameterInference;
 import io.cellgate.sql.expression.ParameterSignature;
 import io.cellgate.sql.expression.ParameterSlot;
+import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.DigestText;
 import io.cellgate.sql.parser.ParsedStatement;
@@ -24,6 +25,7 @@ import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.plan.PlanContext;
 import io.cellgate.sql.plan.PlanOptions;
 import io.cellgate.sql.plan.Planner;
+import io.cellgate.sql.plan.ResultColumn;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
 import java.lang.ref.SoftReference;
@@ -268,6 +270,22 @@ final class StatementTemplate {
                   .toList());
     }
     return new BoundPlan(compiled, values);
+  }
+
+  /**
+   * Returns the columns of {@code compiled} as a table stores them. In a time zone other than UTC,
+   * a plan computes a TIMESTAMP as a local DATETIME.
+   */
+  List<ResultColumn> describeStoredColumns(
+      CompiledPlan compiled, Catalog sharedCatalog, SessionState state) {
+    if (compiled.options().timeZone().isUtc()) {
+      return compiled.plan().getColumns();
+    }
+    Catalog catalog = getVisibleCatalog(sharedCatalog, state);
+    PlanContext context =
+        createContext(catalog, compiled.parameters(), compiled.connectionCollation(), state)
+            .withOptions(compiled.options().withTimeZone(SessionTimeZone.UTC));
+    return Planner.createPlan(rewriteStatement(catalog, state), context).getColumns();
   }
 
   Catalog getVisibleCatalog(Catalog catalog, SessionState state) {

@@ -8,6 +8,7 @@ import io.cellgate.core.shard.CutOptions.Recency;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.mysql.ClientCharacterSet;
 import io.cellgate.router.variables.SystemVariables.Definition;
+import io.cellgate.sql.expression.ConnectionEncoding;
 import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.plan.PlanOptions;
 import io.cellgate.sql.type.Collation;
@@ -82,7 +83,8 @@ public final class SessionSettings {
             getText(SystemVariables.SQL_MODE).contains(VariableValues.ONLY_FULL_GROUP_BY),
             getLong(SystemVariables.SAFE_UPDATES) != 0,
             hasKeyChecksOff() && !getText(SystemVariables.SQL_MODE).contains("STRICT_"),
-            SessionTimeZone.parse(getText(SystemVariables.TIME_ZONE)));
+            SessionTimeZone.parse(getText(SystemVariables.TIME_ZONE)),
+            ConnectionEncoding.forCharacterSet(getText(SystemVariables.CHARACTER_SET_CONNECTION)));
 
     maxStalenessNanos = VariableValues.parseDurationNanos(getText(SystemVariables.MAX_STALENESS));
     lockWaitTimeoutNanos = SECONDS.toNanos(getLong(SystemVariables.LOCK_WAIT_TIMEOUT));

@@ -171,6 +171,11 @@ final class JobPlanner {
         || !links.isEmpty()
         || needsExpressionCheck()
         || needsRowCheck()
+        // The rows of another index on the same expression can exceed the key by trailing spaces.
+        || newIndexes.stream()
+            .filter(IndexDefinition::unique)
+            .flatMap(index -> index.columns().stream().map(target.columns()::get))
+            .anyMatch(KeyPartColumns::isExpression)
         || newIndexes.stream()
             .flatMap(index -> index.columns().stream().map(target.columns()::get))
             .anyMatch(column ->

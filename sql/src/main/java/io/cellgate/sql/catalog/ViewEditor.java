@@ -4,6 +4,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Select;
+import io.cellgate.sql.expression.ConnectionEncoding;
 import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.Parser;
@@ -176,7 +177,7 @@ final class ViewEditor {
         List.of(),
         false,
         collation,
-        new PlanOptions(false, false, false, SessionTimeZone.UTC),
+        new PlanOptions(false, false, false, SessionTimeZone.UTC, ConnectionEncoding.UTF8MB4),
         _ -> {
           throw SqlError.VIEW_WITH_VARIABLE.toException(
               "View's SELECT contains a variable or parameter");

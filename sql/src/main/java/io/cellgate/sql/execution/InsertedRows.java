@@ -64,7 +64,7 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
         Runnable evaluateExpressions =
             () -> {
               if (assignments.size() < values.length) {
-                GeneratedColumns.fillValues(columns, values);
+                GeneratedColumns.fillValues(table, values);
               }
               if (insert.program().isStrict()) {
                 TableConstraints.requireChecks(table, Row.of(values));

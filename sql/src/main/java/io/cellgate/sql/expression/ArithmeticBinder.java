@@ -80,7 +80,7 @@ final class ArithmeticBinder {
     return (operand.type().kind() == TypeKind.DECIMAL && !isCase)
             || operand.type().getFamily() == TypeFamily.FLOATING_POINT
         ? coercions.toLong(operand)
-        : coercions.toNumber(operand);
+        : coercions.toNumber(coercions.prepareIntegerOperand(operand));
   }
 
   Call bindNegation(BoundExpression operand) {

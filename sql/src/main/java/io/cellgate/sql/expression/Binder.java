@@ -31,10 +31,13 @@ public final class Binder {
 
   private boolean hasVolatileCall;
 
+  /** The number of nodes around the one that is being bound that read the bytes of a string. */
+  private int byteReaderCount;
+
   public Binder(Scope scope) {
     this.scope = scope;
     inference = scope.getParameterInference();
-    coercions = new Coercions();
+    coercions = new Coercions(scope.isStoredExpression());
     comparisons = new ComparisonBinder(coercions);
     arithmetic = new ArithmeticBinder(coercions);
     functions = new FunctionBinder(scope, coercions, comparisons, arithmetic);
@@ -64,7 +67,10 @@ public final class Binder {
     if (node instanceof Expression.Column && resolved instanceof Call) {
       aliasCount++;
     }
+    int outerReaderCount = byteReaderCount;
+    byteReaderCount += ConnectionEncoding.readsBytes(node) ? 1 : 0;
     BoundExpression bound = resolved != null ? resolved : bindSyntax(node);
+    byteReaderCount = outerReaderCount;
     hasVolatileCall |= bound instanceof Call call && call.operator().isVolatile();
     if (hasVolatileCall) {
       VolatileFunctions.requireSingleUse(List.of(bound));
@@ -409,6 +415,9 @@ public final class Binder {
       Coercions.checkNoTimeParameter(operand);
     }
     if (isString) {
+      if (byteReaderCount > 0 && name.name().equals("CHAR") && name.characterSet() == null) {
+        operand = scope.getConnectionEncoding().requireSameBytes(operand, coercions);
+      }
       operand = coercions.convert(operand, SqlType.ofString(type.collation()));
     } else if (type.kind() == TypeKind.JSON
         && operand.type().getFamily() != TypeFamily.STRING
@@ -417,8 +426,10 @@ public final class Binder {
         throw SqlError.unsupported("CAST of " + operand.type().kind() + " to JSON");
       }
       operand = JsonConstructionBinder.convertToJson(node, operand);
-    } else if (type.kind() == TypeKind.BIGINT && yieldsUnixTime(operand)) {
-      operand = truncateUnixTime(operand);
+    } else if (type.kind() == TypeKind.BIGINT && Coercions.yieldsUnixTime(operand)) {
+      // MySQL rounds for UNSIGNED, which would change the values of a stored expression.
+      boolean rounds = type.unsigned() && !scope.isStoredExpression();
+      operand = rounds ? operand : coercions.truncateUnixTime(operand);
     } else if (castsEachBranch(operand.type(), type)
         && operand instanceof Call call
         && call.operator() == Operator.CASE) {
@@ -444,27 +455,6 @@ public final class Binder {
     return source.kind() == TypeKind.DATETIME
         ? target.getFamily().isNumber()
         : source.getFamily() == TypeFamily.FLOATING_POINT && target.kind() == TypeKind.BIGINT;
-  }
-
-  private static boolean yieldsUnixTime(BoundExpression value) {
-    return value instanceof Call call
-        && (call.operator() == Operator.UNIX_TIMESTAMP
-            || (call.operator() == Operator.CASE
-                && call.type().kind() == TypeKind.DECIMAL
-                && Logic.getBranches(call).stream().anyMatch(Binder::yieldsUnixTime)));
-  }
-
-  /** As an integer, UNIX_TIMESTAMP is its whole seconds, also as a branch of CASE. */
-  private BoundExpression truncateUnixTime(BoundExpression value) {
-    if (!yieldsUnixTime(value)) {
-      return value;
-    }
-    return value instanceof Call call && call.operator() == Operator.CASE
-        ? Coercions.mapBranches(
-            call,
-            call.type(),
-            branch -> coercions.convertBranch(truncateUnixTime(branch), call.type()))
-        : arithmetic.bindRounding(Operator.FLOOR, value, Constant.of(0L));
   }
 
   /** Returns {@code value} as the operand of a CAST to DECIMAL or DOUBLE. */

@@ -18,6 +18,17 @@ final class Coercions {
   private static final Set<Operator> DATE_CHOICES =
       Set.of(Operator.CASE, Operator.COALESCE, Operator.ANY_VALUE);
 
+  private final boolean isStoredExpression;
+
+  Coercions() {
+    this(false);
+  }
+
+  /** See {@link Scope#isStoredExpression}. */
+  Coercions(boolean isStoredExpression) {
+    this.isStoredExpression = isStoredExpression;
+  }
+
   /**
    * Returns {@code operand} as a value of the family, and for strings the collation, of {@code
    * type}.
@@ -277,7 +288,32 @@ final class Coercions {
 
   /** Returns {@code operand} as a count or position, whose values are Long. */
   BoundExpression toLong(BoundExpression operand) {
-    return convert(operand, SqlType.BIGINT);
+    return convert(prepareIntegerOperand(operand), SqlType.BIGINT);
+  }
+
+  /** Returns {@code operand} as the value that is rounded where an integer is needed. */
+  BoundExpression prepareIntegerOperand(BoundExpression operand) {
+    return isStoredExpression ? operand : truncateUnixTime(operand);
+  }
+
+  /** Returns whether {@code value} is a UNIX_TIMESTAMP with a fraction, or a CASE of one. */
+  static boolean yieldsUnixTime(BoundExpression value) {
+    return value instanceof Call call
+        && call.type().kind() == TypeKind.DECIMAL
+        && (call.operator() == Operator.UNIX_TIMESTAMP
+            || (call.operator() == Operator.CASE
+                && Logic.getBranches(call).stream().anyMatch(Coercions::yieldsUnixTime)));
+  }
+
+  /** As an integer, UNIX_TIMESTAMP is its whole seconds, also as a branch of CASE. */
+  BoundExpression truncateUnixTime(BoundExpression value) {
+    if (!yieldsUnixTime(value)) {
+      return value;
+    }
+    return value instanceof Call call && call.operator() == Operator.CASE
+        ? mapBranches(
+            call, call.type(), branch -> convertBranch(truncateUnixTime(branch), call.type()))
+        : Call.of(Operator.FLOOR, SqlType.BIGINT, value, Constant.of(0L));
   }
 
   BoundExpression toDate(BoundExpression operand) {

@@ -291,8 +291,9 @@ final class FunctionBinder {
         type,
         indexes.stream()
             .map(index ->
-                coercions.convert(
-                    arguments.get(index), integers.contains(index) ? SqlType.BIGINT : type))
+                integers.contains(index)
+                    ? coercions.toLong(arguments.get(index))
+                    : coercions.convert(arguments.get(index), type))
             .toList());
   }
 

@@ -28,6 +28,10 @@ public interface Scope {
     return Collation.DEFAULT;
   }
 
+  default ConnectionEncoding getConnectionEncoding() {
+    return ConnectionEncoding.UTF8MB4;
+  }
+
   default SessionTimeZone getTimeZone() {
     return SessionTimeZone.UTC;
   }

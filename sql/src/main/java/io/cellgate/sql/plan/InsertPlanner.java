@@ -49,6 +49,8 @@ final class InsertPlanner {
   /** Whether the query of INSERT ... SELECT names the target table, at any depth. */
   private boolean readsTarget;
 
+  private boolean isQueryGrouped;
+
   InsertPlanner(Statement.Insert insert, StatementBinder binder) {
     this.insert = insert;
     this.binder = binder;
@@ -130,6 +132,7 @@ final class InsertPlanner {
     QueryBlock block = QueryBinder.bindStatement(query, context);
     // The first reference is the target itself.
     readsTarget = binder.countReferences(table.definition().id()) > 1;
+    isQueryGrouped = block.isGrouped();
     InsertRounding rounding = new InsertRounding(block, readsTarget);
     List<BoundExpression> outputs = block.outputs();
     if (outputs.size() != columns.size()) {
@@ -155,6 +158,7 @@ final class InsertPlanner {
   private Select orderByPrimaryKey(Select query) {
     if (!query.orderBy().isEmpty()
         || query.distinct()
+        || isQueryGrouped
         || !(query.from() instanceof TableSource.Table)
         || (table.definition().findAutoIncrementColumn() < 0
             && insert.mode() == Statement.Insert.Mode.INSERT
@@ -166,8 +170,7 @@ final class InsertPlanner {
             .filter(BoundTable::isStored)
             .findFirst()
             .orElse(null);
-    if (scanned == null
-        || QueryBinder.bindStatement(query, QueryContext.ofStatement(binder, null)).isGrouped()) {
+    if (scanned == null) {
       return query;
     }
     return query.withFinalClauses(
@@ -218,9 +221,7 @@ final class InsertPlanner {
       Select query = insert.query();
       QueryContext context = QueryContext.ofStatement(binder, null);
       boolean showsColumns =
-          query != null
-              && query.groupBy().isEmpty()
-              && !(query.from() instanceof TableSource.SetOperation);
+          query != null && !isQueryGrouped && !(query.from() instanceof TableSource.SetOperation);
       sourceValues =
           new SourceValues(
               showsColumns ? requireNonNull(query).from() : null,
@@ -234,7 +235,7 @@ final class InsertPlanner {
     int firstSlot = 2 * columnCount;
     if (SubqueryBinder.hasSubquery(node)) {
       try {
-        return getSourceValues().addValue(node, firstSlot);
+        return getSourceValues().addValue(node, firstSlot, this::isSourceColumn);
       } catch (DatabaseException error) {
         throw error.hasCode(SqlError.UNKNOWN_COLUMN)
             ? SqlError.unsupported(
@@ -243,19 +244,25 @@ final class InsertPlanner {
             : error;
       }
     }
-    if (insert.query() != null
-        && node instanceof Column name
-        && getSourceValues().getScope().findColumn(name, CLAUSE) != null
-        && (getSourceValues().getScope().hasExactColumn(name)
-            || !targetScope.hasExactColumn(name))) {
-      if (targetScope.findColumn(name, CLAUSE) != null
-          && getSourceValues().getScope().hasExactColumn(name)
-              == targetScope.hasExactColumn(name)) {
-        throw NameScope.createAmbiguityError(name, CLAUSE);
-      }
+    if (insert.query() != null && node instanceof Column name && isSourceColumn(name)) {
       return getSourceValues().addValue(node, firstSlot);
     }
     return resolveInsertedValue(node);
+  }
+
+  /** Throws error 1052 if {@code name} can also mean a column of the target. */
+  private boolean isSourceColumn(Column name) {
+    NameScope sourceScope = getSourceValues().getScope();
+    if (sourceScope.findColumn(name, CLAUSE) == null) {
+      return false;
+    }
+    if (sourceScope.hasExactColumn(name) != targetScope.hasExactColumn(name)) {
+      return sourceScope.hasExactColumn(name);
+    }
+    if (targetScope.findColumn(name, CLAUSE) != null) {
+      throw NameScope.createAmbiguityError(name, CLAUSE);
+    }
+    return true;
   }
 
   private List<ColumnAssignment> bindRow(

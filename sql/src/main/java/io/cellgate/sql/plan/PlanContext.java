@@ -21,4 +21,9 @@ public record PlanContext(
     boolean hasPlaceholders,
     Collation connectionCollation,
     PlanOptions options,
-    VariableReader variables) {}
+    VariableReader variables) {
+  public PlanContext withOptions(PlanOptions newOptions) {
+    return new PlanContext(
+        catalog, database, parameters, hasPlaceholders, connectionCollation, newOptions, variables);
+  }
+}

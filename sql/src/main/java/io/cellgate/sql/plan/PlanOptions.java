@@ -1,5 +1,6 @@
 package io.cellgate.sql.plan;
 
+import io.cellgate.sql.expression.ConnectionEncoding;
 import io.cellgate.sql.expression.SessionTimeZone;
 
 /**
@@ -13,7 +14,13 @@ public record PlanOptions(
     boolean requiresFullGroupBy,
     boolean requiresSafeUpdates,
     boolean isLoadingDump,
-    SessionTimeZone timeZone) {
+    SessionTimeZone timeZone,
+    ConnectionEncoding connectionEncoding) {
   public static final PlanOptions DEFAULT =
-      new PlanOptions(true, false, false, SessionTimeZone.UTC);
+      new PlanOptions(true, false, false, SessionTimeZone.UTC, ConnectionEncoding.UTF8MB4);
+
+  public PlanOptions withTimeZone(SessionTimeZone newTimeZone) {
+    return new PlanOptions(
+        requiresFullGroupBy, requiresSafeUpdates, isLoadingDump, newTimeZone, connectionEncoding);
+  }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +80,12 @@ final class SourceValues {
 
   /** Adds {@code node} to the selected values, the first of which is in {@code firstSlot}. */
   ColumnSlot addValue(Expression node, int firstSlot) {
-    BoundExpression value = bindInSource(node, "field list", (_, _) -> {});
+    return addValue(node, firstSlot, _ -> true);
+  }
+
+  /** {@code isVisible} decides which names, also in subqueries, can mean a column of the source. */
+  ColumnSlot addValue(Expression node, int firstSlot, Predicate<Expression.Column> isVisible) {
+    BoundExpression value = bindInSource(node, "field list", isVisible, (_, _) -> {});
     items.add(new Select.Output(node, "", false));
     return ColumnSlot.ofValues(firstSlot + items.size() - 1, value.type(), List.of(value));
   }
@@ -89,12 +95,18 @@ final class SourceValues {
    * reads.
    */
   void visitValue(Expression root, String clause, BiConsumer<Expression, BitSet> visitor) {
-    bindInSource(root, clause, visitor);
+    bindInSource(root, clause, _ -> true, visitor);
   }
 
   private BoundExpression bindInSource(
-      Expression root, String clause, BiConsumer<Expression, BitSet> visitor) {
-    NameResolver resolver = context.createResolver(scope, clause);
+      Expression root,
+      String clause,
+      Predicate<Expression.Column> isVisible,
+      BiConsumer<Expression, BitSet> visitor) {
+    QueryContext.ColumnResolver allColumns = context.createColumnResolver(scope, clause);
+    QueryContext.ColumnResolver columns =
+        name -> isVisible.test(name) ? allColumns.findColumn(name) : null;
+    NameResolver resolver = context.createResolver(scope, columns, columns, clause, _ -> null);
     return context
         .binder()
         .bind(

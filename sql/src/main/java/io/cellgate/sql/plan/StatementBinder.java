@@ -17,6 +17,7 @@ import io.cellgate.sql.catalog.View;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
+import io.cellgate.sql.expression.ConnectionEncoding;
 import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.expression.ParameterInference;
 import io.cellgate.sql.expression.ParameterSlot;
@@ -302,6 +303,11 @@ final class StatementBinder {
           @Override
           public Collation getConnectionCollation() {
             return collation.get();
+          }
+
+          @Override
+          public ConnectionEncoding getConnectionEncoding() {
+            return context.options().connectionEncoding();
           }
 
           @Override

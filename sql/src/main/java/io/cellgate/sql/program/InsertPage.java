@@ -6,6 +6,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.Statement.Insert.Mode;
+import io.cellgate.sql.catalog.RowIdColumn;
 import io.cellgate.sql.catalog.StatementIds;
 import io.cellgate.sql.program.InsertProgram.IdSource;
 import io.cellgate.sql.program.InsertProgram.NewRow;
@@ -17,8 +18,8 @@ import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.Row;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of one call of an {@link InsertProgram}. */
@@ -108,7 +109,7 @@ final class InsertPage {
         addSkippedRow(newRow, Action.IGNORED, existingRow, !isIdNew);
         return;
       }
-      if (isReplacedInPlace() && Arrays.deepEquals(row.getValues(), existingRow.getValues())) {
+      if (hasEqualValues(row, existingRow) && isReplacedInPlace(row)) {
         return;
       }
       writer.deleteRow(existingRow);
@@ -200,12 +201,18 @@ final class InsertPage {
    * MySQL overwrites a row that conflicts in the last unique key, and counts only a change, unless
    * a foreign key refers to the table.
    */
-  private boolean isReplacedInPlace() {
+  private boolean isReplacedInPlace(Row row) {
     return !hasChildTables
-        && table.indexes().stream()
-                .filter(index -> index.unique() && index.readable() && !index.isHidden())
-                .count()
-            == 1;
+        && RowIdColumn.getVisibleIndexes(table).reversed().stream()
+            .filter(index -> index.unique() && index.readable())
+            .skip(1)
+            .allMatch(
+                index -> index.columns().stream().anyMatch(column -> row.getValue(column) == null));
+  }
+
+  private boolean hasEqualValues(Row row, Row existingRow) {
+    return RowIdColumn.getVisibleColumns(table).stream()
+        .allMatch(column -> Objects.deepEquals(row.getValue(column), existingRow.getValue(column)));
   }
 
   private StoredRow readRow(byte[] rowBytes) {

@@ -202,7 +202,7 @@ final class ReferentialActions {
         throw edge.link().key().createReferencedRowError(child);
       }
     }
-    GeneratedColumns.fillValues(child.columns(), values);
+    GeneratedColumns.fillValues(child, values);
     return values;
   }
 

@@ -5,7 +5,6 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
-import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.GeneratedColumns;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Numbers;
@@ -68,12 +67,10 @@ public record RowUpdate(
     Row row =
         slot -> slot < values.length ? values[slot] : proposedRow.getValue(slot - values.length);
     Consumer<ColumnAssignment> assign =
-        assignment -> {
-          ColumnDefinition column = table.columns().get(assignment.column());
-          values[assignment.column()] =
-              GeneratedColumns.convertWrittenValue(
-                  column, assignment.value().evaluate(row, parameters));
-        };
+        assignment ->
+            values[assignment.column()] =
+                GeneratedColumns.convertWrittenValue(
+                    table, assignment.column(), assignment.value().evaluate(row, parameters));
     assignments.forEach(assign);
     if (Arrays.deepEquals(values, oldValues)) {
       return null;

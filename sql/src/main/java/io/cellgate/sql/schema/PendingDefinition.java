@@ -49,8 +49,10 @@ public record PendingDefinition(
       }
       if (source >= 0 && !column.acceptsAllValuesOf(table.columns().get(source))) {
         checkValue(table.columns().get(source), column, row.getValue(source));
-      } else if (source < 0 && column.isGenerated()) {
-        GeneratedColumns.computeStrictly(target.columns(), column, converted);
+      } else if (source < 0 ? column.isGenerated() : becomesUniqueKeyPart(table, source, index)) {
+        int targetColumn = index;
+        GeneratedColumns.checkWritable(
+            target.columns(), column, converted, () -> isInUniqueKey(targetColumn));
       }
     }
     if (!target.constraints().checks().isEmpty()) {
@@ -58,6 +60,17 @@ public record PendingDefinition(
           .setStrict(true)
           .runCollecting(() -> TableConstraints.requireChecks(target, converted));
     }
+  }
+
+  private boolean becomesUniqueKeyPart(TableDefinition table, int source, int targetColumn) {
+    return target.columns().get(targetColumn).isHidden()
+        && isInUniqueKey(targetColumn)
+        && !GeneratedColumns.hasEstablishedUniqueKey(table, source);
+  }
+
+  private boolean isInUniqueKey(int targetColumn) {
+    return target.indexes().stream()
+        .anyMatch(index -> index.unique() && index.columns().contains(targetColumn));
   }
 
   /** Throws unless {@code column} of the target is NULL or fits its type in {@code row}. */

@@ -1,12 +1,9 @@
 package io.cellgate.sql.execution;
 
-import static io.cellgate.core.KnownBugException.runCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.core.KnownBugException;
 import io.cellgate.sql.program.PageLimits;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The index of a string expression holds 768 characters. MySQL refuses such an index. */
 class LongKeyExpressionTest {
@@ -28,18 +25,33 @@ class LongKeyExpressionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R38: ADD KEY accepts excess trailing spaces, which the INSERT of a dump cannot load",
-      withExceptions = KnownBugException.class)
   void rowThatAnIndexBuildAcceptedCanBeInsertedAgain() {
     database.run("CREATE TABLE t (id INT PRIMARY KEY, url VARCHAR(2048))");
     database.run("INSERT INTO t VALUES (1, '%s  ')".formatted(LONGEST));
     database.run("ALTER TABLE t ADD KEY k ((LOWER(url)))");
     database.run("CREATE TABLE copy LIKE t");
 
-    runCheck("too long", () -> database.run("INSERT INTO copy SELECT * FROM t"));
+    database.run("INSERT INTO copy SELECT * FROM t");
 
     assertThat(database.run("SELECT LENGTH(url) FROM copy")).containsExactly("770");
+  }
+
+  @Test
+  void uniqueIndexIsNotBuiltOnARowThatAnInsertRefuses() {
+    database.run("CREATE TABLE t (id INT PRIMARY KEY, url VARCHAR(2048))");
+    database.run("INSERT INTO t VALUES (1, '%s  ')".formatted(LONGEST));
+
+    database.assertFails("ALTER TABLE t ADD UNIQUE ((LOWER(url)))", 1406);
+    database.run("ALTER TABLE t ADD KEY ((LOWER(url)))");
+    database.assertFails("ALTER TABLE t ADD UNIQUE ((LOWER(url)))", 1406);
+    database.assertFails("ALTER TABLE t ADD UNIQUE ((LOWER(url))), DROP PRIMARY KEY", 1406);
+
+    database.run("UPDATE t SET url = CONCAT(url, ' ')");
+    assertThat(database.warnings.getCount()).isZero();
+    database.assertFails("UPDATE t SET url = CONCAT(url, 'b')", 1406);
+    database.run("UPDATE t SET url = TRIM(url)");
+    database.run("ALTER TABLE t ADD UNIQUE ((LOWER(url)))");
+    database.assertStorageIsConsistent();
   }
 
   @Test
