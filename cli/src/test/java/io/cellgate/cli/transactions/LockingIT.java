@@ -163,17 +163,11 @@ class LockingIT extends AbstractTransactionIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R132: the router sorts an ordered view again, and so locks all rows first",
-      withExceptions = KnownBugException.class)
   void limitOnOrderedViewWithOuterOrderLocksOnlyItsResult() throws Exception {
     assertLimitOnOrderedViewLocksOneRow("k IN (SELECT id FROM u) ORDER BY id");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R132: the prefetch for a subquery locks an ordered view's rows beyond the LIMIT",
-      withExceptions = KnownBugException.class)
   void limitOnOrderedViewWithExistsLocksOnlyItsResult() throws Exception {
     assertLimitOnOrderedViewLocksOneRow("EXISTS (SELECT 1 FROM u WHERE u.id = ordered_t.k)");
   }
@@ -186,9 +180,7 @@ class LockingIT extends AbstractTransactionIT {
         "BEGIN",
         "SELECT id FROM ordered_t WHERE " + condition + " LIMIT 1 FOR UPDATE SKIP LOCKED");
 
-    runCheck(
-        "but was: \"\"",
-        () -> assertThat(third.run(UNLOCKED_IDS)).isEqualTo("20,30,40,50,60,70,80,90,100,110,120"));
+    assertThat(third.run(UNLOCKED_IDS)).isEqualTo("20,30,40,50,60,70,80,90,100,110,120");
   }
 
   @Test

@@ -52,6 +52,12 @@ class ScopedGrantTest extends SessionFixture {
   }
 
   @Test
+  void metadataQueryThatReadsAViewOfHiddenTablesIsDenied() {
+    assertFails(ann, "SELECT card FROM information_schema.views, cards", 1142);
+    assertFails(ann, "SELECT (SELECT MAX(card) FROM cards) FROM information_schema.views", 1142);
+  }
+
+  @Test
   void grantedTablesWork() throws SQLException {
     execute(
         ann,

@@ -165,6 +165,11 @@ final class BackfillPrograms {
     TableDefinition table = guarded.definition();
     StoredRow row = new StoredRow(table);
     List<IndexDefinition> indexes = table.indexes().stream().filter(job::includes).toList();
+    List<ForeignKeyLink> links =
+        job.checksParents() && job.findPendingDefinition(table) != null ? table.getPendingLinks() : List.of();
+    if (!links.stream().allMatch(link -> hasBothIndexes(view, guarded, link))) {
+      throw StagedIndexes.createChangedError(guarded);
+    }
     List<byte[]> primaryKeys = reader.readList(ByteReader::readBytes);
     PageBudget budget = new PageBudget(PageLimits.ON_PRIMARIES);
     for (int keyIndex = 0; keyIndex < primaryKeys.size(); keyIndex++) {
@@ -188,9 +193,7 @@ final class BackfillPrograms {
           writeEntry(view, table, index, row, primaryKey);
           outputGlobalEntry(table, index, row, output);
         }
-        if (job.checksParents() && job.findPendingDefinition(table) != null) {
-          table.getPendingLinks().forEach(link -> outputParentEntry(table, link, row, output));
-        }
+        links.forEach(link -> outputParentEntry(table, link, row, output));
       }
     }
     return null;
@@ -287,11 +290,20 @@ final class BackfillPrograms {
    * change how values become keys, as a new ENUM member does.
    */
   private static CatalogTable readGuardedTable(ShardView view, SchemaJob job) {
-    byte[] value = view.get(CatalogKeys.getTableKey(job.tableId()));
-    CatalogTable table =
-        job.requireUnfailed(
-            value == null ? null : CatalogTable.readFrom(CatalogKeys.openValue(value)));
+    CatalogTable table = job.requireUnfailed(readTable(view, job.tableId()));
     table.getGuard().require(view);
     return table;
+  }
+
+  private static @Nullable CatalogTable readTable(ShardView view, long tableId) {
+    byte[] value = view.get(CatalogKeys.getTableKey(tableId));
+    return value == null ? null : CatalogTable.readFrom(CatalogKeys.openValue(value));
+  }
+
+  /** Other DDL can drop an index of a foreign key that is still being validated, or its parent. */
+  private static boolean hasBothIndexes(ShardView view, CatalogTable child, ForeignKeyLink link) {
+    ForeignKeyLink.ParentKey parentKey = requireNonNull(link.parentKey());
+    CatalogTable parent = readTable(view, parentKey.tableId());
+    return child.findIndex(link.childIndexId()) != null && parent != null && parent.findIndex(parentKey.indexId()) != null;
   }
 }

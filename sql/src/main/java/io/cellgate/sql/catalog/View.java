@@ -100,6 +100,15 @@ public record View(
     }
   }
 
+  /** Throws error 1142 for the result of {@link #withoutQuery}. */
+  public void requireReadableTables() {
+    if (queryText.isEmpty()) {
+      throw SqlError.COMMAND_DENIED.toException(
+          "Command denied for view '%s.%s': it needs SELECT on all tables that the view reads"
+              .formatted(shape.database(), shape.name()));
+    }
+  }
+
   public TableGuard getGuard() {
     return new TableGuard(shape.id(), version);
   }

@@ -84,7 +84,7 @@ final class BlockPlanner {
         bindings == null ? ShardJoin.findWholeJoin(block.group, slots, false) : null;
     PlannedRows rows = block.isGrouped() ? planGroups(wholeJoin) : planRows(wholeJoin);
     if (block.having != null) {
-      rows = tree.addFilters(rows, List.of(block.having), afterHaving);
+      rows = tree.addFilters(rows, List.of(block.having), afterHaving, /* canReadAhead= */ true);
       rows =
           new PlannedRows(
               rows.node(), rows.slots(), rows.rowCount() * HAVING_SELECTIVITY, rows.isSorted());
@@ -134,6 +134,10 @@ final class BlockPlanner {
   private PlannedRows planJoin(
       @Nullable PlannedRows start, BitSet requiredSlots, boolean stopsEarly) {
     JoinTreePlanner planner = new JoinTreePlanner(block.group, start, requiredSlots, tree);
+    if (stopsEarly && sortKeys.isEmpty() && block.group.hasOrderedRows() && slots.hasLocking()) {
+      // A batch for a subquery would lock rows beyond the LIMIT.
+      planner.disableReadAhead();
+    }
     PlannedRows rows;
     if (block.limit == null || hasVolatileOrder() || !skipsLockedRows()) {
       rows = planner.planJoin(stopsEarly ? sortKeys : List.of());

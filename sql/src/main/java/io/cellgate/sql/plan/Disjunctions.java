@@ -1,5 +1,6 @@
 package io.cellgate.sql.plan;
 
+import java.util.Set;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ColumnSlot;
@@ -19,7 +20,8 @@ final class Disjunctions {
   /** Splits {@code condition} at AND, and adds each equality of columns that an OR implies. */
   static List<BoundExpression> extractConjuncts(BoundExpression condition) {
     List<BoundExpression> conjuncts = new ArrayList<>();
-    for (BoundExpression conjunct : Expressions.flattenOperands(condition, Operator.AND)) {
+    for (BoundExpression operand : Expressions.flattenOperands(condition, Operator.AND)) {
+      BoundExpression conjunct = mergeNullMatches(operand);
       List<List<BoundExpression>> disjuncts = splitDisjunction(conjunct);
       disjuncts.stream()
           .limit(1)
@@ -32,6 +34,42 @@ final class Disjunctions {
       conjuncts.add(conjunct);
     }
     return conjuncts;
+  }
+
+  /**
+   * Replaces {@code a = b OR (a IS NULL AND b IS NULL)} by {@code a <=> b}, which can be a join
+   * key. The result can be false instead of NULL, so it is only for a filter.
+   */
+  private static BoundExpression mergeNullMatches(BoundExpression conjunct) {
+    List<BoundExpression> disjuncts =
+        new ArrayList<>(Expressions.flattenOperands(conjunct, Operator.OR));
+    int originalCount = disjuncts.size();
+    if (originalCount > MAX_DISJUNCT_COUNT) {
+      return conjunct;
+    }
+    for (BoundExpression disjunct : List.copyOf(disjuncts)) {
+      List<BoundExpression> columns = disjunct.getOperands();
+      if (Expressions.isHashableEquality(disjunct)
+          && columns.stream().allMatch(ColumnSlot.class::isInstance)
+          && disjuncts.removeIf(other -> requiresOnlyNulls(other, columns))) {
+        disjuncts.set(
+            disjuncts.indexOf(disjunct),
+            new Call(Operator.NULL_SAFE_EQUAL, disjunct.type(), columns));
+      }
+    }
+    if (disjuncts.size() == originalCount) {
+      return conjunct;
+    }
+    return disjuncts.size() == 1
+        ? disjuncts.getFirst()
+        : new Call(Operator.OR, conjunct.type(), disjuncts);
+  }
+
+  /** Returns whether {@code condition} is a conjunction of IS NULL for exactly {@code columns}. */
+  private static boolean requiresOnlyNulls(BoundExpression condition, List<BoundExpression> columns) {
+    List<BoundExpression> terms = Expressions.flattenOperands(condition, Operator.AND);
+    return terms.stream().allMatch(term -> term instanceof Call call && call.operator() == Operator.IS_NULL)
+        && Set.copyOf(terms.stream().map(term -> term.getOperands().getFirst()).toList()).equals(Set.copyOf(columns));
   }
 
   /** Returns a condition of {@code isLocal} terms that {@code conjunct} implies, or null. */

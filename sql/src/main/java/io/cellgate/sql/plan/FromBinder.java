@@ -111,7 +111,7 @@ final class FromBinder {
       case TableSource.Derived derived -> {
         NameScope preceding = NameScope.ofTables(derived.lateral() ? namedTables : List.of());
         QueryContext nested =
-            context.descend(preceding, context.createColumnResolver(preceding, "field list"));
+            context.descend(preceding, context.createColumnResolver(preceding, "field list")).withOrderIgnored(context.isOrderIgnored());
         BoundQuery query =
             bindTableQuery(null, () -> QueryBinder.bindQuery(derived.select(), nested));
         yield addQuery(derived.alias(), "", derived.columnNames(), query, target, isOuterJoined);
@@ -236,18 +236,19 @@ final class FromBinder {
 
   private BoundQuery bindView(View view, @Nullable Locking locking) {
     String name = view.shape().database() + "." + view.shape().name();
+    view.requireReadableTables();
     if (!slots.getOpenViews().add(name)) {
       throw SqlError.RECURSIVE_VIEW.toException("`" + name + "` contains view recursion");
     }
     QueryContext viewContext =
         new QueryContext(
-            context.binder(), slots, null, List.of(), null, view.shape().database(), locking, 0);
+            context.binder(), slots, null, List.of(), null, view.shape().database(), locking, 0, false);
     try {
       return context
           .binder()
           .bindInView(
               view,
-              () -> QueryBinder.bindQuery(view.parseQuery(), viewContext.descend(context.depth())));
+              () -> QueryBinder.bindQuery(view.parseQuery(), viewContext.descend(context.depth()).withOrderIgnored(context.isOrderIgnored())));
     } catch (DatabaseException e) {
       if (e.hasCode(SqlError.UNKNOWN_TABLE) || e.hasCode(SqlError.UNKNOWN_COLUMN)) {
         throw SqlError.INVALID_VIEW.toException(

@@ -37,6 +37,7 @@ final class JoinTreePlanner {
 
   private final Deque<JoinOrder.Step> steps = new ArrayDeque<>();
   private boolean keepsOrder;
+  private boolean canReadAhead = true;
 
   /** If {@code start} is not null, its rows are the first input, which the group can read. */
   JoinTreePlanner(
@@ -48,6 +49,11 @@ final class JoinTreePlanner {
     join = new JoinInputs(group, start == null ? new BitSet() : start.slots(), requiredSlots, tree);
     conjuncts = join.conjuncts;
     keepsOrder = start != null && start.isSorted();
+  }
+
+  /** Makes the filters run their subqueries for one row at a time. */
+  void disableReadAhead() {
+    canReadAhead = false;
   }
 
   /** If only the first rows by {@code limitOrder} are needed, the result may have that order. */
@@ -205,7 +211,7 @@ final class JoinTreePlanner {
                     || ShardJoin.isEvaluable(conjunct, rows.slots(), join.varyingSlots, slots))
             .toList();
     conjuncts.removeAll(ready);
-    return tree.addFilters(rows, ready, findReadSlots());
+    return tree.addFilters(rows, ready, findReadSlots(), canReadAhead);
   }
 
   /** Returns the slots that the remaining steps and conjuncts, and the caller, read. */

@@ -1,5 +1,6 @@
 package io.cellgate.sql.plan;
 
+import io.cellgate.sql.ast.Literal;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * JoinedModifyPlanner}.
  */
 final class ModifyPlanner {
+  private static final Select.Item NULL_ITEM = new Select.Output(Literal.NULL, "", false);
+
   private final StatementBinder binder;
   private final FromClause from;
   private final BoundTable table;
@@ -176,11 +179,11 @@ final class ModifyPlanner {
                 .distinct()
                 .map(column -> new Select.OrderItem(nameColumn(column), false))
                 .toList();
-    Select rowSelect =
-        createSelect(
-            selectColumns(IntStream.range(0, definition.columns().size()).boxed().toList()),
-            orderBy,
-            lock);
+    List<Select.Item> items =
+        IntStream.range(0, definition.columns().size())
+            .mapToObj(column -> update == null && definition.isConvertedNonKeyColumn(column) ? NULL_ITEM : selectColumn(column))
+            .toList();
+    Select rowSelect = createSelect(items, orderBy, lock);
     return new Operation.ModifyInRouter(
         WriteSource.of(new SelectPlanner(rowSelect, binder).createQuery()),
         List.of(
@@ -206,10 +209,12 @@ final class ModifyPlanner {
   }
 
   private List<Select.Item> selectColumns(List<Integer> columns) {
-    return columns.stream()
-        .map(this::nameColumn)
-        .<Select.Item>map(name -> new Select.Output(name, name.name(), false))
-        .toList();
+    return columns.stream().map(this::selectColumn).toList();
+  }
+
+  private Select.Item selectColumn(int column) {
+    Column name = nameColumn(column);
+    return new Select.Output(name, name.name(), false);
   }
 
   private Column nameColumn(int column) {

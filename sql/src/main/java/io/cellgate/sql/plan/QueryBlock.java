@@ -1,5 +1,6 @@
 package io.cellgate.sql.plan;
 
+import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression.AggregateFunction;
 import io.cellgate.sql.ast.Select;
@@ -51,7 +52,7 @@ final class QueryBlock implements BoundQuery {
     slots = context.slots();
     hasTables = select.from() != null;
     distinct = select.distinct();
-    FromBinder from = new FromBinder(select.from(), select.where(), select.lock(), context);
+    FromBinder from = new FromBinder(select.from(), select.where(), select.lock(), context.withOrderIgnored(ignoresInputOrder(select, context)));
     group = from.getGroup();
     SelectList.checkItemCount(Math.max(select.groupBy().size(), select.orderBy().size()));
     SelectList selectList = new SelectList(select, from, context);
@@ -106,8 +107,10 @@ final class QueryBlock implements BoundQuery {
     outputs =
         selectList.getOutputs().stream().map(rollupBinder::replaceKeys).map(roundOperands).toList();
     having = boundHaving == null ? null : rollupBinder.replaceKeys(boundHaving);
+    boolean needsOrder = !context.isOrderIgnored() || select.limit() != null || distinct || isGrouped();
     sortKeys =
         boundKeys.stream()
+            .filter(_ -> needsOrder)
             .map(key -> key.mapExpression(rollupBinder::convertSortKey))
             .map(key -> key.mapExpression(rollupBinder::replaceKeys).mapExpression(roundOperands))
             .toList();
@@ -142,6 +145,19 @@ final class QueryBlock implements BoundQuery {
   @Override
   public BitSet outerSlots() {
     return outerSlots;
+  }
+
+  /**
+   * An ordered view is not merged, so a locking LIMIT that sorts it again would lock all its rows.
+   * The order is then also ignored through queries that only select columns.
+   */
+  private static boolean ignoresInputOrder(Select select, QueryContext context) {
+    if (select.limit() != null) {
+      return !select.orderBy().isEmpty() && !select.lock().clauses().isEmpty();
+    }
+    return context.isOrderIgnored()
+        && select.items().stream()
+            .allMatch(item -> !(item instanceof Select.Output output) || output.expression() instanceof Expression.Column);
   }
 
   private OperandRounding createOperandRounding() {

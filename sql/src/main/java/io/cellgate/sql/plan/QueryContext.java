@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param database that of unqualified table names
  * @param defaultLocking applies to the tables that no locking clause names
  * @param depth the number of enclosing queries, views and common tables
+ * @param isOrderIgnored whether the reader of the query's rows sorts them by its own keys
  */
 record QueryContext(
     StatementBinder binder,
@@ -28,7 +29,8 @@ record QueryContext(
     @Nullable CommonTable commonTables,
     @Nullable String database,
     @Nullable Locking defaultLocking,
-    int depth) {
+    int depth,
+    boolean isOrderIgnored) {
   private static final int MAX_DEPTH = 63;
 
   /** Returns null if a clause has no column or alias {@code name}. */
@@ -53,7 +55,7 @@ record QueryContext(
 
   static QueryContext ofStatement(StatementBinder binder, @Nullable Locking defaultLocking) {
     return new QueryContext(
-        binder, new SlotTable(), null, List.of(), null, binder.getDatabase(), defaultLocking, 0);
+        binder, new SlotTable(), null, List.of(), null, binder.getDatabase(), defaultLocking, 0, false);
   }
 
   /** Returns the context of a query that is nested {@code outerDepth} deep. */
@@ -69,7 +71,7 @@ record QueryContext(
         commonTables,
         database,
         defaultLocking,
-        outerDepth + 1);
+        outerDepth + 1, false);
   }
 
   /** Returns the context of a nested query that can read {@code columns} of {@code scope}. */
@@ -87,13 +89,18 @@ record QueryContext(
             commonTables,
             database,
             defaultLocking,
-            depth)
+            depth, false)
         .descend(depth);
   }
 
   QueryContext withCommonTable(CommonTable table) {
     return new QueryContext(
-        binder, slots, outerColumns, outerScopes, table, database, defaultLocking, depth);
+        binder, slots, outerColumns, outerScopes, table, database, defaultLocking, depth, isOrderIgnored);
+  }
+
+  QueryContext withOrderIgnored(boolean isIgnored) {
+    return new QueryContext(
+        binder, slots, outerColumns, outerScopes, commonTables, database, defaultLocking, depth, isIgnored);
   }
 
   @Nullable CommonTable findCommonTable(TableName name) {

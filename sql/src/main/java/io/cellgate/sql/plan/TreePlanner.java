@@ -137,7 +137,7 @@ final class TreePlanner {
   }
 
   /** Applies the conjuncts without subqueries first, and then the others one at a time. */
-  PlannedRows addFilters(PlannedRows input, List<BoundExpression> conjuncts, BitSet requiredSlots) {
+  PlannedRows addFilters(PlannedRows input, List<BoundExpression> conjuncts, BitSet requiredSlots, boolean canReadAhead) {
     Map<Boolean, List<BoundExpression>> byPlainness =
         conjuncts.stream()
             .collect(
@@ -147,8 +147,10 @@ final class TreePlanner {
     PlannedRows rows = plain.isEmpty() ? input : input.withNode(new Filter(input.node(), plain));
     while (!remaining.isEmpty()) {
       List<BoundExpression> next = List.of(remaining.removeFirst());
+      if (canReadAhead) {
       rows =
           prefetchSubqueries(rows, next, SlotSets.unite(requiredSlots, slots.findSlots(remaining)));
+      }
       rows = rows.withNode(new Filter(rows.node(), next));
     }
     return rows;

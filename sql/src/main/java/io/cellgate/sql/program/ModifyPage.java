@@ -92,7 +92,7 @@ final class ModifyPage implements PageWriter {
             ? firstNumber
             : firstNumber + rowCount + skippedCount);
     if (writer.applyUpdate(
-        rowUpdate, row.getValues(), Row.EMPTY, arguments.parameters(), unclaimedIds)) {
+        rowUpdate, rowUpdate.readOldValues(writer.getTable(), row), Row.EMPTY, arguments.parameters(), unclaimedIds)) {
       changedRows++;
     }
   }

@@ -1,5 +1,7 @@
 package io.cellgate.sql.program;
 
+import io.cellgate.sql.schema.ColumnConversion;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.version.ClusterVersion;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record RowUpdate(
     List<ColumnAssignment> assignments, List<ColumnAssignment> derivedAssignments) {
+  /** Differs from every assigned value. */
+  private static final Object UNREADABLE_VALUE = new Object();
+
   public boolean assignsAny(List<Integer> columns) {
     return getAllAssignments().anyMatch(assignment -> columns.contains(assignment.column()));
   }
@@ -55,6 +60,36 @@ public record RowUpdate(
 
   private Stream<ColumnAssignment> getAllAssignments() {
     return Stream.concat(assignments.stream(), derivedAssignments.stream());
+  }
+
+  /**
+   * Returns the values of {@code row}. One that fails its conversion is no error if this update
+   * only overwrites it.
+   */
+  @Nullable Object[] readOldValues(TableDefinition table, Row row) {
+    @Nullable Object[] values = new Object[table.columns().size()];
+    for (int column = 0; column < values.length; column++) {
+      try {
+        values[column] = row.getValue(column);
+      } catch (DatabaseException error) {
+        if (!ColumnConversion.isValueError(error) || !table.isConvertedNonKeyColumn(column) || !overwritesColumn(column)) {
+          throw error;
+        }
+        values[column] = UNREADABLE_VALUE;
+      }
+    }
+    return values;
+  }
+
+  private boolean overwritesColumn(int column) {
+    return assignments.stream().anyMatch(assignment -> assignment.column() == column)
+        && assignments.stream().noneMatch(assignment -> readsSlot(assignment.value(), column));
+  }
+
+  private static boolean readsSlot(BoundExpression value, int slot) {
+    return value instanceof ColumnSlot column
+        ? column.slot() == slot
+        : value.getOperands().stream().anyMatch(operand -> readsSlot(operand, slot));
   }
 
   /** Returns the new values of the row, or null if they equal {@code oldValues}. */

@@ -46,6 +46,10 @@ final class TableWriter {
     this.shards = shards;
   }
 
+  TableDefinition getTable() {
+    return table;
+  }
+
   int getIndexCount() {
     return table.indexes().size();
   }

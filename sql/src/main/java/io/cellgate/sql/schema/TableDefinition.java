@@ -91,6 +91,16 @@ public record TableDefinition(
     return getPrimaryKey();
   }
 
+  /**
+   * Returns whether a write can remove a row's version without the value of {@code column}, and
+   * that value can fail its conversion, as after a forced recovery.
+   */
+  public boolean isConvertedNonKeyColumn(int column) {
+    return pending == null
+        && !columns.get(column).conversions().isEmpty()
+        && indexes.stream().noneMatch(index -> index.columns().contains(column));
+  }
+
   public IndexDefinition getIndex(int indexId) {
     for (IndexDefinition index : indexes) {
       if (index.id() == indexId) {

@@ -188,20 +188,15 @@ class CatalogRepairTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K44: these writes read every column of the old row",
-      withExceptions = KnownBugException.class)
   void rowThatFailsItsConversionCanBeCorrected() {
     recoverRowsThatFailTheirConversion("code INT UNIQUE");
 
-    runCheck(
-        "Incorrect integer value: 'none' for column 'amount'",
-        () -> {
-          database.run("DELETE FROM u WHERE id >= 15");
-          database.run("UPDATE u SET amount = 1");
-        });
+    database.assertFails("UPDATE u SET amount = amount + 1", 1366);
+    database.run("DELETE FROM u WHERE id >= 15");
+    database.run("UPDATE u SET amount = 1");
 
     assertThat(database.run("SELECT SUM(amount) FROM u")).containsExactly("15");
+    assertThat(database.run("SELECT SUM(code) FROM u")).containsExactly("105");
   }
 
   private void recoverRowsThatFailTheirConversion(String column) {

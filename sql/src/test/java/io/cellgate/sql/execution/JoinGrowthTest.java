@@ -41,6 +41,8 @@ class JoinGrowthTest {
         "t a LEFT JOIN t b ON b.parent = a.id LEFT JOIN t c ON c.id = b.origin JOIN t d ON d.id = COALESCE(c.origin, a.origin) | 599",
         "t a JOIN t b ON b.parent <=> a.id | 398",
         "t a JOIN t b ON b.parent <=> a.parent | 800",
+        "t a JOIN t b ON b.parent = a.parent OR (a.parent IS NULL AND b.parent IS NULL) | 800",
+        "t a LEFT JOIN t b ON (b.parent IS NULL AND a.parent IS NULL) OR a.parent = b.parent OR a.id = b.id | 800",
         "t a JOIN t b ON b.parent = a.id OR b.origin = a.id | 797",
         "t a LEFT JOIN t b ON b.parent = a.id OR b.origin = a.id | 997",
         "t a WHERE EXISTS (SELECT 1 FROM t b WHERE b.parent = a.id OR b.origin <=> a.id) | 200"
@@ -50,22 +52,6 @@ class JoinGrowthTest {
     TestStatement statement = database.create(sql, null);
     assertThat(database.finish(statement)).containsExactly(expectedCount);
     assertThat(listOperators(statement)).doesNotContain("cross join");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "R67: an OR with an operand that has no equality makes a cross join",
-      withExceptions = KnownBugException.class)
-  void orOperandWithoutEqualityMakesNoCrossJoin() {
-    TestStatement statement =
-        database.create(
-            "SELECT COUNT(*) FROM t a JOIN t b ON b.parent = a.parent OR (a.parent IS NULL AND b.parent IS NULL)",
-            null);
-    assertThat(database.finish(statement)).containsExactly("800");
-
-    runCheck(
-        "but found .*cross join",
-        () -> assertThat(listOperators(statement)).doesNotContain("cross join"));
   }
 
   private static List<String> listOperators(TestStatement statement) {

@@ -103,6 +103,20 @@ class SchemaJobTest {
     assertThat(resumeJob()).isEqualTo("COMPLETED | NULL");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"by_code ON t", "by_name ON parents"})
+  void droppingAnIndexOfANewForeignKeyInterruptsItsJob(String index) {
+    database.run("CREATE TABLE parents (id INT PRIMARY KEY, name VARCHAR(20), UNIQUE by_name (name))");
+    database.run("INSERT INTO parents SELECT id, code FROM t");
+    database.run("CREATE INDEX by_code ON t (code)");
+    abandonJob("ALTER TABLE t ADD FOREIGN KEY (code) REFERENCES parents (name)");
+
+    database.run("DROP INDEX " + index);
+
+    assertThat(resumeJob()).isEqualTo("FAILED | 1317");
+    assertThat(getTable().constraints().foreignKeys()).isEmpty();
+  }
+
   @Test
   void tableWithAutoIncrementKeepsAPrimaryKey() {
     database.run("CREATE TABLE u (id INT AUTO_INCREMENT PRIMARY KEY)");
