@@ -20,12 +20,11 @@ Model testers left these without a reproduction. They are from reading, unless a
 - F60: a dump with `--skip-extended-insert --no-autocommit` commits once for each row.
 - `CutRecords` keeps released cuts until their leases end, in one value that each record rewrites.
 - `restore --end` refuses a standby whose upgrade is not finalized. After a forced recovery during an upgrade, moves need `finalize-upgrade`.
-- Seen: `DROP INDEX` during `ADD FOREIGN KEY` ends the job with 1105 instead of 1317. A query of `information_schema` that also reads a hidden view gets 1065 instead of 1142.
 - Seen: a rolling upgrade under load had four outages of 33 to 93 s while three clusters shared three cores. A shorter run alone had none.
 - Seen: on saturated cores, replica reads took 9 to 14 s just after a site's restart, for three testers. `ReplicaCall` has no timeout of its own while a request is outstanding, but no read hung: with all nodes stopped, or running for 2% of the time, each of 11 reads got 9001 within 4.8 s.
 - Seen: `NodeFailureCounter` counts closed connections, so a read on starved cores got 9001 with no fault.
 - Seen: after R137's fix, 3 of 140 paced statements got 1213 on a busy machine. R58's pacing has no share per account.
-- Seen: R50 also refuses statements that lock no row of the view. A stored view with `DAYNAME(d) + 0` now gets 1235 for all its columns.
+- Seen: R50 also refuses statements that lock no row of the view.
 - Seen in the simulator: in seed 8661, two reverted machines beside three suspended ones lost a commit. In seed 35200 of the unmerged log-only voters, the fault generator reverted four replicas of a shard.
 - Seen: R98's reproduction still showed its bug twice on saturated cores, and passed once. Compaction is suspected.
 

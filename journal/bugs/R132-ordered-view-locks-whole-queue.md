@@ -1,6 +1,6 @@
 # R132: A locking LIMIT on an ordered view with an IN subquery locks every row
 
-Verdict: partly fixed. Test: `LockingIT.limitOnOrderedViewWithInSubqueryLocksOnlyItsResult`
+Verdict: fixed. Tests: `LockingIT.limitOnOrderedViewWith*`, `reports.txt`
 
 Found by a model tester of queries. After one worker's `LIMIT 1 FOR UPDATE SKIP LOCKED`, a second worker got no row. The fix of R36 caused it; no release has it.
 
@@ -8,5 +8,7 @@ Found by a model tester of queries. After one worker's `LIMIT 1 FOR UPDATE SKIP 
 
 **Fix.** In a statement that locks rows, `JoinInputs` keeps such an `IN` as a filter, which preserves the order without a sort.
 
-**Left.** The tester saw surplus locks in the release too, with an outer `ORDER BY` or with `EXISTS` instead of `IN`. This fix does not address them (`LockingIT.limitOnOrderedViewWithOuterOrderLocksOnlyItsResult` and `limitOnOrderedViewWithExistsLocksOnlyItsResult`, expected to fail).
-On real processes, five such statements on the table itself each locked one row, by a prefix join. That plan needs a stored table, and an ordered view stays a derived one. Merging it under an outer `ORDER BY` was not tried.
+**Siblings.** The release also locked surplus rows with an outer `ORDER BY`, or with `EXISTS` instead of `IN`.
+Under a locking `LIMIT` with its own `ORDER BY`, the view's order is now dropped, as in MySQL, so the view is merged and gets the plan of its table. Without one, a correlated subquery runs for one row at a time, since a batch locked its rows in advance.
+
+**Cost.** That is one round trip for each row that the `LIMIT` examines. `SKIP LOCKED` on an ordered view of a join that is then sorted by several tables is error 1235, as it is on that join.

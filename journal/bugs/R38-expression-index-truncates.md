@@ -13,6 +13,6 @@ The refusal is not in the conversion itself: a row that is older than its index 
 Now a write accepts it too unless a unique key has the expression, and a unique key's job refuses it with 1406. Refusing every build would not have helped tables that already have such a row.
 The first attempt asked the job's target for its established unique keys, which do not include the new one.
 
-A table in which 7db1afcd stored a value that an `INSERT` now refuses still needs that value shortened before it is dumped.
+A table and index that real 7db1afcd processes had stored were upgraded, dumped and loaded. A value that 7db1afcd stored and that an `INSERT` now refuses must still be shortened before the dump.
 
 **Cost.** `<` and `>` on such an index also read the entries that equal the bound.

@@ -1,10 +1,8 @@
 package io.cellgate.cli.transactions;
 
 import static io.cellgate.cli.transactions.Client.await;
-import static io.cellgate.core.KnownBugException.runCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.core.KnownBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -16,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which statements block each other, on several shards and routers. */
 class LockingIT extends AbstractTransactionIT {

@@ -166,7 +166,9 @@ final class BackfillPrograms {
     StoredRow row = new StoredRow(table);
     List<IndexDefinition> indexes = table.indexes().stream().filter(job::includes).toList();
     List<ForeignKeyLink> links =
-        job.checksParents() && job.findPendingDefinition(table) != null ? table.getPendingLinks() : List.of();
+        job.checksParents() && job.findPendingDefinition(table) != null
+            ? table.getPendingLinks()
+            : List.of();
     if (!links.stream().allMatch(link -> hasBothIndexes(view, guarded, link))) {
       throw StagedIndexes.createChangedError(guarded);
     }
@@ -304,6 +306,8 @@ final class BackfillPrograms {
   private static boolean hasBothIndexes(ShardView view, CatalogTable child, ForeignKeyLink link) {
     ForeignKeyLink.ParentKey parentKey = requireNonNull(link.parentKey());
     CatalogTable parent = readTable(view, parentKey.tableId());
-    return child.findIndex(link.childIndexId()) != null && parent != null && parent.findIndex(parentKey.indexId()) != null;
+    return child.findIndex(link.childIndexId()) != null
+        && parent != null
+        && parent.findIndex(parentKey.indexId()) != null;
   }
 }

@@ -116,7 +116,7 @@ public final class Binder {
     SqlType type = value.type();
     TypeFamily columnFamily = columnType.getFamily();
     if (columnType.kind() == TypeKind.JSON && JsonDecimals.canHaveDecimals(value)) {
-      return Call.of(Operator.JSON_DOCUMENT, type, JsonDecimals.normalizeBranches(value));
+      return Call.of(Operator.JSON_DOCUMENT, type, value);
     }
     if (columnFamily == TypeFamily.BYTES && MalformedText.isMalformed(value)) {
       return coercions.convert(value, SqlType.BYTES);
@@ -148,7 +148,7 @@ public final class Binder {
     if (isTextColumn && type.getFamily().isTemporal()) {
       return coercions.toText(value);
     }
-    return value;
+    return isTextColumn ? JsonParameters.restoreClientText(value) : value;
   }
 
   /** MySQL stores the digits of a DECIMAL's value, which can be more or fewer than its type's. */

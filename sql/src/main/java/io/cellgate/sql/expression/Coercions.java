@@ -38,7 +38,17 @@ final class Coercions {
     if (source.kind() == TypeKind.NULL) {
       return new Constant(null, type);
     }
-
+    if (source.kind() == TypeKind.JSON) {
+      if (type.kind() == TypeKind.JSON && operand instanceof ParameterSlot parameter) {
+        return JsonParameters.normalizeParameter(parameter);
+      }
+      BoundExpression text = JsonParameters.restoreClientText(operand);
+      if (type.kind() != TypeKind.JSON
+          && type.getFamily().isStringOrBytes()
+          && !text.equals(operand)) {
+        return convert(text, type);
+      }
+    }
     if (type.getFamily() == TypeFamily.BYTES && MalformedText.isMalformed(operand)) {
       return convert(operand.getOperands().getFirst(), type);
     }

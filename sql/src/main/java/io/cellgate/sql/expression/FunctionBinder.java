@@ -359,11 +359,7 @@ final class FunctionBinder {
     return new Call(
         Operator.valueOf(arguments.functionName()),
         type,
-        arguments.values().stream()
-            .map(value ->
-                type.kind() == TypeKind.JSON ? JsonDecimals.normalizeBranches(value) : value)
-            .map(coercions::toText)
-            .toList());
+        arguments.values().stream().map(coercions::toText).toList());
   }
 
   private BoundExpression bindSessionValue(SessionValue value, Arguments arguments) {

@@ -57,8 +57,7 @@ final class JsonConstructionBinder {
                     : bindText(argument);
           });
     }
-    return new Call(
-        operator, SqlType.JSON, operands.stream().map(JsonDecimals::normalizeBranches).toList());
+    return new Call(operator, SqlType.JSON, operands);
   }
 
   /** Returns {@code value}, which is not a condition, as a JSON value. */

@@ -33,27 +33,6 @@ public final class JsonDecimals {
             || value.getOperands().stream().anyMatch(JsonDecimals::canHaveDecimals));
   }
 
-  /**
-   * Returns {@code value} for a use as a document: a branch that is a client's parameter is
-   * normalized, as the others are. MySQL returns such a branch unchanged where it is used as text.
-   */
-  static BoundExpression normalizeBranches(BoundExpression value) {
-    if (!(value instanceof Call call)
-        || call.type().kind() != TypeKind.JSON
-        || (call.operator() != Operator.CASE && call.operator() != Operator.COALESCE)) {
-      return value;
-    }
-    return new Call(
-        call.operator(),
-        call.type(),
-        call.operands().stream()
-            .map(branch ->
-                branch instanceof ParameterSlot && branch.type().kind() == TypeKind.JSON
-                    ? Call.of(Operator.CAST, SqlType.JSON, branch)
-                    : normalizeBranches(branch))
-            .toList());
-  }
-
   /** Returns the replacement that {@link #preserveDecimals} has marked, or else {@code value}. */
   static BoundExpression removeMarker(BoundExpression value) {
     return value instanceof Call call

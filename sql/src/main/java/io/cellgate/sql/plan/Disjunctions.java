@@ -1,6 +1,5 @@
 package io.cellgate.sql.plan;
 
-import java.util.Set;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ColumnSlot;
@@ -8,6 +7,7 @@ import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -66,10 +66,13 @@ final class Disjunctions {
   }
 
   /** Returns whether {@code condition} is a conjunction of IS NULL for exactly {@code columns}. */
-  private static boolean requiresOnlyNulls(BoundExpression condition, List<BoundExpression> columns) {
+  private static boolean requiresOnlyNulls(
+      BoundExpression condition, List<BoundExpression> columns) {
     List<BoundExpression> terms = Expressions.flattenOperands(condition, Operator.AND);
-    return terms.stream().allMatch(term -> term instanceof Call call && call.operator() == Operator.IS_NULL)
-        && Set.copyOf(terms.stream().map(term -> term.getOperands().getFirst()).toList()).equals(Set.copyOf(columns));
+    return terms.stream()
+            .allMatch(term -> term instanceof Call call && call.operator() == Operator.IS_NULL)
+        && Set.copyOf(terms.stream().map(term -> term.getOperands().getFirst()).toList())
+            .equals(Set.copyOf(columns));
   }
 
   /** Returns a condition of {@code isLocal} terms that {@code conjunct} implies, or null. */

@@ -111,7 +111,9 @@ final class FromBinder {
       case TableSource.Derived derived -> {
         NameScope preceding = NameScope.ofTables(derived.lateral() ? namedTables : List.of());
         QueryContext nested =
-            context.descend(preceding, context.createColumnResolver(preceding, "field list")).withOrderIgnored(context.isOrderIgnored());
+            context
+                .descend(preceding, context.createColumnResolver(preceding, "field list"))
+                .withOrderIgnored(context.isOrderIgnored());
         BoundQuery query =
             bindTableQuery(null, () -> QueryBinder.bindQuery(derived.select(), nested));
         yield addQuery(derived.alias(), "", derived.columnNames(), query, target, isOuterJoined);
@@ -242,13 +244,26 @@ final class FromBinder {
     }
     QueryContext viewContext =
         new QueryContext(
-            context.binder(), slots, null, List.of(), null, view.shape().database(), locking, 0, false);
+            context.binder(),
+            slots,
+            null,
+            List.of(),
+            null,
+            view.shape().database(),
+            locking,
+            0,
+            false);
     try {
       return context
           .binder()
           .bindInView(
               view,
-              () -> QueryBinder.bindQuery(view.parseQuery(), viewContext.descend(context.depth()).withOrderIgnored(context.isOrderIgnored())));
+              () ->
+                  QueryBinder.bindQuery(
+                      view.parseQuery(),
+                      viewContext
+                          .descend(context.depth())
+                          .withOrderIgnored(context.isOrderIgnored())));
     } catch (DatabaseException e) {
       if (e.hasCode(SqlError.UNKNOWN_TABLE) || e.hasCode(SqlError.UNKNOWN_COLUMN)) {
         throw SqlError.INVALID_VIEW.toException(

@@ -1,10 +1,10 @@
 package io.cellgate.sql.plan;
 
-import io.cellgate.sql.ast.Literal;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.Column;
+import io.cellgate.sql.ast.Literal;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableSource;
@@ -181,7 +181,10 @@ final class ModifyPlanner {
                 .toList();
     List<Select.Item> items =
         IntStream.range(0, definition.columns().size())
-            .mapToObj(column -> update == null && definition.isConvertedNonKeyColumn(column) ? NULL_ITEM : selectColumn(column))
+            .mapToObj(column ->
+                update == null && definition.isConvertedNonKeyColumn(column)
+                    ? NULL_ITEM
+                    : selectColumn(column))
             .toList();
     Select rowSelect = createSelect(items, orderBy, lock);
     return new Operation.ModifyInRouter(

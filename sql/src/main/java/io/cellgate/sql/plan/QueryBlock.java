@@ -1,7 +1,7 @@
 package io.cellgate.sql.plan;
 
-import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Expression.AggregateFunction;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.TableSource;
@@ -10,6 +10,7 @@ import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.expression.JsonParameters;
 import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.expression.VolatileFunctions;
 import io.cellgate.sql.operator.Rollup;
@@ -52,7 +53,12 @@ final class QueryBlock implements BoundQuery {
     slots = context.slots();
     hasTables = select.from() != null;
     distinct = select.distinct();
-    FromBinder from = new FromBinder(select.from(), select.where(), select.lock(), context.withOrderIgnored(ignoresInputOrder(select, context)));
+    FromBinder from =
+        new FromBinder(
+            select.from(),
+            select.where(),
+            select.lock(),
+            context.withOrderIgnored(ignoresInputOrder(select, context)));
     group = from.getGroup();
     SelectList.checkItemCount(Math.max(select.groupBy().size(), select.orderBy().size()));
     SelectList selectList = new SelectList(select, from, context);
@@ -107,7 +113,8 @@ final class QueryBlock implements BoundQuery {
     outputs =
         selectList.getOutputs().stream().map(rollupBinder::replaceKeys).map(roundOperands).toList();
     having = boundHaving == null ? null : rollupBinder.replaceKeys(boundHaving);
-    boolean needsOrder = !context.isOrderIgnored() || select.limit() != null || distinct || isGrouped();
+    boolean needsOrder =
+        !context.isOrderIgnored() || select.limit() != null || distinct || isGrouped();
     sortKeys =
         boundKeys.stream()
             .filter(_ -> needsOrder)
@@ -157,7 +164,9 @@ final class QueryBlock implements BoundQuery {
     }
     return context.isOrderIgnored()
         && select.items().stream()
-            .allMatch(item -> !(item instanceof Select.Output output) || output.expression() instanceof Expression.Column);
+            .allMatch(item ->
+                !(item instanceof Select.Output output)
+                    || output.expression() instanceof Expression.Column);
   }
 
   private OperandRounding createOperandRounding() {
@@ -187,6 +196,9 @@ final class QueryBlock implements BoundQuery {
   /** Is called once, if the outputs go to the client. */
   void localizeOutputs(SessionTimeZone timeZone) {
     outputs = outputs.stream().map(timeZone::localizeTimestamp).toList();
+    if (isStreamed()) {
+      outputs = outputs.stream().map(JsonParameters::restoreClientText).toList();
+    }
   }
 
   boolean isGrouped() {

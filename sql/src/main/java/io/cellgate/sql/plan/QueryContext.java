@@ -55,7 +55,15 @@ record QueryContext(
 
   static QueryContext ofStatement(StatementBinder binder, @Nullable Locking defaultLocking) {
     return new QueryContext(
-        binder, new SlotTable(), null, List.of(), null, binder.getDatabase(), defaultLocking, 0, false);
+        binder,
+        new SlotTable(),
+        null,
+        List.of(),
+        null,
+        binder.getDatabase(),
+        defaultLocking,
+        0,
+        false);
   }
 
   /** Returns the context of a query that is nested {@code outerDepth} deep. */
@@ -71,7 +79,8 @@ record QueryContext(
         commonTables,
         database,
         defaultLocking,
-        outerDepth + 1, false);
+        outerDepth + 1,
+        false);
   }
 
   /** Returns the context of a nested query that can read {@code columns} of {@code scope}. */
@@ -89,18 +98,35 @@ record QueryContext(
             commonTables,
             database,
             defaultLocking,
-            depth, false)
+            depth,
+            false)
         .descend(depth);
   }
 
   QueryContext withCommonTable(CommonTable table) {
     return new QueryContext(
-        binder, slots, outerColumns, outerScopes, table, database, defaultLocking, depth, isOrderIgnored);
+        binder,
+        slots,
+        outerColumns,
+        outerScopes,
+        table,
+        database,
+        defaultLocking,
+        depth,
+        isOrderIgnored);
   }
 
   QueryContext withOrderIgnored(boolean isIgnored) {
     return new QueryContext(
-        binder, slots, outerColumns, outerScopes, commonTables, database, defaultLocking, depth, isIgnored);
+        binder,
+        slots,
+        outerColumns,
+        outerScopes,
+        commonTables,
+        database,
+        defaultLocking,
+        depth,
+        isIgnored);
   }
 
   @Nullable CommonTable findCommonTable(TableName name) {

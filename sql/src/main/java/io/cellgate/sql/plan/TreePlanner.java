@@ -137,7 +137,11 @@ final class TreePlanner {
   }
 
   /** Applies the conjuncts without subqueries first, and then the others one at a time. */
-  PlannedRows addFilters(PlannedRows input, List<BoundExpression> conjuncts, BitSet requiredSlots, boolean canReadAhead) {
+  PlannedRows addFilters(
+      PlannedRows input,
+      List<BoundExpression> conjuncts,
+      BitSet requiredSlots,
+      boolean canReadAhead) {
     Map<Boolean, List<BoundExpression>> byPlainness =
         conjuncts.stream()
             .collect(
@@ -148,8 +152,9 @@ final class TreePlanner {
     while (!remaining.isEmpty()) {
       List<BoundExpression> next = List.of(remaining.removeFirst());
       if (canReadAhead) {
-      rows =
-          prefetchSubqueries(rows, next, SlotSets.unite(requiredSlots, slots.findSlots(remaining)));
+        rows =
+            prefetchSubqueries(
+                rows, next, SlotSets.unite(requiredSlots, slots.findSlots(remaining)));
       }
       rows = rows.withNode(new Filter(rows.node(), next));
     }

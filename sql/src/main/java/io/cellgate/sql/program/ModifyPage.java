@@ -92,7 +92,11 @@ final class ModifyPage implements PageWriter {
             ? firstNumber
             : firstNumber + rowCount + skippedCount);
     if (writer.applyUpdate(
-        rowUpdate, rowUpdate.readOldValues(writer.getTable(), row), Row.EMPTY, arguments.parameters(), unclaimedIds)) {
+        rowUpdate,
+        rowUpdate.readOldValues(writer.getTable(), row),
+        Row.EMPTY,
+        arguments.parameters(),
+        unclaimedIds)) {
       changedRows++;
     }
   }

@@ -1,12 +1,12 @@
 package io.cellgate.sql.program;
 
-import io.cellgate.sql.schema.ColumnConversion;
-import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
+import io.cellgate.sql.schema.ColumnConversion;
 import io.cellgate.sql.schema.GeneratedColumns;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Numbers;
@@ -72,7 +72,9 @@ public record RowUpdate(
       try {
         values[column] = row.getValue(column);
       } catch (DatabaseException error) {
-        if (!ColumnConversion.isValueError(error) || !table.isConvertedNonKeyColumn(column) || !overwritesColumn(column)) {
+        if (!ColumnConversion.isValueError(error)
+            || !table.isConvertedNonKeyColumn(column)
+            || !overwritesColumn(column)) {
           throw error;
         }
         values[column] = UNREADABLE_VALUE;

@@ -199,6 +199,18 @@ class CatalogRepairTest {
     assertThat(database.run("SELECT SUM(code) FROM u")).containsExactly("105");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "K44: a write with a join reads every column of the old row",
+      withExceptions = KnownBugException.class)
+  void rowThatFailsItsConversionCanBeCorrectedByAJoin() {
+    recoverRowsThatFailTheirConversion("code INT");
+
+    runCheck(
+        "Incorrect integer value: 'none' for column 'amount'",
+        () -> database.run("UPDATE u JOIN t ON t.id = u.id SET u.amount = 1"));
+  }
+
   private void recoverRowsThatFailTheirConversion(String column) {
     database.run("CREATE TABLE u (id INT PRIMARY KEY, amount VARCHAR(9), " + column + ")");
     database.run("INSERT INTO u SELECT id, 'none', id FROM t");

@@ -1,9 +1,7 @@
 package io.cellgate.sql.execution;
 
-import static io.cellgate.core.KnownBugException.runCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.core.KnownBugException;
 import io.cellgate.sql.operator.TreeProfile;
 import io.cellgate.sql.plan.Operation;
 import io.cellgate.sql.program.PageLimits;
@@ -12,10 +10,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A join whose conditions have equalities does not compare every pair of rows. */
 class JoinGrowthTest {

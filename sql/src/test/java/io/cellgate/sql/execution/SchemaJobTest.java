@@ -106,7 +106,8 @@ class SchemaJobTest {
   @ParameterizedTest
   @ValueSource(strings = {"by_code ON t", "by_name ON parents"})
   void droppingAnIndexOfANewForeignKeyInterruptsItsJob(String index) {
-    database.run("CREATE TABLE parents (id INT PRIMARY KEY, name VARCHAR(20), UNIQUE by_name (name))");
+    database.run(
+        "CREATE TABLE parents (id INT PRIMARY KEY, name VARCHAR(20), UNIQUE by_name (name))");
     database.run("INSERT INTO parents SELECT id, code FROM t");
     database.run("CREATE INDEX by_code ON t (code)");
     abandonJob("ALTER TABLE t ADD FOREIGN KEY (code) REFERENCES parents (name)");

@@ -1,0 +1,12 @@
+# K34: The row ids of DROP PRIMARY KEY can collide
+
+Verdict: open. Test: `RowCopyTest.distinctKeysGetDistinctRowIds` (expected to fail)
+
+Known issue: `DROP PRIMARY KEY` fails with 1062 about once in 2,000 runs on 100 million rows. The table is unchanged; repeat the statement.
+
+Found by a model, by reading. A search with Pollard's rho method found the test's two `BIGINT` keys in under three minutes on one core. The next job gives them distinct ids.
+
+**Cause.** A row id is a hash of the old key and the job's id, and has 63 bits.
+
+**Options, compared by reasoning.** Probing for a free id does not work: a write beside the job deletes a row's copy by computing its id again, and so does `LostCopy` after a forced recovery, when the job's markers are gone.
+The complement of the old key is unique only for one integer column. It would also need a new field in the stored job, since jobs of 7db1afcd must keep their hashes. Neither was built.
