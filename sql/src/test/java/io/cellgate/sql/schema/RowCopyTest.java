@@ -1,6 +1,7 @@
 package io.cellgate.sql.schema;
 
 import static io.cellgate.core.KnownBugException.runCheck;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.KnownBugException;
@@ -32,12 +33,23 @@ class RowCopyTest {
   }
 
   private static Object computeRowId(int jobId, long primaryKey) {
+    ColumnDefinition rowId =
+        new ColumnDefinition(
+            ColumnDefinition.ROW_ID_NAME,
+            SqlType.BIGINT,
+            false,
+            DefaultKind.NONE,
+            null,
+            true,
+            false,
+            "",
+            null);
     TableDefinition target =
         new TableDefinition(
             TABLE_ID + 1,
             "app",
             "t",
-            List.of(ColumnDefinition.of(ColumnDefinition.ROW_ID_NAME, SqlType.BIGINT, false)),
+            List.of(rowId),
             List.of(IndexDefinition.ofPrimaryKey(List.of(0))),
             0,
             Collation.DEFAULT,
@@ -48,6 +60,6 @@ class RowCopyTest {
     Object[] values = new Object[1];
     RowCopy.assignRowId(
         target, values, RowCopy.getMarkerKey(TABLE_ID, jobId, sourceKey.toByteArray()));
-    return values[0];
+    return requireNonNull(values[0]);
   }
 }
