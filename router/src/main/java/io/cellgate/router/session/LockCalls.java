@@ -87,11 +87,15 @@ final class LockCalls {
   }
 
   private boolean hasZeroLimit(Statement statement) {
-    Expression limit = statement instanceof Select select ? select.limit() : null;
-    return limit != null
-        && state.evaluateInAdvance(() -> evaluate(limit, new ArrayList<>()))
-            instanceof Number rowCount
-        && rowCount.doubleValue() == 0;
+    if (!(statement instanceof Select select)) {
+      return false;
+    }
+    Expression limit = select.limit();
+    return limit == null
+        ? state.getSelectLimit() == 0
+        : state.evaluateInAdvance(() -> evaluate(limit, new ArrayList<>()))
+                instanceof Number rowCount
+            && rowCount.doubleValue() == 0;
   }
 
   /**

@@ -75,8 +75,10 @@ class NamedLockTest extends SessionFixture {
   }
 
   @Test
-  void refusesCallWhoseRowTheLimitOmits() {
+  void refusesCallWhoseRowTheLimitOmits() throws SQLException {
     Sql.assertFails(connection, "SELECT GET_LOCK('job', 0) LIMIT 0", 1235);
+    Sql.execute(connection, "SET sql_select_limit = 0");
+    Sql.assertFails(connection, "SELECT GET_LOCK('job', 0)", 1235);
   }
 
   /** The router's own clock has not advanced, so only the shard can know of the expiry. */

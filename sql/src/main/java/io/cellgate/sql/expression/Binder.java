@@ -10,6 +10,7 @@ import io.cellgate.sql.type.SqlType;
 import io.cellgate.sql.type.TypeFamily;
 import io.cellgate.sql.type.TypeKind;
 import io.cellgate.sql.type.TypeNames;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -287,8 +288,8 @@ public final class Binder {
       case EQUAL, NULL_SAFE_EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
           bindComparison(operator, binary);
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO -> {
-        BoundExpression left = bindScaledOperand(binary.left());
-        BoundExpression right = bindScaledOperand(binary.right());
+        BoundExpression left = bindArithmeticOperand(binary.left());
+        BoundExpression right = bindArithmeticOperand(binary.right());
         yield FixedScales.propagateScale(
             arithmetic.bindArithmetic(operator, left, right), left.type(), right.type());
       }
@@ -297,6 +298,17 @@ public final class Binder {
               operator, bindOperand(binary.left()), bindOperand(binary.right()));
       case XOR -> bindLogic(operator, List.of(binary.left(), binary.right()));
     };
+  }
+
+  /**
+   * MySQL types a user variable's DECIMAL with the maximum scale, so a quotient keeps its digits.
+   */
+  private BoundExpression bindArithmeticOperand(Expression node) {
+    BoundExpression operand = bindScaledOperand(node);
+    return node instanceof Expression.UserVariable
+            && operand instanceof Constant(BigDecimal value, SqlType _)
+        ? new Constant(value, SqlType.ofDecimal(SqlType.MAX_SCALE))
+        : operand;
   }
 
   private Call bindComparison(Operator operator, Expression.Binary binary) {
