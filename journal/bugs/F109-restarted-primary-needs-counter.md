@@ -13,3 +13,8 @@ Found by a model tester of the fix of [F93](F93-restore-repeats-generated-ids.md
 Refusing only on a primary that started unverified was rejected by reading. After a restore and a second, verified restart, an idle router's old range would be accepted. That needs the position of the last unverified start on disk.
 
 **A second attempt** (5399bf55) kept the ranges across a restart with the same disk. It [repeated ids](R176-stopped-node-accepts-lost-range.md) after a restore, and was undone.
+
+That attempt, applied again, gave id 130 twice in R176's new test.
+
+**Other evidence from the inserting shard** was rejected by reading, such as the position of its last election without a verified majority. With six nodes, three of that shard's replicas can be down from the copy to the restore,
+while the counter's shard runs on and is then restored. The inserting shard then elects a primary as after any restart. Only the counter's shard can vouch for a range.

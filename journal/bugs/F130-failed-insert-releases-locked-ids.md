@@ -23,3 +23,6 @@ If the counter reaches it while the transaction is open, that insert waits. Test
 A shard reports an ignored row with the existing row's id instead of the proposed one, in the same format.
 
 [M401](M401-upsert-with-explicit-and-generated-ids.md) has since replaced `restartBelowSkippedIds` with `correctIds`, which releases no id.
+
+**Attempt.** Claiming every id that is more than 128 below the column's maximum passes that test, and fails six cases of `InsertIdsTest`, which guard F151.
+A shard could instead refuse a generated id whose key is locked, so that the router takes another. That needs an insert that does not wait, and was not built.

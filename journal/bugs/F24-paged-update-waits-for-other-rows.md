@@ -22,7 +22,7 @@ On real processes, 101 such UPDATEs ran beside 630 transactions that changed pai
 
 Rejected by reading: validating the passed rows when the cut moves gives most bulk UPDATEs 1213. Visiting them again at the end moves the cut again on all shards, and changes which rows a `LIMIT` takes.
 
-Two more ways to pass a row that is only locked were compared by reading, and not built. Passing it once its holder is idle turns some waits into F66's deadlock.
+Two more ways to pass a row that is only locked were compared by reading. Passing it once its holder is idle turns some waits into F66's deadlock.
 Letting the holder write any value that does not match would avoid that, but the scan's filter can be evaluated only inside its own run, with its budget and warnings.
 
 ## Cost and limits
@@ -33,3 +33,8 @@ The holder waits for the statement if it writes a passed row again, and deadlock
 - for a row whose uncommitted value matches, or whose holder is committing;
 - for the ranges of another statement of several pages, so two of them can deadlock across shards;
 - for a holder of over 1,024 writes that has written some key twice, and after 16,384 values of locked rows in one page.
+
+## An attempt that was built
+
+[`pass-idle-holders.patch`](../alternatives/pass-idle-holders.patch) passes a row whose holder is idle. On real processes all three expected failures then passed, and F66's test got 1213.
+A fix needs both: the statement must release its ranges and run again when it would deadlock with such a holder. Both deadlock detectors can only roll back a transaction, so that was not built.

@@ -16,3 +16,6 @@ Keeping no entry locked was rejected by reading: a worker that deletes its job w
 So does the entry of a unique key in an `UPDATE` whose other conditions fail. Test: `LockScopeScenarioTest.sortThroughAGlobalIndexKeepsOnlyMatchingRows`
 
 **Cost.** One round trip for the release, and one more for such an `UPDATE`. Nodes of 7db1afcd keep the entries locked.
+
+**Attempt.** [`release-all-entries.patch`](../alternatives/release-all-entries.patch) releases all entries of a sorted query. The expected failure then passes, but two workers that claim the same jobs deadlock when the first deletes one; the patch has that test.
+Keeping only the used entries needs each sorted row to carry its index key, which changes the shard's output.

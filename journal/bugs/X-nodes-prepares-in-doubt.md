@@ -22,7 +22,7 @@ open transactions commit with a primary whose quorum has full disks. Commits bey
 
 ## Options for the rest
 
-These were reasoned about, and not built. A PREPARE in doubt may have committed, so it cannot be dropped.
+These were reasoned about. A PREPARE in doubt may have committed, so it cannot be dropped.
 
 | Option | Why not |
 |---|---|
@@ -30,3 +30,6 @@ These were reasoned about, and not built. A PREPARE in doubt may have committed,
 | Do not count overdue PREPAREs | Followers must hold their keys, so a refusal becomes an exit of several nodes |
 | Replace their keys by one range | Reads and writes of other rows on the healthy shard would wait for the outage |
 | Keep their keys on disk | Every read and lock request would search them, on the event loop. That changes the read path, the lock table and the stored format |
+
+The first option has since been built as [`release-overdue-values.patch`](../alternatives/release-overdue-values.patch). It passes the expected failure and the other tests of `OverduePrepareScenarioTest` and `PrepareMemoryScenarioTest`.
+It was not kept: small rows still fill the budget, and by reading, `SKIP LOCKED` would wait for every row of such a PREPARE, since it could no longer evaluate their values.

@@ -12,3 +12,6 @@ By reading, a long `DROP TABLE` or `RENAME TABLE` list meets the same limit. The
 as many lost changes on the recovered shards as the limit above times the primaries per node. That was not run.
 
 Not done: a `DROP DATABASE` in several transactions, which would no longer be atomic.
+
+**Attempt.** [`skip-absent-catalog-keys.patch`](../alternatives/skip-absent-catalog-keys.patch) deletes only keys that exist. In the scenario, tables without `AUTO_INCREMENT` were refused from 9 on, and without it already with 4, the fewest tried; the test's 16 still get 1197.
+It was not kept: it only moves the limit, and by reading, a counter or fence that is first written during the DDL would outlive its table. It does not affect the repair's writes (K91), which were not run.

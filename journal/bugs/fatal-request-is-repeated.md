@@ -18,7 +18,7 @@ Clients retry 9003, and each retry starts a new count. So does a job that could 
 **Expected failures** in `FatalRequestScenarioTest`: `slowReadIsNotHedgedToAThirdReplica` (5 nodes crash), `readOfTwoShardsIsNotSentToAThirdReplica` (5) and `writeThatTheClientRetriesIsNotSentToAThirdPrimary` (3).
 The count for each page has no test.
 
-**Why the rest stays open.** This is from reading, and nothing was built.
+**Why the rest stays open.** [`two-outstanding-reads.patch`](../alternatives/two-outstanding-reads.patch) limits a read to two outstanding replicas, and counts both failures. It passes the test of the hedged read. But when both replicas of the router's site were paused in the simulator, 32 of 400 reads failed and the slowest took 2.1 s, against none and 0.47 s. The rest is from reading.
 
 | Gap | What a fix would break |
 |---|---|

@@ -149,6 +149,16 @@ final class ProgramBoundsTest {
   }
 
   @Test
+  @Tag("oldestClusterVersion")
+  void priorCatalogIsNotRequestedBeforeVersion8() {
+    cluster.startRecording();
+
+    loadPriorCatalog();
+
+    assertThat(listKinds()).isEmpty();
+  }
+
+  @Test
   void costlyCheckShortensThePagesOfItsJob() {
     database.run("CREATE TABLE t (id INT PRIMARY KEY, token TEXT)");
     database.run(
