@@ -12,3 +12,5 @@ A replaced primary and a router's cache then answered for 800 ms, and a replica 
 The old test asked the log for its lease with no message, which the log still believes that it has. The new ones read as a client does.
 
 Known issue: If three machines are suspended together and their wall clocks do not show it, they can answer with stale rows for up to 5 s after they resume. So can two, if fewer than three hosts of the site besides the router's run nodes. Restart their processes instead of resuming them.
+
+A model tester found that the rule counts hosts with replicas, where the manual said hosts with nodes: with one shard and two spare nodes, two suspended hosts still gave stale rows. A node without replicas has no proof to give, so the manual was corrected. With replicas on three nodes, none of 108 reads was stale.

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Lists the moves from the present placement to the desired one: no replica on a leaving or failed
@@ -99,6 +100,19 @@ public final class MovePlanner {
                         && target.host().equals(hostsByNode.get(voter.nodeId()))));
   }
 
+  /** Returns whether a node of {@code site} that is not busy can replace {@code outgoing}. */
+  boolean hasIdleTarget(List<ReplicaSpec> voters, ReplicaSpec outgoing, String site) {
+    return findTargets(voters, outgoing, site).anyMatch(node -> !isBusy.test(node.id()));
+  }
+
+  private Stream<ProcessConfig> findTargets(
+      List<ReplicaSpec> voters, ReplicaSpec outgoing, String site) {
+    return requireNonNull(targetsBySite.get(site)).stream()
+        .filter(node ->
+            getHealth.apply(node.id()) == NodeHealth.AVAILABLE
+                && canReplace(voters, outgoing, node));
+  }
+
   /** Returns the nodes that the plan leaves with replicas, although they are leaving. */
   public List<String> listStuckNodeIds() {
     return config.getNodes().stream()
@@ -163,10 +177,7 @@ public final class MovePlanner {
   private boolean tryMove(ReplicaSpec outgoing, String site) {
     int duty = getDuty(outgoing);
     Optional<ProcessConfig> target =
-        requireNonNull(targetsBySite.get(site)).stream()
-            .filter(node ->
-                getHealth.apply(node.id()) == NodeHealth.AVAILABLE
-                    && canReplace(shards.get(outgoing.shard()), outgoing, node))
+        findTargets(shards.get(outgoing.shard()), outgoing, site)
             .min(
                 Comparator.comparing(
                         (ProcessConfig node) -> isLost(outgoing) && isBusy.test(node.id()))

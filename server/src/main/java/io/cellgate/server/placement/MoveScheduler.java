@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Chooses the planned moves that start now. Each instance chooses once. */
 final class MoveScheduler {
@@ -54,11 +55,18 @@ final class MoveScheduler {
 
   /** Returns the next configurations of the shards that start or abandon a move. */
   List<PlacementMap.Shard> chooseProposals() {
-    MovePlanner planner =
-        new MovePlanner(
-            config, getHealth, id -> reports.containsKey(id) && reports.get(id).isBusy());
+    MovePlanner planner = new MovePlanner(config, getHealth, this::isBusy);
     List<PlacementMap.Shard> proposals = new ArrayList<>();
     Set<Integer> abandoningShards = new HashSet<>();
+    config
+        .getPlacementMap()
+        .shards()
+        .forEach((number, shard) -> {
+          if (canAbandonMove(shard) && hasAvoidableRepairTarget(shard, planner)) {
+            abandoningShards.add(number);
+            proposals.add(createAbandonment(shard));
+          }
+        });
     List<MovePlanner.Move> repairsFirst =
         planner.planMoves().stream().sorted(Comparator.comparing(move -> !isRepair(move))).toList();
     for (MovePlanner.Move move : repairsFirst) {
@@ -68,9 +76,7 @@ final class MoveScheduler {
       if (canAbandonMove(shard)
           && (hasLeavingLearner(shard) || (canReplace && isRepair(move) && !isRepairing(shard)))) {
         if (abandoningShards.add(number)) {
-          proposals.add(
-              PlacementMap.Shard.create(
-                  shard.recoveryEpoch(), shard.toConfiguration().withoutLearner()));
+          proposals.add(createAbandonment(shard));
         }
       } else if (canReplace && canStart(move)) {
         ReplicaSpec learner =
@@ -107,6 +113,34 @@ final class MoveScheduler {
             .anyMatch(voter ->
                 voter.id().equals(move.outgoingId())
                     && getHealth.apply(voter.nodeId()).isOverdueOrFailed());
+  }
+
+  /**
+   * A node without replicas writes no log, so it reports a slow disk only after a repair has chosen
+   * it. A repair on any other node stays, since the copy itself can make its target busy.
+   */
+  private boolean hasAvoidableRepairTarget(PlacementMap.Shard shard, MovePlanner planner) {
+    ShardConfiguration.Move move = requireNonNull(shard.move());
+    String targetId = move.incoming().nodeId();
+    return isRepairing(shard)
+        && isBusy(targetId)
+        && IntStream.range(0, config.getTopology().getShardCount())
+            .mapToObj(config::getShard)
+            .flatMap(other -> other.voters().stream())
+            .noneMatch(voter -> voter.nodeId().equals(targetId))
+        && shard.voters().stream()
+            .filter(voter -> voter.id().equals(move.outgoingId()))
+            .anyMatch(
+                voter -> planner.hasIdleTarget(shard.voters(), voter, move.incoming().site()));
+  }
+
+  private boolean isBusy(String nodeId) {
+    return reports.containsKey(nodeId) && reports.get(nodeId).isBusy();
+  }
+
+  private static PlacementMap.Shard createAbandonment(PlacementMap.Shard shard) {
+    return PlacementMap.Shard.create(
+        shard.recoveryEpoch(), shard.toConfiguration().withoutLearner());
   }
 
   private boolean canAbandonMove(PlacementMap.Shard shard) {

@@ -102,7 +102,7 @@ final class NodeEngines implements AutoCloseable {
     if (knownSpecs.stream().anyMatch(this::isStored)) {
       return;
     }
-    Path logDirectory = stateDirectory.resolve("log");
+    Path logDirectory = getLogDirectory(stateDirectory);
     // A node's only replica is rebuilt with the whole node, which keeps the log.
     if (expectedSpecs.size() != 1
         && listDirectory(logDirectory).stream().anyMatch(file -> file.toString().endsWith(".log"))
@@ -118,7 +118,11 @@ final class NodeEngines implements AutoCloseable {
     return stateDirectory.resolve("no-engines");
   }
 
-  private static List<Path> listEngineDirectories(Path stateDirectory) {
+  static Path getLogDirectory(Path stateDirectory) {
+    return stateDirectory.resolve("log");
+  }
+
+  static List<Path> listEngineDirectories(Path stateDirectory) {
     return Stream.concat(
             Stream.of(stateDirectory), listDirectory(stateDirectory.resolve("replicas")).stream())
         .filter(parent -> !Files.isRegularFile(parent) && !parent.endsWith("lost+found"))

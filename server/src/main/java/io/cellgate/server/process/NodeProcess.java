@@ -339,7 +339,7 @@ public final class NodeProcess {
                 context.counters()));
 
     DelayedDisk logDisk =
-        new DelayedDisk(new FileSystemDisk(stateDirectory.resolve("log")), slowDisk);
+        new DelayedDisk(new FileSystemDisk(NodeEngines.getLogDirectory(stateDirectory)), slowDisk);
     NodeReplication.Environment environment =
         new NodeReplication.Environment(
             topology,

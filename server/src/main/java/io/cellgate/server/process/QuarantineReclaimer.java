@@ -9,7 +9,6 @@ import io.cellgate.server.CommandException;
 import io.cellgate.server.config.DurableFiles;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -21,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes engines from a node's {@link QuarantineDirectory}s when its disk has no space for their
  * replacements. An engine is deleted only if its shard has had a primary since, and three other
- * replicas run with data. Runs on the main thread.
+ * replicas run with data. The log is deleted once that holds for all replicas. Runs on the main
+ * thread.
  *
  * @param selectReplaceable see {@link RebuildGuard#selectReplaceable}
  */
@@ -55,22 +55,36 @@ record QuarantineReclaimer(
       return;
     }
     try {
-      Map<ReplicaSpec, List<Path>> pathsBySpec = new HashMap<>();
-      phases.forEach((spec, phase) -> {
-        List<Path> paths = listQuarantinedEngines(spec);
-        if (phase != RebuildPhase.WAITING_FOR_PRIMARY && !paths.isEmpty()) {
-          pathsBySpec.put(spec, paths);
-        }
-      });
-      for (ReplicaSpec spec : selectReplaceable.apply(List.copyOf(pathsBySpec.keySet()))) {
-        for (Path path : pathsBySpec.getOrDefault(spec, List.of())) {
-          LOGGER.warn("Deleting {}, because the disk lacks space and its shard has the data", path);
-          DurableFiles.deleteTree(path);
-        }
+      boolean hasLog = listQuarantinedLogs().findAny().isPresent();
+      List<ReplicaSpec> replaceableSpecs =
+          selectReplaceable.apply(
+              phases.keySet().stream()
+                  .filter(spec -> phases.get(spec) != RebuildPhase.WAITING_FOR_PRIMARY)
+                  .filter(spec -> hasLog || !listQuarantinedEngines(spec).isEmpty())
+                  .toList());
+      replaceableSpecs.forEach(
+          spec -> listQuarantinedEngines(spec).forEach(QuarantineReclaimer::deleteTree));
+      if (!phases.isEmpty() && replaceableSpecs.containsAll(phases.keySet())) {
+        // An engine that remains is of a replica which does not run, and its entries are in the
+        // log.
+        listQuarantinedLogs()
+            .filter(log -> NodeEngines.listEngineDirectories(log.resolveSibling("")).isEmpty())
+            .forEach(QuarantineReclaimer::deleteTree);
       }
     } catch (CommandException | UncheckedIOException e) {
       LOGGER.warn("Cannot delete corrupted data to free disk space: {}", e.getMessage());
     }
+  }
+
+  private static void deleteTree(Path path) {
+    LOGGER.warn("Deleting {}, because the disk lacks space and other nodes have the data", path);
+    DurableFiles.deleteTree(path);
+  }
+
+  private Stream<Path> listQuarantinedLogs() {
+    return QuarantineDirectory.listTargets(stateDirectory).stream()
+        .map(NodeEngines::getLogDirectory)
+        .filter(CheckedFiles::isPresent);
   }
 
   /** A replica is quarantined either alone, or with its whole node. */

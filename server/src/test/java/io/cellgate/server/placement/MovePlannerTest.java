@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,7 +35,7 @@ class MovePlannerTest {
   private final Map<String, NodeHealth> healthById = new HashMap<>();
   private ClusterConfig config;
   private final List<PlacementReport.Snapshot> snapshots = new ArrayList<>();
-  private boolean isBusy;
+  private Predicate<String> isBusy = _ -> false;
 
   @BeforeEach
   void createConfig() {
@@ -69,7 +70,7 @@ class MovePlannerTest {
     assertThat(countByNode(chooseLearners()).values())
         .allMatch(count -> count <= MoveScheduler.MAX_TRANSFERS_PER_NODE)
         .contains((long) MoveScheduler.MAX_TRANSFERS_PER_NODE);
-    isBusy = true;
+    isBusy = _ -> true;
     assertThat(countByNode(chooseLearners()).values()).containsOnly(1L);
   }
 
@@ -188,6 +189,23 @@ class MovePlannerTest {
   }
 
   @Test
+  void repairLeavesANewNodeThatTurnsOutSlowIfAnotherIsNot() {
+    addNodes(2);
+    config = TestConfigs.moveLastVoter(config, 1);
+    PlacementMap.Shard moving = config.getShard(0);
+    PlacementMap.Shard abandoned =
+        PlacementMap.Shard.create(0, moving.toConfiguration().withoutLearner());
+    healthById.put(moving.voters().getLast().nodeId(), NodeHealth.FAILED);
+    assertThat(chooseProposals()).doesNotContain(abandoned);
+
+    isBusy = _ -> true;
+    assertThat(chooseProposals()).doesNotContain(abandoned);
+
+    isBusy = "added"::equals;
+    assertThat(chooseProposals()).containsOnlyOnce(abandoned);
+  }
+
+  @Test
   void repairAvoidsABusyNode() {
     addNodes(2, 3);
     MovePlanner planner =
@@ -228,7 +246,7 @@ class MovePlannerTest {
                     null,
                     true,
                     true,
-                    isBusy,
+                    isBusy.test(node.id()),
                     new ArrayList<>(),
                     List.of(),
                     snapshots.stream()

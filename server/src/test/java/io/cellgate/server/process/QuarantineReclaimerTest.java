@@ -28,6 +28,7 @@ final class QuarantineReclaimerTest {
 
   @BeforeEach
   void quarantineNode() throws IOException {
+    Files.writeString(Files.createDirectories(directory.resolve("state/log")).resolve("1.log"), "");
     createEngines();
     new QuarantineDirectory(directory.resolve("state")).quarantineContents();
     createEngines();
@@ -68,6 +69,20 @@ final class QuarantineReclaimerTest {
     assertThat(getEngine("damaged", FIRST)).isNotEmptyDirectory();
     assertThat(getEngine("damaged", SECOND)).doesNotExist();
     assertThat(getEngine("state", SECOND).resolveSibling("damaged")).doesNotExist();
+  }
+
+  @Test
+  void logIsDeletedOnlyOnceAllReplicasAreReplaceable() {
+    Path log = directory.resolve("damaged/log");
+    var phases = Map.of(FIRST, WAITING_FOR_DISK_SPACE, SECOND, COPYING_OR_VERIFIED);
+    createReclaimer(FIRST, SECOND).reclaimSpace(Map.of(FIRST, WAITING_FOR_DISK_SPACE), false);
+    assertThat(log).as("the second replica does not run").isNotEmptyDirectory();
+
+    createReclaimer(SECOND).reclaimSpace(phases, false);
+    assertThat(log).as("the first shard has lost replicas since").isNotEmptyDirectory();
+
+    createReclaimer(FIRST, SECOND).reclaimSpace(phases, false);
+    assertThat(log).doesNotExist();
   }
 
   @Test
