@@ -139,12 +139,12 @@ final class LogDecoder {
         // Restored disks have undone a closed position that was in no entry.
         throw StreamLostException.createForkError(shard, entry.index());
       }
-      addCommand(command, entry.position());
+      addCommand(command, entry.position(), isNew);
     }
     commandEndIndex = readIndex;
   }
 
-  private void addCommand(Command command, long position) {
+  private void addCommand(Command command, long position, boolean isNew) {
     switch (command) {
       case Command.Commit commit ->
           addCommit(createLogged(commit.id(), commit.writeSet(), position), position);
@@ -152,7 +152,11 @@ final class LogDecoder {
           prepared.put(prepare.id(), createLogged(prepare.id(), prepare.writeSet(), position));
       case Command.Resolve(TransactionId id, long commitPosition) -> {
         Logged prepare = prepared.remove(id);
-        if (commitPosition != PrimaryRequest.Resolve.ABORTED && commitPosition > takenPosition) {
+        // The cursor passes a PREPARE that has committed above it only if that has no writes.
+        boolean hasOnlyLocked = prepare == null && !isNew;
+        if (commitPosition != PrimaryRequest.Resolve.ABORTED
+            && commitPosition > takenPosition
+            && !hasOnlyLocked) {
           addCommit(
               requireNonNull(prepare, "the PREPARE precedes the stream's cursor"), commitPosition);
         }

@@ -40,6 +40,18 @@ class LogDecoderTest {
   }
 
   @Test
+  void resumesBetweenAPrepareWithoutWritesAndItsResolve() {
+    TransactionId id = new TransactionId(1, 1);
+    Command.WriteSet noWrites = new Command.WriteSet(List.of(), List.of());
+    appendCommand(100, new Command.Prepare(id, noWrites, List.of(), List.of(), List.of(0, 1)));
+    appendCommit(200);
+    appendCommand(400, new Command.Resolve(id, 300));
+    assertThat(readLog(decoder).takeChanges(150)).isEmpty();
+
+    assertThat(readLog(resumeAt(150)).takeChanges(400)).hasSize(1);
+  }
+
+  @Test
   void resumesBeforeAPrepareThatIsStillInDoubt() {
     TransactionId id = new TransactionId(1, 1);
     appendCommit(50);
