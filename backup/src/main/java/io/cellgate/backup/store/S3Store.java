@@ -6,15 +6,19 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -25,6 +29,8 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -131,10 +137,11 @@ final class S3Store implements ObjectStore {
   @Override
   public byte @Nullable [] readFile(String name) {
     try {
-      return sendRequest(
+      return sendUntilComplete(
               "read",
               name,
-              () -> client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name)))
+              () -> client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name)),
+              S3Store::hasWholeBody)
           .asByteArrayUnsafe();
     } catch (BackupException e) {
       if (e.getCause() instanceof NoSuchKeyException) {
@@ -147,22 +154,40 @@ final class S3Store implements ObjectStore {
   @Override
   public List<String> listNames(String directory) {
     String start = prefix + directory + "/";
-    return sendRequest(
-        "list",
-        directory,
-        () ->
-            client
-                .listObjectsV2Paginator(
-                    request -> request.bucket(bucket).prefix(start).delimiter("/"))
-                .stream()
-                .flatMap(page ->
-                    Stream.concat(
-                        page.contents().stream().map(S3Object::key),
-                        page.commonPrefixes().stream().map(CommonPrefix::prefix)))
-                .map(key -> key.substring(start.length()).replace("/", ""))
-                .filter(name -> !name.isEmpty())
-                .sorted()
-                .toList());
+    List<ListObjectsV2Response> pages =
+        sendUntilComplete(
+            "list",
+            directory,
+            () ->
+                client
+                    .listObjectsV2Paginator(
+                        request -> request.bucket(bucket).prefix(start).delimiter("/"))
+                    .stream()
+                    .toList(),
+            S3Store::hasLastPage);
+    return pages.stream()
+        .flatMap(page ->
+            Stream.concat(
+                page.contents().stream().map(S3Object::key),
+                page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+        .map(key -> key.substring(start.length()).replace("/", ""))
+        .filter(name -> !name.isEmpty())
+        .sorted()
+        .toList();
+  }
+
+  private static boolean hasLastPage(List<ListObjectsV2Response> pages) {
+    return Boolean.FALSE.equals(pages.getLast().isTruncated());
+  }
+
+  /** A chunked response has no Content-Length, and the client detects its truncation. */
+  private static boolean hasWholeBody(ResponseBytes<GetObjectResponse> object) {
+    Long contentLength = object.response().contentLength();
+    int length = object.asByteArrayUnsafe().length;
+    return contentLength == null
+        ? object.response().sdkHttpResponse().firstMatchingHeader("Transfer-Encoding").isPresent()
+            || length > 0
+        : contentLength == length;
   }
 
   @Override
@@ -181,6 +206,28 @@ final class S3Store implements ObjectStore {
   @Override
   public void close() {
     client.close();
+  }
+
+  /** The HTTP client takes a connection that closes within the headers for an empty body. */
+  private <T> T sendUntilComplete(
+      String verb, String name, Supplier<T> request, Predicate<T> isComplete) {
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      try {
+        T response = sendRequest(verb, name, request);
+        if (isComplete.test(response)) {
+          return response;
+        }
+      } catch (BackupException e) {
+        // The client repeats no request whose XML body ends early.
+        if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+            .noneMatch(XMLStreamException.class::isInstance)) {
+          throw e;
+        }
+      }
+    }
+    throw new BackupException(
+        "cannot %s %s: the server sent %d incomplete responses"
+            .formatted(verb, getLocation(name), MAX_ATTEMPTS));
   }
 
   private <T> T sendRequest(String verb, String name, Supplier<T> request) {

@@ -7,18 +7,27 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class S3StoreTest {
   private static final int TIMEOUT_MILLIS = 60_000;
+
+  private static final String TRUNCATED_HEADERS = "HTTP/1.1 200 OK\r\nContent-Type: appl";
+  private static final String TRUNCATED_BODY =
+      "HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n<ListBucketResult>";
 
   /** More than the buffers of both sockets hold. */
   private static final int CONTENT_BYTES = 32 << 20;
@@ -44,6 +53,53 @@ class S3StoreTest {
         assertThat(stalled.getInputStream().transferTo(OutputStream.nullOutputStream()))
             .isLessThan(CONTENT_BYTES);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TRUNCATED_HEADERS, TRUNCATED_BODY})
+  void repeatsAListingWhoseResponseEndsEarly(String firstResponse) throws Exception {
+    String body =
+        "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>backups/file</Key></Contents></ListBucketResult>";
+
+    List<String> names =
+        callAfterTruncation(firstResponse, store -> store.listNames("backups"), body);
+
+    assertThat(names).containsExactly("file");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TRUNCATED_HEADERS, TRUNCATED_BODY})
+  void repeatsAReadWhoseResponseEndsEarly(String firstResponse) throws Exception {
+    byte[] content = callAfterTruncation(firstResponse, store -> store.readFile("file"), "content");
+
+    assertThat(content).asString(US_ASCII).isEqualTo("content");
+  }
+
+  /** The server closes its connection after {@code firstResponse}, and sends {@code body} next. */
+  private static <T> T callAfterTruncation(
+      String firstResponse, Function<S3Store, T> call, String body) throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 8, InetAddress.ofLiteral("127.0.0.1"));
+        S3Store store = openStore(server.getLocalPort())) {
+      Thread.startVirtualThread(() -> {
+        sendResponse(server, firstResponse);
+        sendResponse(
+            server, "HTTP/1.1 200 OK\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
+      });
+      return call.apply(store);
+    }
+  }
+
+  private static void sendResponse(ServerSocket server, String response) {
+    try (Socket socket = server.accept()) {
+      var _ =
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
+              .lines()
+              .takeWhile(line -> !line.isEmpty())
+              .toList();
+      socket.getOutputStream().write(response.getBytes(US_ASCII));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
