@@ -11,10 +11,12 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -348,10 +350,32 @@ public final class Archive {
     return new BackupException("another 'backup --follow' has taken over " + getLocation());
   }
 
-  void deleteSegmentsBelow(String streamId, long sequence) {
+  /**
+   * Deletes the segments below {@code sequence} that have no change above {@code position}. Two
+   * writers number their segments differently, so a sequence number alone does not show that.
+   */
+  void deleteSegmentsBelow(String streamId, long sequence, long position) {
     String limit = formatSequence(sequence);
-    deleteFiles(
-        STREAMS + "/" + streamId, name -> name.endsWith(".changes") && name.compareTo(limit) < 0);
+    Map<String, List<String>> namesByWriter =
+        store.listNames(STREAMS + "/" + streamId).stream()
+            .filter(name -> name.endsWith(".changes") && name.compareTo(limit) < 0)
+            .sorted(Comparator.reverseOrder())
+            .collect(Collectors.groupingBy(name -> name.substring(name.indexOf('-') + 1)));
+    Set<String> deletedNames =
+        namesByWriter.values().stream()
+            .flatMap(names ->
+                names.stream()
+                    .dropWhile(name -> mayEndAbove(getStreamFile(streamId, name), position)))
+            .collect(Collectors.toSet());
+    deleteFiles(STREAMS + "/" + streamId, deletedNames::contains);
+  }
+
+  private boolean mayEndAbove(String segmentFile, long position) {
+    try {
+      return ChangeSegment.decode(0, files.readFile(segmentFile)).position() > position;
+    } catch (DamagedFileException _) {
+      return true;
+    }
   }
 
   void deleteStream(String streamId) {

@@ -46,7 +46,7 @@ record ArchiveFiles(ObjectStore store) {
     ByteWriter file = new ByteWriter(HEADER_BYTES + frameLength + HASH_BYTES);
     file.writeInt(MAGIC)
         .writeByte(FORMAT_VERSION)
-        .writeInt(ClusterVersion.PROCESS.getActiveVersion())
+        .writeInt(ClusterVersion.PROCESS.getRequiredVersion())
         .writeInt(content.getSize())
         .writeRaw(frame, 0, frameLength);
     file.writeRaw(computeHash(name, file.getBuffer(), file.getSize()));

@@ -47,6 +47,14 @@ public final class ArchiveMaintenance {
                   StreamHead head = archive.readHead(streamId);
                   LongStream.range(firstSequence, head.segmentCount())
                       .forEach(sequence -> checks.add(() -> archive.readSegment(head, sequence)));
+                  // A second writer can have given the first changes a lower sequence number.
+                  for (BackupManifest backup : backups) {
+                    if (backup.streamId().equals(streamId)
+                        && backup.position() < head.segmentPosition()) {
+                      checks.add(() ->
+                          archive.readNextSegment(head, backup.firstSequence(), backup.position()));
+                    }
+                  }
                 },
                 problems));
     ParallelTasks.runForAll(
@@ -111,7 +119,14 @@ public final class ArchiveMaintenance {
       }
       Long firstSequence = firstSequences.get(streamId);
       if (firstSequence != null) {
-        archive.deleteSegmentsBelow(streamId, Math.min(firstSequence, runningSequence));
+        long firstPosition =
+            kept.stream()
+                .filter(backup -> backup.streamId().equals(streamId))
+                .mapToLong(BackupManifest::position)
+                .min()
+                .orElseThrow();
+        archive.deleteSegmentsBelow(
+            streamId, Math.min(firstSequence, runningSequence), firstPosition);
       } else if (!streamId.equals(streamIds.getLast())) {
         archive.deleteStream(streamId);
       }

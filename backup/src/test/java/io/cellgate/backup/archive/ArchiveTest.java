@@ -119,6 +119,34 @@ class ArchiveTest {
   }
 
   @Test
+  void pruningKeepsASegmentThatASecondWriterHasNumberedLower() throws Exception {
+    StreamHead common = appendSegment(createHead().withWriter(1), 100);
+    StreamHead replaced = appendSegment(appendSegment(common, 150), 200);
+    StreamHead head = appendSegment(appendSegment(common.withWriter(2), 200), 300);
+    archive.writeHead(head);
+    createBackup(head.id(), replaced.segmentCount(), 250);
+
+    ArchiveMaintenance.pruneBackups(archive, 1, Instant.MAX);
+
+    assertThat(archive.readNextSegment(head, replaced.segmentCount(), 250).position())
+        .isEqualTo(300);
+    assertThat(store.listNames("streams/" + head.id())).hasSize(2);
+  }
+
+  @Test
+  void missingSegmentThatASecondWriterHasNumberedLowerIsReported() throws Exception {
+    StreamHead head = appendSegment(appendSegment(createHead().withWriter(1), 300), 400);
+    archive.writeHead(head);
+    createBackup(head.id(), 1, 250);
+    archive.deleteSegmentsBelow(head.id(), 1, Long.MAX_VALUE);
+
+    assertThat(ArchiveMaintenance.findProblems(archive))
+        .singleElement()
+        .asString()
+        .contains(".changes is missing");
+  }
+
+  @Test
   void pruningKeepsTheLastIntactBackup() {
     createBackup("", 0);
     store.writeFile("backups/" + createBackup("", 0) + "/0000-000000.data", new byte[1]);
@@ -134,7 +162,7 @@ class ArchiveTest {
     archive.writeHead(head);
     createBackup(head.id(), 1);
     createBackup(head.id(), 0);
-    archive.deleteSegmentsBelow(head.id(), 1);
+    archive.deleteSegmentsBelow(head.id(), 1, Long.MAX_VALUE);
 
     assertThatThrownBy(() -> ArchiveMaintenance.pruneBackups(archive, 1, Instant.MAX))
         .hasMessageContaining(".changes is missing");
@@ -246,12 +274,17 @@ class ArchiveTest {
         head.inexactTimes());
   }
 
+  /** The cut is the end of the previous segment, if each has 100 positions. */
   private String createBackup(String streamId, long firstSequence) {
+    return createBackup(streamId, firstSequence, 100 * firstSequence);
+  }
+
+  private String createBackup(String streamId, long firstSequence, long position) {
     String id = archive.startBackup();
     archive.writeData(id, new BackupManifest.DataFile(0, 0), new ByteWriter());
     archive.completeBackup(
         new BackupManifest(
-            id, 1, 0, Instant.EPOCH, List.of(1), 0, 0, streamId, firstSequence, null));
+            id, 1, position, Instant.EPOCH, List.of(1), 0, 0, streamId, firstSequence, null));
     return id;
   }
 }

@@ -60,6 +60,12 @@ public final class ClusterVersion {
     return Math.max(current.oldest(), current.active());
   }
 
+  /** Returns the newest version whose formats other processes may have written. */
+  public int getRequiredVersion() {
+    VersionState current = state;
+    return Math.max(current.oldest(), current.required());
+  }
+
   public synchronized void setStore(Store newStore) {
     store = newStore;
   }

@@ -62,6 +62,9 @@ final class Handshake {
   private @Nullable GenerationState peerGeneration;
   private @Nullable VersionState peerVersions;
 
+  /** Those of the challenge; null on a client. */
+  private @Nullable VersionState sentVersions;
+
   Handshake(Credentials credentials, InstanceRegistry registry) {
     this.instances = new InstanceExchange(credentials, registry);
     this.credentials = credentials;
@@ -111,7 +114,8 @@ final class Handshake {
 
   Message createChallenge() {
     ByteWriter claims = new ByteWriter();
-    credentials.version().getState().writeTo(claims);
+    sentVersions = credentials.version().getState();
+    sentVersions.writeTo(claims);
     credentials.generation().get().writeTo(claims);
     instances.writeNumbers(claims);
     byte[] body = claims.writeRaw(createNonce()).toByteArray();
@@ -186,14 +190,23 @@ final class Handshake {
 
   /**
    * Returns whether a node that concerns the peer was added or replaced since the hello, or the
-   * peer has been fenced or removed.
+   * peer has been fenced or removed, or must learn a new version.
    */
   boolean isOutdated() {
     return isPeerFenced()
         || isPeerRemoved()
         || isPeerIncompatible()
+        || hasToolMissedVersion()
         || instances.isOutdated()
         || (bindings != null && bindings.isOutdated());
+  }
+
+  /** A tool learns versions only from handshakes, and a backup marks its files with them. */
+  private boolean hasToolMissedVersion() {
+    return sentVersions != null
+        && Credentials.OPERATOR_ID.equals(peerId)
+        && peerService == Service.SHARD
+        && sentVersions.required() < credentials.version().getState().required();
   }
 
   private void readPeerVersions(ByteReader reader) throws RefusedException {

@@ -65,6 +65,24 @@ class VersionHandshakeTest {
     assertThat(server.getState()).isEqualTo(new VersionState(7, 8, 7, 7));
   }
 
+  /** The administrative connection must stay, since it carries the reply to the raise. */
+  @ParameterizedTest
+  @CsvSource({"true, SHARD, true", "true, ADMIN, false", "false, SHARD, false"})
+  void requiredVersionEndsOnlyTheDataConnectionOfATool(
+      boolean isTool, Service service, boolean isOutdated) throws Exception {
+    ClusterVersion serverVersion = createVersion(8, 7, 7);
+    Handshake client =
+        createHandshake(isTool ? Credentials.OPERATOR_ID : "client", createVersion(8, 7, 7));
+    Handshake server = createHandshake("server", serverVersion);
+    server.readHello(encodeMessage(client.createHello("server", service)));
+    client.answerChallenge(encodeMessage(server.createChallenge()));
+    assertThat(server.isOutdated()).isFalse();
+
+    serverVersion.raiseVersions(8, 7);
+
+    assertThat(server.isOutdated()).isEqualTo(isOutdated);
+  }
+
   @Test
   void peerIsRefusedUntilItsVersionIsStored() throws Exception {
     ClusterVersion server = createVersion(8, 7, 7);
