@@ -36,6 +36,10 @@ import org.jspecify.annotations.Nullable;
  * #publishChanges} commits the catalog that names their tables.
  */
 final class RestoreWriter {
+  private static final String UNFINALIZED_MESSAGE =
+      "the cluster may not store the formats of version %d yet; run 'cellgate cluster finalize-upgrade' first"
+          .formatted(ClusterVersion.NEWEST);
+
   private static final long MAX_PENDING_BYTES = 16 << 20;
   private static final int MAX_RANGES_PER_TRANSACTION = 256;
 
@@ -68,9 +72,13 @@ final class RestoreWriter {
     // The first request also tells this process the cluster version.
     var _ = target.readCatalog();
     if (!ClusterVersion.PROCESS.isActive(ClusterVersion.NEWEST)) {
-      throw new BackupException(
-          "the cluster may not store the formats of version %d yet; run 'cellgate cluster finalize-upgrade' first"
-              .formatted(ClusterVersion.NEWEST));
+      if (!onlyEnds) {
+        throw new BackupException(UNFINALIZED_MESSAGE);
+      }
+      return decodeVersion7States(
+          target.commitIfValid(
+              createRequests(shard -> RestorePrograms.createVersion7TakeoverRequest(shard, step)),
+              pages -> findVersion7EndError(decodeVersion7States(pages))));
     }
     List<ShardState> states =
         decodeStates(
@@ -85,6 +93,32 @@ final class RestoreWriter {
     return pages.stream().map(page -> ShardState.decode(page.output())).toList();
   }
 
+  private static List<ShardState> decodeVersion7States(List<Page> pages) {
+    List<ShardState> states = new ArrayList<>();
+    for (Page page : pages) {
+      byte[] progress = new ByteReader(page.output()).readNullableBytes();
+      states.add(
+          new ShardState(
+              /* hasMarker= */ true, /* hasDataLoss= */ false, progress == null, progress));
+    }
+    return states;
+  }
+
+  /**
+   * Only the end of a standby needs no program of version 8: emptying a cluster does, and so does
+   * the detection of a forced recovery.
+   */
+  static @Nullable DatabaseException findVersion7EndError(List<ShardState> states) {
+    return states.getFirst().progress() != null && hasEqualProgress(states)
+        ? null
+        : ClusterError.UNSUPPORTED.toException(UNFINALIZED_MESSAGE);
+  }
+
+  private static boolean hasEqualProgress(List<ShardState> states) {
+    return states.stream()
+        .allMatch(state -> Arrays.equals(state.progress(), states.getFirst().progress()));
+  }
+
   static @Nullable DatabaseException findBeginError(List<ShardState> states, boolean onlyEnds) {
     if (onlyEnds) {
       return states.stream().anyMatch(ShardState::hasMarker)
@@ -92,10 +126,7 @@ final class RestoreWriter {
           : ClusterError.UNSUPPORTED.toException("the cluster has no interrupted restore");
     }
     // A shard that was recovered to a state before the restore has no marker to show that.
-    return states.stream()
-            .allMatch(state -> Arrays.equals(state.progress(), states.getFirst().progress()))
-        ? null
-        : RestorePrograms.createDataLossError();
+    return hasEqualProgress(states) ? null : RestorePrograms.createDataLossError();
   }
 
   /** Deletes the entries that an unpublished restore has written. */

@@ -160,7 +160,9 @@ class BackupFaultIT {
       executeStatement(cluster, "CREATE TABLE orders (id INT PRIMARY KEY)");
       archiveAllWrites(cluster, startBackup(cluster, location), location);
       Archive archive = new Archive(ObjectStore.open(location.toString(), Map.of()));
-      Instant earlierTime = archive.readContents().getLatestRange().getEndTime();
+      Instant headTime = archive.readContents().getLatestRange().getEndTime();
+      Instant earlierTime = Instant.now();
+      executeStatement(cluster, "INSERT INTO orders VALUES (0)");
       rebootCluster(cluster);
       executeStatement(cluster, "INSERT INTO orders VALUES (1)");
       Instant middleTime = Instant.now();
@@ -171,7 +173,7 @@ class BackupFaultIT {
       assertThatThrownBy(() -> new RestorePoint.AtTime(middleTime).chooseRange(contents))
           .hasMessageContaining("restart");
       RestorableRange range = contents.getLatestRange();
-      for (Instant time : List.of(earlierTime, range.getEndTime())) {
+      for (Instant time : List.of(headTime, earlierTime, range.getEndTime())) {
         assertThat(new RestorePoint.AtTime(time).chooseRange(contents)).isEqualTo(range);
       }
     }

@@ -183,6 +183,15 @@ public final class RestorePrograms {
   }
 
   /**
+   * Like {@link #createBeginRequest} with {@code onlyEnds}, in the form of cluster version 7. It
+   * fails on a shard without a marker, and outputs only the nullable progress.
+   */
+  public static ShardRequest createVersion7TakeoverRequest(int shard, Step step) {
+    return CatalogPrograms.Kind.BEGIN_RESTORE.createRequest(
+        shard, step.startArguments().writeBoolean(true).toByteArray());
+  }
+
+  /**
    * Returns a request that deletes some loaded entries from {@code startKey} on. Its output is the
    * next start key, or empty after the last entry.
    */
