@@ -12,4 +12,6 @@ A key change now also moves a table's lock to its new id.
 
 **Limit.** The transaction stays whole, and so limited, if the table had rows, or the dump has no `LOCK TABLES`. The first needs `--no-create-info`, which drops nothing; the second needs `--skip-add-locks` or `--compact`.
 
+After a restore to a point during a load, the parts stay stored until a statement names the table, but nothing reads them. On real processes an export was refused, the first child insert got 1027, and the table was then empty (one run). See also [R192](R192-load-commits-a-cascade.md).
+
 **Cost.** Two more catalog changes and one read of all shards for each table with several `INSERT`s. A rollback also ends the table's lock.

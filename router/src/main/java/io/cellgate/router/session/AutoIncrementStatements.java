@@ -3,6 +3,7 @@ package io.cellgate.router.session;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.TableName;
+import io.cellgate.sql.catalog.AutoIncrementAllocator;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.JobStatus;
 import io.cellgate.sql.metadata.MetadataQueries;
@@ -24,15 +25,18 @@ record AutoIncrementStatements(SessionState state, Responder responder) {
   }
 
   private void readNextIds(StatementTemplate query, Catalog catalog, Callback<Catalog> callback) {
-    state
-        .getAllocator()
-        .readNextIds(
-            state.getCluster(),
-            catalog,
-            MetadataQueries.findShownTables(query.getStatement(), catalog, query.getDatabase()),
-            Math.max(state.getPosition(), state.transaction.getSnapshotPosition()),
-            state.transaction.beginSnapshotMetadataRead(),
-            callback);
+    // All readers of a named cut agree, so its values must not depend on this router's ranges.
+    AutoIncrementAllocator allocator =
+        state.transaction.readCut.isSet()
+            ? new AutoIncrementAllocator(state.server.catalogs)
+            : state.getAllocator();
+    allocator.readNextIds(
+        state.getCluster(),
+        catalog,
+        MetadataQueries.findShownTables(query.getStatement(), catalog, query.getDatabase()),
+        Math.max(state.getPosition(), state.transaction.getSnapshotPosition()),
+        state.transaction.beginSnapshotMetadataRead(),
+        callback);
   }
 
   /**

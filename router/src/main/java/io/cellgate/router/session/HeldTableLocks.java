@@ -6,6 +6,7 @@ import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.version.ClusterVersion;
+import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.DdlStatement.ChangeTableLocks.Action;
 import io.cellgate.sql.ast.TableName;
@@ -30,7 +31,10 @@ final class HeldTableLocks {
    */
   private enum LoadPhase {
     NONE,
-    /** The table had rows before the open transaction, which so cannot be undone by emptying it. */
+    /**
+     * Emptying the table cannot undo the open transaction: the table had rows before it, or a
+     * foreign key has reached another table.
+     */
     UNDIVIDED,
     /** The lock is {@link TableLock#isLoading}, or a request for that has been sent. */
     LOADING,
@@ -221,6 +225,21 @@ final class HeldTableLocks {
         removeIfExpired(lock);
       }
       throw TableLock.createLockedError(table.name());
+    }
+    if (lock == null && !tables.isEmpty()) {
+      preventFurtherParts(table);
+    }
+  }
+
+  /** A part would commit a cascade into {@code table}, which no rollback could undo. */
+  private void preventFurtherParts(TableDefinition table) {
+    if (loadPhase == LoadPhase.LOADING) {
+      throw SqlError.unsupported(
+          "a foreign key check or cascade on table '%s' while a dump's transaction loads a locked table; COMMIT first"
+              .formatted(table.name()));
+    }
+    if (loadPhase == LoadPhase.NONE) {
+      loadPhase = LoadPhase.UNDIVIDED;
     }
   }
 

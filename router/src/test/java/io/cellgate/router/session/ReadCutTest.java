@@ -43,6 +43,22 @@ class ReadCutTest extends SessionFixture {
   }
 
   @Test
+  void autoIncrementDependsNeitherOnLaterInsertsNorOnTheRouter() throws SQLException {
+    execute(connection, "INSERT INTO orders VALUES (), ()");
+    cluster.createNamedCut("later");
+    Connection reader = server.connect();
+    Connection otherReader = server.connect(server.startRouter(SessionLimits.DEFAULT, null));
+    execute(reader, "SET read_cut = 'later'");
+    execute(otherReader, "SET read_cut = 'later'");
+    String expected = queryRow(reader, "SHOW CREATE TABLE orders");
+
+    execute(connection, "INSERT INTO orders VALUES ()");
+
+    assertThat(queryRow(reader, "SHOW CREATE TABLE orders")).isEqualTo(expected);
+    assertThat(queryRow(otherReader, "SHOW CREATE TABLE orders")).isEqualTo(expected);
+  }
+
+  @Test
   void showGrantsListsThePresentGrants() throws SQLException {
     List<String> expected = queryRows(connection, "SHOW GRANTS FOR ann");
 

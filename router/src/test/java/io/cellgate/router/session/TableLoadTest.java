@@ -99,6 +99,46 @@ class TableLoadTest extends SessionFixture {
     assertThat(waitForRowCount()).isEqualTo("3");
   }
 
+  @Test
+  void cascadeIsRefusedAfterAPart() throws SQLException {
+    execute(connection, "ROLLBACK", "UNLOCK TABLES");
+    createOrphan();
+    execute(connection, "INSERT INTO notes VALUES (1, 1)", "INSERT INTO notes VALUES (2, 2)");
+    execute(connection, "SET foreign_key_checks = 1");
+
+    assertFails(connection, "DELETE FROM notes WHERE id = 1", 1235);
+    execute(connection, "SET foreign_key_checks = 0", "INSERT INTO notes VALUES (3, 3)");
+    execute(connection, "UNLOCK TABLES");
+
+    assertThat(waitForRowCount()).isEqualTo("3");
+    assertThat(queryRow(other, "SELECT COUNT(*) FROM tags")).isEqualTo("1");
+  }
+
+  @Test
+  void rollbackUndoesACascadeThatPrecedesFurtherInserts() throws SQLException {
+    execute(connection, "ROLLBACK", "UNLOCK TABLES");
+    createOrphan();
+    execute(connection, "INSERT INTO notes VALUES (1, 1)", "SET foreign_key_checks = 1");
+    execute(connection, "DELETE FROM notes WHERE id = 1", "SET foreign_key_checks = 0");
+    execute(connection, "INSERT INTO notes VALUES (2, 2)", "INSERT INTO notes VALUES (3, 3)");
+
+    execute(connection, "ROLLBACK", "UNLOCK TABLES");
+
+    assertThat(waitForRowCount()).isEqualTo("0");
+    assertThat(queryRow(other, "SELECT COUNT(*) FROM tags")).isEqualTo("1");
+  }
+
+  /** Loads a child row of note 1, as a dump does before the parent table, and locks that table. */
+  private void createOrphan() throws SQLException {
+    assertThat(waitForRowCount()).isEqualTo("0");
+    execute(
+        connection,
+        "CREATE TABLE tags (id INT PRIMARY KEY, note_id INT, FOREIGN KEY (note_id) REFERENCES notes (id) ON DELETE CASCADE)",
+        "INSERT INTO tags VALUES (1, 1)",
+        "COMMIT",
+        "LOCK TABLES notes WRITE");
+  }
+
   private String waitForRowCount() throws SQLException {
     TestServer.waitUntil(() -> {
       try {
