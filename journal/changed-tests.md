@@ -99,7 +99,9 @@ A model that had not written the change compared each with its predecessor, by r
 | `ForcedRecoveryScenarioTest.returningHolderRefusesToScanCutOfDiscardedHistory` | Repeats its call during a reconnect backoff of 20 ms | As strict |
 | `CutsDuringMovesIT` | Waits until the cut is recorded, and repeats `repair` once instead of for 60 s | Narrower, but asserts more |
 | `readFromAnotherHostOfASmallSiteNeedsNoCheck` | Runs only with small sites (W1) | Follows the intended change |
-| `LogDecoderTest`, and K13's case of `BackupFaultIT` | Demand a refusal of the times that the log cannot place | The first is as strict as the log allows. **The second is weaker:** it accepts no time between the head and the first restart |
+| `LogDecoderTest`, and K13's case of `BackupFaultIT` | Demand a refusal of the times that the log cannot place | The first is as strict as the log allows. The second had stopped checking a time between the head and the first restart, and checks it again |
+| `ArchiveTest.createBackup` gives a backup the position at which its first segment starts, instead of 0 | A prune now also compares positions (R190), and a backup at 0 needs every segment | No assertion changed. Not read by a second model |
+| `EngineFlush` uses a new id for each call | A replica refuses the id of a released cut (K36) | No assertion changed |
 | `CatalogRepairTest` | One case expects NULL instead of 1264 | Follows R144's design |
 | `HotRowOverloadScenarioTest` | A longer queue, with R178 | Not read |
 | `MalformedMessageIT`, `StartPositionScenarioTest`, `EmptiedReplicaTest`, and the 27 expected failures of K68 | Corrected setup, more cases, or a narrower exception | Not read |

@@ -33,7 +33,7 @@ Only the last was built.
 ## Costs
 
 A move takes as long as the copies, at 8 MB/s for each receiving node. A shard has one move at a time, so the controller abandons such a move when the shard needs a repair.
-A cut that can never be copied, because the shard exceeds its disk budget, blocks the move until it ends; `cluster moves` names the node.
+A cut that can never be copied, because the shard exceeds its disk budget, blocks a move that would leave it in one site ([K21](bugs/K21-oversized-cut-blocks-move.md)); `cluster moves` names the node.
 The last copy of a cut is still lost if its node is removed after `replace_after` of downtime.
 
 ## Tests

@@ -4,12 +4,7 @@ Model testers left these without a reproduction. They are from reading, unless a
 
 ## Could lose data or give a wrong answer
 
-- Two `backup --follow` that reach one position with different segment counts both continue, and a prune can then delete a needed segment.
-- A `backup --follow` that runs through `finalize-upgrade` can stamp version 7 for about a second.
-- X-restore: an election on a shard that was idle for 5 s can replace the stored gap before a primary that was down sees it.
-- F60: a loading connection that turns `foreign_key_checks` on, cascades into another table and turns it off again commits that cascade with the next part. No dump program sends this.
-- F60: after a restore to a point during a load, the table has the load's parts until a statement names it.
-- Seen: under `read_cut`, `AUTO_INCREMENT` was 4 for a cut with ids 1 and 2.
+None is left.
 
 ## Could hang or refuse
 
@@ -18,8 +13,7 @@ Model testers left these without a reproduction. They are from reading, unless a
 - K12: after a forced recovery lowers the catalog's generation, a crashed holder's lock may not expire until further DDL.
 - Seen: a burst of 400 to 800 cheap reads of all shards loses 2 to 40% to 9002 after 1 s. 7db1afcd served them in 1.3 to 3 s.
 - F60: a dump with `--skip-extended-insert --no-autocommit` commits once for each row.
-- `CutRecords` keeps released cuts until their leases end, in one value that each record rewrites.
-- `restore --end` refuses a standby whose upgrade is not finalized. After a forced recovery during an upgrade, moves need `finalize-upgrade`.
+- After a forced recovery during an upgrade, moves need `finalize-upgrade`.
 - Seen: a rolling upgrade under load had four outages of 33 to 93 s while three clusters shared three cores. A shorter run alone had none.
 - Seen: on saturated cores, replica reads took 9 to 14 s just after a site's restart, for three testers. `ReplicaCall` has no timeout of its own while a request is outstanding, but no read hung: with all nodes stopped, or running for 2% of the time, each of 11 reads got 9001 within 4.8 s.
 - Seen: `NodeFailureCounter` counts closed connections, so a read on starved cores got 9001 with no fault.

@@ -86,4 +86,4 @@ delayed its eviction and counted toward its 64 cuts. Late answers are now record
 
 `VerifyIT` failed once: after site a was wiped, no replica of a shard held both cuts of an incremental export, although each cut had holders. Site b had just returned, and its logs showed one cut copied to each of its two replicas.
 A replica receives one cut at a time and refused the second offer, so the source tried the site's other replica. A busy replica now answers the offer of a named cut without starting it, and the source repeats it.
-The logs did not show why site c held no replica with both cuts, so that case may remain. Two cuts that are split over every site's replicas give a clear error, and a full export still works.
+The logs did not show why site c held no replica with both cuts, but [K37](bugs/K37-no-follower-holds-both-cuts.md) has two further causes and their fixes.

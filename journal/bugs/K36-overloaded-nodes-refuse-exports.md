@@ -1,6 +1,6 @@
 # K36: An export cannot retain its cut on overloaded nodes
 
-Verdict: partly fixed. Test: `ReadQueueTest.durableRetentionsOfAllShardsPassAStandingQueue`
+Verdict: partly fixed. Tests: `ReadQueueTest.durableRetentionsOfAllShardsPassAStandingQueue`, `RetentionRepliesTest`, `RetentionTimeoutTest`, `NamedCutIdsTest`, `NamedCutScenarioTest.requestThatItsReleaseHasPassedRetainsNothing`
 
 Found by a model, in 2 of 13 exports of [the full-size runs](../full-size-proof.md). In `verify --duration 3m --seed 9101` on 256 shards, an export and a named cut both failed with "shard 0 needs reachable and current replicas in 2 sites, and has only []".
 
@@ -11,10 +11,17 @@ In one, a node refused 21 of the 768 requests as overloaded. An attempt fails if
 
 **Cost.** Reads wait for one request per replica when an export starts.
 
-**What is left.** Two of the six attempts were first attempts whose cut was under a second too old, because their staleness bound is only the time since the command began. The next attempt has a bound of 5 s.
-A failed attempt still waits for the checkpoints of its other shards, so repeated faults can use up the timeout.
+With that fix alone, the same `verify` on eight overloaded cores still lost its first export and named cut at 122 s; five faults fell into those 2 minutes. In a later run, `cuts create` was refused with "holds too many cuts with the name".
 
-With the fix, the same `verify` on eight overloaded cores still lost its first export and named cut at 122 s, with the same message. Its earlier attempts were not traced; five faults fell into those 2 minutes.
-An untried fix: count the timeout only while a shard has too few replicas, as the option's help says, and end an attempt at its first failed shard.
+**Further causes and fixes.**
 
-Known issue: on overloaded nodes an export or a named cut needs 20 s or more to retain its cut, and repeated faults in that time can exhaust its timeout. Raise `--timeout`.
+| Cause | Fix |
+|---|---|
+| A release passes a `RetainSnapshot` that waits in the queue. The replica then kept the failed attempt, and refused the name | It refuses the id of a released cut |
+| The command repeated the release only of durable attempts that no replica listed as ended | It releases every attempt or ended cut with which a replica still reserves the name |
+| A failed attempt waited for the checkpoints of its other shards | With cluster version 8, it ends at its first failed shard |
+| One timeout covered all outages and attempts | It limits each outage, as the option's help says, and separately the sum of the failed attempts |
+
+**Cost of these.** Under repeated faults, the command can run for several times its `--timeout`.
+
+**What is left.** These four were shown by unit and scenario tests; `verify` on 256 shards was not run again. A successful attempt still takes 11 s or more there. A first attempt still fails if its request is delayed, because its staleness bound is only the time since the command began.

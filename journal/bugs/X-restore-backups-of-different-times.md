@@ -17,6 +17,6 @@ taken when all hosts have stopped. It named only lost writes as the effect; `dep
 Every PREPARE lies between its transaction's id and its commit. If both are within a participant's outage, that participant has no PREPARE, so a report is never false.
 The primary logs both shards and raises `node_partial_transactions_total`, which `cluster status` and an alert show until its process restarts.
 
-It misses a transaction that began to commit before the older copy was taken, unless a later one shares the two shards. It can also miss one whose positions the older shard uses again before it hears of the later clock. It says nothing about a shard after its forced recovery, which announces the loss itself.
+It misses a transaction that began to commit before the older copy was taken, unless a later one shares the two shards. It can also miss one whose positions the older shard uses again before it hears of the later clock. A later election does not hide the gap from a shard that starts late (`shardThatStartsAfterALaterElectionStillReportsAPartialTransaction`), but eight further gaps or 10 minutes do. It says nothing about a shard after its forced recovery, which announces the loss itself.
 
 **Cost.** Two keys in each engine, and 16 bytes for each recent outage in a report, with cluster version 8. After an unverified start a primary asks for the reports that it lacks.

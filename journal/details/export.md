@@ -148,7 +148,7 @@ UNION ALL SELECT * EXCLUDE (_change) FROM changes WHERE _change <> 'delete';
 `--columns` without the primary key; and `NOW()` in a filter. Export such a table in full once.
 
 While a replica holds a named cut, it records the keys that are written, so the export reads only those rows, at both cuts. A replica whose state was
-rebuilt since `OLD`, or that received either cut from another holder, compares all rows instead. Some follower of each shard must hold both cuts; if none does, the export fails and says so.
+rebuilt since `OLD`, or that received either cut from another holder, compares all rows instead. Some follower of each shard must hold both cuts; if none does, the export waits while the holders copy one.
 
 ### Failures and disk space
 

@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 public interface Checkpoint extends Engine.Snapshot {
   void addWrites(List<Write> writes);
 
-  /** Durably stores the writes and {@code description}. Nothing changes afterwards. */
+  /** Durably stores the writes and {@code description}. No key changes afterwards. */
   void complete(byte[] description);
+
+  /** Atomically and durably replaces the description of a complete checkpoint. */
+  void replaceDescription(byte[] description);
 
   byte[] getDescription();
 

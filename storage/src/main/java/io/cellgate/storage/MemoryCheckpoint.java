@@ -23,6 +23,11 @@ public class MemoryCheckpoint implements Checkpoint {
   }
 
   @Override
+  public void replaceDescription(byte[] newDescription) {
+    description = newDescription;
+  }
+
+  @Override
   public byte[] getDescription() {
     return description;
   }

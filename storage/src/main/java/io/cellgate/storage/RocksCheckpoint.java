@@ -143,9 +143,14 @@ final class RocksCheckpoint implements Checkpoint {
     endMarker = get(Checkpoint.getEndMarkerKey());
     closeDatabase();
     expectedManifest = describeManifest();
+    replaceDescription(newDescription);
+    isComplete = true;
+  }
+
+  @Override
+  public void replaceDescription(byte[] newDescription) {
     owner.writeDescription(path, newDescription);
     description = newDescription;
-    isComplete = true;
   }
 
   @Override

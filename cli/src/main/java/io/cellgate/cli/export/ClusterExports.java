@@ -38,6 +38,7 @@ public final class ClusterExports {
         config.getTopology(),
         credentials,
         () -> {
+          view.readReplacements();
           try (ClusterAdmin admin = new ClusterAdmin(view, credentials)) {
             return admin.refreshConfig().getTopology();
           }
@@ -83,7 +84,7 @@ public final class ClusterExports {
           directory
               .getLiveCuts()
               .filter(cut ->
-                  cut.hasName(nameOrId)
+                  cut.reservesName(nameOrId)
                       || HexFormat.of().toHexDigits(cut.id()).equalsIgnoreCase(nameOrId))
               .map(RetainedSnapshotStatus::id)
               .toList();

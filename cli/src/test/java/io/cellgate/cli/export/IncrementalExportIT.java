@@ -1,5 +1,7 @@
 package io.cellgate.cli.export;
 
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,14 +10,23 @@ import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.local.LocalCluster;
 import io.cellgate.export.Manifest;
+import io.cellgate.export.cut.NodeClient;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
+import io.cellgate.transport.protocol.RetentionOptions;
+import io.cellgate.transport.protocol.SnapshotKind;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -205,6 +216,21 @@ class IncrementalExportIT {
     }
   }
 
+  @Test
+  void incrementWaitsUntilAFollowerHasReceivedBothCuts() throws Exception {
+    Queries.execute(writer, "CREATE TABLE orders (id INT PRIMARY KEY)");
+    retainCutOnOneReplica("old", 2);
+    Queries.execute(writer, "INSERT INTO orders VALUES (1)");
+    retainCutOnOneReplica("new", 3);
+
+    runExport(directory, "--tables orders --cut new --since old").requireSuccess();
+
+    try (ExportFiles changes = new ExportFiles(directory)) {
+      assertThat(changes.queryRows("SELECT id FROM orders WHERE _change = 'insert'"))
+          .containsExactly("1");
+    }
+  }
+
   private void assertMergeEqualsNewerExport(Path output, String description) throws Exception {
     try (ExportFiles changes = new ExportFiles(output)) {
       Manifest.Table table = changes.getManifest().tables().getFirst();
@@ -255,6 +281,32 @@ class IncrementalExportIT {
 
   private static String createValue(Random random) {
     return random.nextInt(3) == 0 ? "NULL" : Integer.toString(random.nextInt(100));
+  }
+
+  /** Retains a present cut on the replica {@code replicaIndex} of each shard, and on no other. */
+  private void retainCutOnOneReplica(String name, int replicaIndex) {
+    try (NodeClient client = ClusterExports.connectToNodes(cluster.getConfig())) {
+      var _ = client.listRetainedSnapshots();
+      Request request =
+          new CutRequest.RetainSnapshot(
+              new ReadOptions(client.getPosition(), ReadOptions.UNCHECKED, SECONDS.toNanos(4)),
+              new RetentionOptions(
+                  Duration.between(Instant.EPOCH, Instant.now()).toNanos(),
+                  SnapshotKind.NAMED,
+                  "",
+                  name,
+                  HOURS.toNanos(1),
+                  Long.MAX_VALUE),
+              /* durable= */ true);
+      cutNames.add(name);
+      List<CompletableFuture<Reply>> replies =
+          IntStream.range(0, client.getTopology().getShardCount())
+              .mapToObj(shard ->
+                  client.call(client.getTopology().getReplicas(shard).get(replicaIndex), request))
+              .toList();
+      assertThat(replies.stream().map(CompletableFuture::join))
+          .allMatch(Reply.Reached.class::isInstance);
+    }
   }
 
   private void createCut(String name) {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Readers of a name whose {@code cuts create} needs several attempts. */
 class NamedCutRetryIT {
@@ -34,9 +33,6 @@ class NamedCutRetryIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R175: a name resolves to an attempt that is later released",
-      withExceptions = CutMismatchException.class)
   void readersAgreeDuringAndAfterTheCreation() throws Exception {
     try (TestCluster cluster = TestCluster.start(1);
         Connection writer = cluster.connect("a")) {

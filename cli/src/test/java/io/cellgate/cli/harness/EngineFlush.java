@@ -14,9 +14,6 @@ import io.cellgate.transport.protocol.RetentionOptions;
 
 /** Moves the rows of an idle cluster into the table files of every replica, primary or not. */
 public final class EngineFlush {
-  private static final RetentionOptions OPTIONS =
-      RetentionOptions.createForExport(1, "engine flush", SECONDS.toNanos(600), Long.MAX_VALUE);
-
   private EngineFlush() {}
 
   public static void flushAllEngines(TestCluster cluster) {
@@ -26,6 +23,10 @@ public final class EngineFlush {
             .mapToLong(replica -> replica.state().closedPosition() + replica.state().lagNanos())
             .max()
             .orElseThrow();
+    // A replica refuses the id of a released cut.
+    RetentionOptions options =
+        RetentionOptions.createForExport(
+            clockPosition, "engine flush", SECONDS.toNanos(600), Long.MAX_VALUE);
     try (NodeClient client = ClusterExports.connectToNodes(cluster.getConfig())) {
       for (ReplicaSpec replica : client.getTopology().getReplicas()) {
         Waiting.waitUntil(
@@ -34,18 +35,20 @@ public final class EngineFlush {
               NodeStatus state = cluster.getStatus().getReplica(replica.id()).state();
               return state.closedPosition() >= clockPosition
                   && state.historyBytes() == 0
-                  && client.call(replica, createCheckpointRequest(state.closedPosition())).join()
+                  && client
+                          .call(replica, createCheckpointRequest(state.closedPosition(), options))
+                          .join()
                       instanceof Reply.Reached;
             });
       }
-      client.releaseCut(OPTIONS.snapshotId());
+      client.releaseCut(options.snapshotId());
     }
   }
 
-  private static Request createCheckpointRequest(long position) {
+  private static Request createCheckpointRequest(long position, RetentionOptions options) {
     return new CutRequest.RetainSnapshot(
         new ReadOptions(position, ReadOptions.UNCHECKED, SECONDS.toNanos(1)),
-        OPTIONS,
+        options,
         /* durable= */ true);
   }
 }

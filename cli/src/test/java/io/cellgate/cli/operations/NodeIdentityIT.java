@@ -5,10 +5,13 @@ import static io.cellgate.cli.harness.Queries.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.cli.export.ClusterExports;
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.harness.Waiting;
 import io.cellgate.cli.local.ProcessLauncher;
+import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.export.cut.NodeClient;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
@@ -18,6 +21,8 @@ import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.ProcessConfig;
 import io.cellgate.server.config.ProcessOwner;
 import io.cellgate.server.config.TopologyFile;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -89,6 +94,23 @@ class NodeIdentityIT {
     try (ClusterAdmin admin = new ClusterAdmin(TopologyFile.read(config.getFile()))) {
       admin.waitUntilServing(Duration.ofMinutes(2));
       assertThat(admin.getStatus().getReplica(REPLICA_ID).problem()).isEmpty();
+    }
+  }
+
+  /** An export or a backup keeps its client for hours or months. */
+  @Test
+  void runningToolReachesAReplacedNode() {
+    ReplicaSpec replica = config.findReplica(REPLICA_ID);
+    try (NodeClient client = ClusterExports.connectToNodes(config)) {
+      cluster.wipe(nodeId);
+      replaceNode(OTHER_HOST).requireSuccess();
+      cluster.startStopped();
+
+      Waiting.waitUntil(
+          "the client reaches " + replica.id(),
+          () ->
+              client.call(replica, new SnapshotRequest.ListSnapshots()).join()
+                  instanceof Reply.SnapshotList);
     }
   }
 

@@ -3,6 +3,7 @@ package io.cellgate.export.cut;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.transport.protocol.CutDirectory;
 import io.cellgate.transport.protocol.EndedCut;
+import io.cellgate.transport.protocol.PendingCutName;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import java.time.Duration;
@@ -27,22 +28,26 @@ public final class NamedCutIds {
   }
 
   /**
-   * Returns the ids of earlier attempts whose release a replica in {@code lists} has missed, and
-   * its peers have forgotten. Throws if a cut of another command has the name.
+   * Returns the ids of earlier attempts and ended cuts with which a replica in {@code lists} still
+   * reserves the name. Throws if a cut of another command has the name.
    */
   List<Long> findUnreleasedIds(Collection<Reply.SnapshotList> lists) {
-    List<Long> liveIds =
+    List<RetainedSnapshotStatus> otherCuts =
         new CutDirectory(lists)
             .getLiveCuts()
-            .filter(cut -> cut.hasName(name) && cut.durable())
-            .map(RetainedSnapshotStatus::id)
-            .distinct()
+            .filter(cut -> cut.reservesName(name) && !attemptedIds.contains(cut.id()))
             .toList();
-    if (!attemptedIds.containsAll(liveIds)) {
+    if (otherCuts.stream().anyMatch(RetainedSnapshotStatus::durable)) {
       throw ClusterError.SNAPSHOT_UNAVAILABLE.toException(
           "A cut named '" + name + "' exists; release it, or choose another name");
     }
-    return liveIds;
+    return lists.stream()
+        .flatMap(list -> list.cuts().stream())
+        .filter(cut -> cut.reservesName(name))
+        .map(RetainedSnapshotStatus::id)
+        .distinct()
+        .filter(id -> otherCuts.stream().noneMatch(cut -> cut.id() == id))
+        .toList();
   }
 
   /** Exceeds the ids of earlier attempts and of ended cuts, since the highest id owns a name. */
@@ -50,7 +55,7 @@ public final class NamedCutIds {
     Stream<Long> endedIds =
         lists.stream()
             .flatMap(list -> list.endedCuts().stream())
-            .filter(cut -> cut.name().equals(name))
+            .filter(cut -> PendingCutName.removeSuffix(cut.name()).equals(name))
             .map(EndedCut::id);
     long lastId = Stream.concat(endedIds, attemptedIds.stream()).reduce(0L, Math::max);
     long id = Math.max(Duration.between(Instant.EPOCH, time).toNanos(), lastId + 1);

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class NodeClient implements AutoCloseable {
   private final NettyEventLoop loop = loops.getLoops().getFirst();
   private final PositionClock clock;
   private final Map<String, NodeLink> links = new HashMap<>();
+  private final AtomicBoolean isRefreshRunning = new AtomicBoolean();
   private volatile Topology topology;
   private long nextRefreshNanoTime = System.nanoTime();
   private volatile @Nullable Throwable failure;
@@ -100,7 +102,20 @@ public final class NodeClient implements AutoCloseable {
     loop.execute(() ->
         topology.getReplicas().forEach(node -> getLink(node).send(createRequest.apply(node))));
     // So that the next call reaches the replicas that moves have added.
-    Thread.startVirtualThread(this::refreshTopology);
+    startTopologyRefresh();
+  }
+
+  /** Also learns the addresses of replaced nodes. It does not wait. */
+  private void startTopologyRefresh() {
+    if (isRefreshRunning.compareAndSet(false, true)) {
+      Thread.startVirtualThread(() -> {
+        try {
+          refreshTopology();
+        } finally {
+          isRefreshRunning.set(false);
+        }
+      });
+    }
   }
 
   /** Returns a position at or above the clock of every node that has answered. */
@@ -124,6 +139,12 @@ public final class NodeClient implements AutoCloseable {
       throw new IllegalStateException("The network thread has failed", cause);
     }
     loop.execute(() -> getLink(node).call(request, reply::complete));
+    var _ =
+        reply.thenAccept(answer -> {
+          if (answer instanceof Reply.Unavailable) {
+            startTopologyRefresh();
+          }
+        });
     return reply.completeOnTimeout(new Reply.Unavailable(true), 1, TimeUnit.MINUTES);
   }
 

@@ -17,6 +17,7 @@ import io.cellgate.sql.catalog.CatalogReader;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.SnapshotRequest;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -26,6 +27,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -192,7 +194,8 @@ public final class ShardReader {
             .noneMatch(error::hasCode)) {
       throw error;
     }
-    if (failures.values().stream().filter(ShardReader::isCutMissing).count() == replicas.size()) {
+    if (failures.values().stream().filter(ShardReader::isCutMissing).count() == replicas.size()
+        && !hasSplitCuts()) {
       throw new CutLostException(
           (sinceCut == null
                   ? "the retained snapshot of shard " + shard + " is gone. "
@@ -204,6 +207,19 @@ public final class ShardReader {
           "no replica has served shard %s for %s s. %s"
               .formatted(shard, policy.timeout().toSeconds(), describeFailures(failures)));
     }
+  }
+
+  /** Returns whether both cuts have holders, which then copy one cut to a holder of the other. */
+  private boolean hasSplitCuts() {
+    if (sinceCut == null) {
+      return false;
+    }
+    Collection<Reply> replies =
+        client.callAll(replicas, new SnapshotRequest.ListSnapshots()).values();
+    return LongStream.of(snapshotId, sinceCut.snapshotId())
+        .allMatch(id ->
+            replies.stream()
+                .anyMatch(reply -> reply instanceof Reply.SnapshotList list && holdsCut(list, id)));
   }
 
   private void addMovedReplicas() {

@@ -1,15 +1,19 @@
 package io.cellgate.export.cut;
 
-import static java.util.Objects.requireNonNull;
+import static io.cellgate.export.cut.RetentionReplies.REQUIRED_SITE_COUNT;
+import static io.cellgate.export.cut.RetentionReplies.countSites;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.export.ExportException;
 import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.PendingCutName;
 import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
@@ -22,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotRetainer {
   static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final long PIN_WAIT_NANOS = SECONDS.toNanos(4);
-  private static final int REQUIRED_SITE_COUNT = 2;
 
   private final NodeClient client;
   private final SnapshotKind kind;
@@ -87,54 +91,76 @@ public final class SnapshotRetainer {
   private DurableCut retainWithRetries(
       Duration timeout, Supplier<ReadOptions> chooseCut, boolean isExact)
       throws InterruptedException {
-    long startNanoTime = System.nanoTime();
+    RetentionTimeout retentionTimeout = new RetentionTimeout(timeout, System.nanoTime());
     NamedCutIds namedCutIds = new NamedCutIds(owner);
     while (true) {
+      // The replies raise the position of the client to that of the cluster at this time, or later.
+      Instant requestTime = Instant.now();
+      Map<ReplicaSpec, Reply.SnapshotList> roles = client.listRetainedSnapshots();
+      boolean isNamed = kind == SnapshotKind.NAMED;
+      if (isNamed) {
+        namedCutIds.findUnreleasedIds(roles.values()).forEach(client::releaseCut);
+      }
+      boolean isPending = isNamed && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
+      LongConsumer recordFailure = retentionTimeout::recordOutage;
+      DurableCut cut;
       try {
-        return attemptRetention(chooseCut, isExact, namedCutIds);
+        List<List<ReplicaSpec>> holdersByShard =
+            IntStream.range(0, client.getTopology().getShardCount())
+                .mapToObj(shard -> chooseHolders(shard, roles))
+                .toList();
+        recordFailure = retentionTimeout::recordFailedAttempt;
+        ReadOptions options = chooseCut.get();
+        long snapshotId =
+            isNamed
+                ? namedCutIds.createId(
+                    computeCutTime(options, isExact, requestTime), roles.values())
+                : new SecureRandom().nextLong();
+        cut =
+            attemptRetention(
+                holdersByShard, options, createRetention(snapshotId, isPending), isExact);
       } catch (ExportException e) {
-        if (System.nanoTime() - startNanoTime >= timeout.toNanos()) {
+        recordFailure.accept(System.nanoTime());
+        if (retentionTimeout.isExpired()) {
           throw new ExportException("cannot retain a cut: " + e.getMessage(), e);
         }
         Thread.sleep(RETRY_DELAY);
+        continue;
       }
+      if (isPending) {
+        new CutPublication(client, owner, cut.snapshotId()).publishName(timeout);
+      }
+      return cut;
     }
   }
 
+  private RetentionOptions createRetention(long snapshotId, boolean isPending) {
+    return new RetentionOptions(
+        snapshotId,
+        kind,
+        "",
+        isPending ? PendingCutName.addSuffix(owner) : owner,
+        lease.toNanos(),
+        diskBudgetBytes);
+  }
+
   private DurableCut attemptRetention(
-      Supplier<ReadOptions> chooseCut, boolean isExact, NamedCutIds namedCutIds) {
-    // The replies raise the position of the client to that of the cluster at this time, or later.
-    Instant requestTime = Instant.now();
-    Map<ReplicaSpec, Reply.SnapshotList> roles = client.listRetainedSnapshots();
-    boolean isNamed = kind == SnapshotKind.NAMED;
-    if (isNamed) {
-      namedCutIds.findUnreleasedIds(roles.values()).forEach(client::releaseCut);
-    }
-    List<List<ReplicaSpec>> candidates =
-        IntStream.range(0, client.getTopology().getShardCount())
-            .mapToObj(shard -> chooseHolders(shard, roles))
-            .toList();
-    List<ReplicaSpec> nodes = candidates.stream().flatMap(List::stream).toList();
-    ReadOptions options = chooseCut.get();
-    long snapshotId =
-        isNamed
-            ? namedCutIds.createId(computeCutTime(options, isExact, requestTime), roles.values())
-            : new SecureRandom().nextLong();
-    Map<ReplicaSpec, Reply> replies =
-        client.callAll(
-            nodes,
-            new CutRequest.RetainSnapshot(
-                options,
-                new RetentionOptions(snapshotId, kind, "", owner, lease.toNanos(), diskBudgetBytes),
-                true));
+      List<List<ReplicaSpec>> holdersByShard,
+      ReadOptions options,
+      RetentionOptions retention,
+      boolean isExact) {
+    Request request = new CutRequest.RetainSnapshot(options, retention, true);
+    RetentionReplies replies =
+        new RetentionReplies(holdersByShard, holder -> client.call(holder, request));
     try {
-      return new DurableCut(
-          snapshotId,
-          options.position(),
-          candidates.stream().map(replicas -> confirmShard(replicas, replies)).toList());
+      return new DurableCut(retention.snapshotId(), options.position(), replies.confirmShards());
     } catch (ExportException e) {
-      client.releaseCut(snapshotId);
-      if (isExact && replies.values().stream().anyMatch(Reply.TooOld.class::isInstance)) {
+      if (!ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+        // A node of release 7db1afcd serves a request even after the release of its cut.
+        replies.waitForReplies();
+      }
+      client.releaseCut(retention.snapshotId());
+      if (isExact && replies.hasTooOldReply()) {
         throw ClusterError.SNAPSHOT_UNAVAILABLE.toException(
             "The token's cut is too old: it is %d s behind, and replicas keep about 7 s of history"
                 .formatted(
@@ -185,34 +211,5 @@ public final class SnapshotRetainer {
       holders.removeIf(replica -> !sites.add(replica.site()));
     }
     return holders;
-  }
-
-  private static DurableCut.Shard confirmShard(
-      List<ReplicaSpec> replicas, Map<ReplicaSpec, Reply> replies) {
-    List<ReplicaSpec> holders = new ArrayList<>();
-    List<String> problems = new ArrayList<>();
-    long logIndex = 0;
-    long recoveryEpoch = Long.MAX_VALUE;
-    for (ReplicaSpec replica : replicas) {
-      switch (requireNonNull(replies.get(replica))) {
-        case Reply.Reached reached -> {
-          logIndex = reached.logIndex();
-          recoveryEpoch = Math.min(recoveryEpoch, reached.recoveryEpoch());
-          holders.add(replica);
-        }
-        case Reply.Failed failed -> problems.add(failed.error().getMessage());
-        case Reply.TooOld _ -> problems.add("The cut was too old for " + replica.id());
-        default -> problems.add("Replica " + replica.id() + " is unreachable");
-      }
-    }
-    if (countSites(holders) < REQUIRED_SITE_COUNT) {
-      throw new ExportException(String.join("; ", problems));
-    }
-    return new DurableCut.Shard(
-        logIndex, holders.stream().map(ReplicaSpec::id).toList(), recoveryEpoch);
-  }
-
-  private static long countSites(List<ReplicaSpec> replicas) {
-    return replicas.stream().map(ReplicaSpec::site).distinct().count();
   }
 }

@@ -3,6 +3,8 @@ package io.cellgate.export.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.transport.protocol.EndedCut;
+import io.cellgate.transport.protocol.PendingCutName;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.SnapshotKind;
@@ -31,10 +33,48 @@ class NamedCutIdsTest {
         .hasMessageContaining("A cut named 'nightly' exists");
   }
 
+  @Test
+  void pendingCutOfAnotherCommandTakesTheName() {
+    List<Reply.SnapshotList> lists =
+        List.of(createList(1, PendingCutName.addSuffix("nightly"), true));
+    assertThatThrownBy(() -> ids.findUnreleasedIds(lists))
+        .hasMessageContaining("A cut named 'nightly' exists");
+  }
+
+  @Test
+  void attemptThatWaitsForItsCheckpointIsReleased() {
+    long id = ids.createId(TIME, List.of());
+    assertThat(ids.findUnreleasedIds(List.of(createList(id, "nightly", false))))
+        .containsExactly(id);
+  }
+
+  @Test
+  void cutThatOtherReplicasListAsEndedIsReleased() {
+    Reply.SnapshotList endedList =
+        createList(List.of(), List.of(new EndedCut(1, "nightly", "it was released", true)));
+    assertThat(ids.findUnreleasedIds(List.of(createList(1, "nightly", true), endedList)))
+        .containsExactly(1L);
+  }
+
+  @Test
+  void runningAttemptOfAnotherCommandIsNotReleased() {
+    assertThat(ids.findUnreleasedIds(List.of(createList(1, "nightly", false)))).isEmpty();
+  }
+
   private static List<Reply.SnapshotList> createLists(long id) {
-    RetainedSnapshotStatus cut =
-        new RetainedSnapshotStatus(id, 1, 0, 1, SnapshotKind.NAMED, "nightly", true, 1, 0);
-    VoterSets voters = new VoterSets(0, List.of());
-    return List.of(new Reply.SnapshotList(false, true, true, 0, List.of(cut), List.of(), voters));
+    return List.of(createList(id, "nightly", true));
+  }
+
+  private static Reply.SnapshotList createList(long id, String owner, boolean isDurable) {
+    return createList(
+        List.of(
+            new RetainedSnapshotStatus(id, 1, 0, 1, SnapshotKind.NAMED, owner, isDurable, 1, 0)),
+        List.of());
+  }
+
+  private static Reply.SnapshotList createList(
+      List<RetainedSnapshotStatus> cuts, List<EndedCut> endedCuts) {
+    return new Reply.SnapshotList(
+        false, true, true, 0, cuts, endedCuts, new VoterSets(0, List.of()));
   }
 }

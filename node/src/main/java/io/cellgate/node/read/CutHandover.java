@@ -10,6 +10,7 @@ import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.SnapshotKind;
 import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,9 @@ final class CutHandover {
   /** For each replica that has answered, its durable named and export cuts. */
   private final Map<String, Set<Long>> cutIdsByReplicaId = new HashMap<>();
 
+  /** The named cuts that the learner has refused or released, as for their size. */
+  private final Set<Long> rejectedCutIds = new HashSet<>();
+
   /** {@code configuration} has a learner. */
   CutHandover(ShardConfiguration configuration, Map<ReplicaSpec, Reply> replies) {
     this.move = requireNonNull(configuration.move());
@@ -47,6 +51,9 @@ final class CutHandover {
                 .filter(RetainedSnapshotStatus::durable)
                 .map(RetainedSnapshotStatus::id)
                 .collect(Collectors.toSet()));
+        if (replica.id().equals(move.incoming().id())) {
+          list.endedCuts().forEach(cut -> rejectedCutIds.add(cut.id()));
+        }
       }
     });
   }
@@ -59,7 +66,8 @@ final class CutHandover {
   boolean isCopyDue(long snapshotId) {
     return isHolder(move.outgoingId(), snapshotId)
         && !isHolder(move.incoming().id(), snapshotId)
-        && countTargetSites(snapshotId) < SITE_COUNT;
+        && countTargetSites(snapshotId)
+            < (rejectedCutIds.contains(snapshotId) ? MIN_HOLDER_SITE_COUNT : SITE_COUNT);
   }
 
   /** {@code learnerAgeNanos} is the time since the learner was added. */

@@ -11,6 +11,7 @@ import io.cellgate.node.service.NodeContext;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.SnapshotRequest;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ final class HolderMonitor {
 
   private final PeerReadLinks links;
   private final CutRecorder recorder;
+  private final CutPublisher publisher;
 
   /** The replies of the running round, or null between rounds. */
   private @Nullable Map<ReplicaSpec, Reply> replies;
@@ -64,8 +66,10 @@ final class HolderMonitor {
       Supplier<Topology> topology,
       RetainedSnapshots cuts,
       PeerReadLinks links,
-      CutRecorder recorder) {
+      CutRecorder recorder,
+      CutPublisher publisher) {
     this.recorder = recorder;
+    this.publisher = publisher;
     this.context = context;
     this.topology = topology;
     this.cuts = cuts;
@@ -154,10 +158,15 @@ final class HolderMonitor {
     if (hasMajorityOfLists(current)) {
       cuts.replicateNamedCuts();
     }
+    SplitCuts splitCuts = new SplitCuts(configuration.voters(), current);
     for (RetainedSnapshot cut : cuts.getReplicatedCuts()) {
-      new HolderPlacement(cut.getId(), configuration.voters(), current)
-          .findCandidatesBySite(context.spec())
-          .forEach(candidates -> offerCut(cut, candidates));
+      Collection<List<ReplicaSpec>> candidatesBySite =
+          new HolderPlacement(cut.getId(), configuration.voters(), current)
+              .findCandidatesBySite(context.spec());
+      candidatesBySite.forEach(candidates -> offerCut(cut, candidates));
+      if (candidatesBySite.isEmpty() && !context.spec().equals(context.log().findPrimary())) {
+        offerCut(cut, splitCuts.findCandidates(cut.getId()));
+      }
     }
     if (hasLearner(configuration)) {
       CutHandover handover = new CutHandover(configuration, current);
@@ -199,6 +208,7 @@ final class HolderMonitor {
               current.put(replica, reply);
               if (reply instanceof Reply.SnapshotList list) {
                 cuts.reconcileNamedCuts(list);
+                publisher.adoptNames(list);
               }
             });
         cuts.getUnrenewedExportCuts().forEach(cut -> checkRelease(cut, replica));

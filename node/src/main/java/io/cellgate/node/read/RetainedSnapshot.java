@@ -1,5 +1,6 @@
 package io.cellgate.node.read;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -16,6 +17,7 @@ import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.HistoryView;
 import io.cellgate.storage.SnapshotView;
 import io.cellgate.storage.Write;
+import io.cellgate.transport.protocol.PendingCutName;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
@@ -43,7 +45,9 @@ final class RetainedSnapshot {
   private static final long MIN_CLOCK_MARGIN_NANOS = SECONDS.toNanos(60);
   private static final long CHECK_SPREAD_NANOS_PER_REPLICA = MILLISECONDS.toNanos(20);
 
-  final RetentionOptions retention;
+  /** Changes only when a {@link CutPublisher} has stored the cut's name. */
+  volatile RetentionOptions retention;
+
   final long position;
   final long logIndex;
 
@@ -173,7 +177,13 @@ final class RetainedSnapshot {
     byte[] sourceMarker = checkpoint.get(key);
     byte[] marker = new byte[sourceMarker == null ? 0 : sourceMarker.length + 1];
     checkpoint.addWrites(List.of(new Write(key, marker)));
-    checkpoint.complete(encodeDescription(marker));
+    checkpoint.complete(encodeDescription(retention, marker));
+  }
+
+  /** Stores the name of this pending cut in its {@code checkpoint}. Blocks. */
+  void storeName(Checkpoint checkpoint) {
+    checkpoint.replaceDescription(
+        encodeDescription(retention.asPublished(), requireNonNull(checkpoint.getEndMarker())));
   }
 
   /** Replaces the marker for a checkpoint of an earlier release. */
@@ -198,9 +208,9 @@ final class RetainedSnapshot {
     return false;
   }
 
-  private byte[] encodeDescription(byte[] marker) {
+  private byte[] encodeDescription(RetentionOptions options, byte[] marker) {
     ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
-    retention.writeTo(writer);
+    options.writeTo(writer);
     byte[] body =
         writer
             .writeLong(position)
@@ -235,6 +245,10 @@ final class RetainedSnapshot {
 
   boolean isNamed() {
     return retention.kind() == SnapshotKind.NAMED;
+  }
+
+  boolean isPending() {
+    return isNamed() && PendingCutName.hasSuffix(retention.owner());
   }
 
   /**

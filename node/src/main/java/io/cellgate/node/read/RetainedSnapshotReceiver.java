@@ -252,7 +252,9 @@ final class RetainedSnapshotReceiver {
               missingBytes,
               usableBytes - cuts.getOtherReplicasBytes() - missingBytes);
       if (limit != null) {
-        logFailure("it needs " + missingBytes + " bytes, more than " + limit);
+        String reason = "a copy needs " + missingBytes + " bytes, more than " + limit;
+        logFailure(reason);
+        cuts.recordOversizedCopy(offer.retention(), reason);
       }
       return limit == null;
     }

@@ -23,6 +23,7 @@ import io.cellgate.storage.VersionStore;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.EndedCut;
+import io.cellgate.transport.protocol.PendingCutName;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
@@ -195,6 +196,11 @@ public final class RetainedSnapshots {
   /** Retains the cut of {@code request}, at or below which nothing is in doubt, and answers. */
   void retain(Call call, CutRequest.RetainSnapshot request) {
     releaseInvalidCuts();
+    // A release passes a request that waits in the queue, or for its position.
+    if (isReleasedByOwner(request.retention().snapshotId())) {
+      failCall(call, RELEASED_BY_OWNER);
+      return;
+    }
     RetainedSnapshot cut = cuts.get(request.retention().snapshotId());
     String quota = cut == null ? findExceededQuota(request.retention()) : null;
     if (quota != null) {
@@ -306,14 +312,26 @@ public final class RetainedSnapshots {
         reason.equals(RELEASED_BY_OWNER)
             || reason.equals(LEASE_EXPIRED)
             || reason.equals(RELEASED_BY_RECOVERY);
-    endedCuts.addLast(new EndedCut(cut.getId(), cut.retention.owner(), reason, isFinal));
-    if (endedCuts.size() > MAX_ENDED_CUTS) {
-      endedCuts.removeFirst();
-    }
+    addEndedCut(new EndedCut(cut.getId(), cut.retention.owner(), reason, isFinal));
     if (isFinal) {
       rememberRelease(cut.getId());
     }
     trackNamedCuts();
+  }
+
+  /** Lists a named cut as ended here, so that a {@link CutHandover} does not wait for it. */
+  void recordOversizedCopy(RetentionOptions retention, String reason) {
+    if (retention.kind() == SnapshotKind.NAMED
+        && endedCuts.stream().noneMatch(ended -> ended.id() == retention.snapshotId())) {
+      addEndedCut(new EndedCut(retention.snapshotId(), retention.owner(), reason, false));
+    }
+  }
+
+  private void addEndedCut(EndedCut ended) {
+    endedCuts.addLast(ended);
+    if (endedCuts.size() > MAX_ENDED_CUTS) {
+      endedCuts.removeFirst();
+    }
   }
 
   /** Takes ownership of {@code cut}, a copy that is not from before {@link #getAppliedEpoch}. */
@@ -462,9 +480,11 @@ public final class RetainedSnapshots {
     List<RetainedSnapshot> ofKind =
         cuts.values().stream().filter(cut -> cut.retention.kind() == retention.kind()).toList();
     // Of two commands that create one name at once, only one gets two sites of every shard.
+    String name = PendingCutName.removeSuffix(retention.owner());
     if (ofKind.stream()
-        .anyMatch(cut -> cut.isNamed() && cut.retention.owner().equals(retention.owner()))) {
-      return "cuts with the name '" + retention.owner() + "'";
+        .anyMatch(cut ->
+            cut.isNamed() && PendingCutName.removeSuffix(cut.retention.owner()).equals(name))) {
+      return "cuts with the name '" + name + "'";
     }
     if (exceedsShare(retention.kind(), ofKind, 1)) {
       return retention.kind().getPluralName();

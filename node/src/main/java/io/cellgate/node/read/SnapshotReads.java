@@ -61,6 +61,7 @@ public final class SnapshotReads {
   private final BackgroundThrottle throttle;
   private final PeerReadLinks links;
   private final CutRecorder recorder;
+  private final CutPublisher publisher;
   private final HolderMonitor holders;
   private final RetainedSnapshotReceiver receiver;
   private int scanCount;
@@ -85,7 +86,8 @@ public final class SnapshotReads {
     this.throttle = context.log().getBackgroundThrottle();
     this.links = new PeerReadLinks(context, network);
     this.recorder = new CutRecorder(context, cuts);
-    this.holders = new HolderMonitor(context, topology, cuts, links, recorder);
+    this.publisher = new CutPublisher(context, cuts);
+    this.holders = new HolderMonitor(context, topology, cuts, links, recorder, publisher);
     this.receiver = new RetainedSnapshotReceiver(context, engine, cuts);
     context
         .log()
@@ -138,6 +140,8 @@ public final class SnapshotReads {
           call.reply(listCuts(primary));
         }
       }
+      case SnapshotRequest.PublishSnapshot(long snapshotId) ->
+          publisher.publishCut(call, snapshotId);
       case SnapshotRequest.ListSnapshots _ -> call.reply(listCuts(primary));
       case SnapshotRequest.OfferSnapshot offer -> {
         if (primary) {

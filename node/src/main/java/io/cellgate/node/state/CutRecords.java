@@ -2,11 +2,14 @@ package io.cellgate.node.state;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.shard.Cursor;
+import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.storage.Write;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 public final class CutRecords {
   private final Map<Long, Command.RecordCut> recordsById = new TreeMap<>();
 
+  /** A subset of those, which a primary lists in each maintenance round. */
+  private final Map<Long, Command.RecordCut> unreleasedById = new TreeMap<>();
+
   CutRecords(KeyValueReader engine) {
-    byte[] stored = engine.get(MetadataKey.CUT_RECORDS.getKey());
-    if (stored != null) {
-      new ByteReader(stored)
-          .readList(reader -> (Command.RecordCut) Command.readFrom(reader))
-          .forEach(record -> recordsById.put(record.id(), record));
+    try (Cursor cursor = engine.scan(KeyRange.ofPrefix(MetadataKey.CUT_RECORD.getKey()), false)) {
+      while (cursor.advance()) {
+        putRecord((Command.RecordCut) Command.readFrom(new ByteReader(cursor.getValue())));
+      }
     }
   }
 
@@ -36,28 +41,52 @@ public final class CutRecords {
 
   /** Returns the cuts that are not released, and whose lease lasts beyond {@code position}. */
   public List<Command.RecordCut> listLiveRecords(long position) {
-    return recordsById.isEmpty()
+    return unreleasedById.isEmpty()
         ? List.of()
-        : recordsById.values().stream()
-            .filter(record -> !record.released() && record.expiryPosition() > position)
+        : unreleasedById.values().stream()
+            .filter(record -> record.expiryPosition() > position)
             .toList();
   }
 
-  /** Applies {@code record}, whose entry has {@code position}, and returns the write to store. */
-  Write applyRecord(Command.RecordCut record, long position) {
-    recordsById.merge(record.id(), record, (old, _) -> old.released() ? old : record);
-    recordsById.values().removeIf(other -> other.expiryPosition() <= position);
-    ByteWriter value = new ByteWriter().writeList(recordsById.values(), Command::writeTo);
-    return new Write(MetadataKey.CUT_RECORDS.getKey(), value.toByteArray());
+  /**
+   * Applies {@code record}, whose entry has {@code position}, and adds its writes to {@code
+   * metadata}.
+   */
+  void applyRecord(Command.RecordCut record, long position, List<Write> metadata) {
+    if (!isReleased(record.id()) && record.expiryPosition() > position) {
+      putRecord(record);
+      ByteWriter value = new ByteWriter();
+      record.writeTo(value);
+      metadata.add(new Write(getKey(record.id()), value.toByteArray()));
+    }
+    deleteRecords(other -> other.expiryPosition() <= position, metadata);
   }
 
   /**
-   * Forgets all cuts, as a forced recovery releases them, and adds the write to {@code metadata}.
+   * Forgets all cuts, as a forced recovery releases them, and adds the writes to {@code metadata}.
    */
   void clearRecords(List<Write> metadata) {
-    if (!recordsById.isEmpty()) {
-      recordsById.clear();
-      metadata.add(new Write(MetadataKey.CUT_RECORDS.getKey(), null));
+    deleteRecords(_ -> true, metadata);
+  }
+
+  private void putRecord(Command.RecordCut record) {
+    recordsById.put(record.id(), record);
+    if (record.released()) {
+      unreleasedById.remove(record.id());
+    } else {
+      unreleasedById.put(record.id(), record);
     }
+  }
+
+  private void deleteRecords(Predicate<Command.RecordCut> isDeleted, List<Write> metadata) {
+    for (Command.RecordCut record : recordsById.values().stream().filter(isDeleted).toList()) {
+      recordsById.remove(record.id());
+      unreleasedById.remove(record.id());
+      metadata.add(new Write(getKey(record.id()), null));
+    }
+  }
+
+  private static byte[] getKey(long id) {
+    return new ByteWriter().writeRaw(MetadataKey.CUT_RECORD.getKey()).writeLong(id).toByteArray();
   }
 }

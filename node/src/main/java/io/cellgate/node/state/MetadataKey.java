@@ -20,7 +20,8 @@ public enum MetadataKey {
   /** This key and the next belong to {@link SharedCommits}. */
   LAST_GAPS('G'),
   SHARED_COMMITS('S'),
-  CUT_RECORDS('N'),
+  /** The prefix of one key for each cut of {@link CutRecords}, which ends with the cut's id. */
+  CUT_RECORD('R'),
   OUTCOME('O'),
   PREPARE('P');
 

@@ -327,8 +327,7 @@ public final class ShardState {
       }
       case Command.ExpireOutcomes(long watermark, List<TransactionId> ids) ->
           change.metadata().addAll(outcomes.expireOutcomes(watermark, ids));
-      case Command.RecordCut record ->
-          change.metadata().add(cutRecords.applyRecord(record, position));
+      case Command.RecordCut record -> cutRecords.applyRecord(record, position, change.metadata());
       case Command.Watermark(long watermark) ->
           change.metadata().addAll(outcomes.expireAllBelow(watermark));
     }

@@ -3,6 +3,8 @@ package io.cellgate.server.admin;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.PlacementMap;
+import io.cellgate.server.config.ProcessConfig;
+import io.cellgate.server.config.TopologyFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,7 +43,25 @@ public final class PlacementView {
   }
 
   public synchronized void merge(PlacementMap updates) {
-    ClusterConfig merged = config.withPlacementMap(updates);
+    setConfig(config.withPlacementMap(updates));
+  }
+
+  /**
+   * Adopts the addresses that {@code cluster replace-node} has since written to the topology file.
+   */
+  public synchronized void readReplacements() {
+    List<ProcessConfig> replacements =
+        TopologyFile.readCurrent(config).getProcesses().stream()
+            .filter(process ->
+                config.getProcessIds().contains(process.id())
+                    && process.generation() > config.getProcess(process.id()).generation())
+            .toList();
+    if (!replacements.isEmpty()) {
+      setConfig(config.withProcesses(replacements));
+    }
+  }
+
+  private void setConfig(ClusterConfig merged) {
     if (!merged.equals(config)) {
       listeners.forEach(listener -> listener.accept(merged));
       config = merged;

@@ -149,7 +149,7 @@ public final class TopologyFile {
   }
 
   /** Returns what the file of {@code config} has now, or {@code config} if that is unusable. */
-  private static ClusterConfig readCurrent(ClusterConfig config) {
+  public static ClusterConfig readCurrent(ClusterConfig config) {
     try {
       ClusterConfig stored = read(config.getFile());
       return stored.getSettings().clusterId() == config.getSettings().clusterId() ? stored : config;

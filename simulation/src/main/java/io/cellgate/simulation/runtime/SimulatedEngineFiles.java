@@ -302,6 +302,13 @@ public final class SimulatedEngineFiles {
         }
 
         @Override
+        public void replaceDescription(byte[] description) {
+          // The checkpoint can have outlived the process that created it.
+          requireDiskSpace();
+          super.replaceDescription(description);
+        }
+
+        @Override
         public void close() {
           openReaderCount--;
           storedCheckpoints.remove(this);
@@ -371,6 +378,10 @@ public final class SimulatedEngineFiles {
 
     private void beginFileWrite() {
       process.beginDiskOperation();
+      requireDiskSpace();
+    }
+
+    private void requireDiskSpace() {
       if (full) {
         throw new UncheckedIOException(new IOException("No space left on device"));
       }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.PendingCutName;
 import io.cellgate.transport.protocol.ReadOptions;
+import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.RetentionOptions;
@@ -121,12 +123,87 @@ final class NamedCutScenarioTest extends Scenario {
     releaseCut(cluster.getReplicas(0));
   }
 
+  @Test
+  void requestThatItsReleaseHasPassedRetainsNothing() {
+    HostedReplica holder = holders.getFirst();
+    callDirectly(holder, new SnapshotRequest.RenewSnapshot(cutId + 1, 0, true));
+    retainCut(cutId + 1, "tuesday", List.of(holder));
+    runForMillis(500);
+
+    assertThat(listOwners(holder)).containsExactly("monday");
+    releaseCut(cluster.getReplicas(0));
+  }
+
+  @Test
+  void publishedNameSurvivesARestartAndReachesTheOtherHolders() {
+    String pendingName = PendingCutName.addSuffix("tuesday");
+    retainCut(cutId + 1, pendingName, holders);
+    runForMillis(1000);
+    retainCut(cutId + 2, "tuesday", holders);
+    runForMillis(10_000);
+    assertThat(holders)
+        .allSatisfy(
+            holder -> assertThat(listOwners(holder)).containsExactly("monday", pendingName));
+
+    HostedReplica publisher = holders.getLast();
+    assertThat(callDirectly(publisher, new SnapshotRequest.PublishSnapshot(cutId + 1)))
+        .isInstanceOf(Reply.Reached.class);
+    holders.forEach(holder -> holder.getNode().crash());
+    holders.forEach(holder -> holder.getNode().start());
+    runForMillis(30_000);
+
+    assertThat(holders)
+        .allSatisfy(holder ->
+            assertThat(listOwners(holder)).containsExactlyInAnyOrder("monday", "tuesday"));
+    releaseCut(cluster.getReplicas(0));
+  }
+
+  /** Sites a and b have the two cuts on different replicas, and site c has only the primary. */
+  @Test
+  void cutsThatNoFollowerHoldsTogetherAreJoinedOnOne() {
+    retainCut(cutId + 1, "tuesday", List.of(getReplica(0, 0), getReplica(0, 1), getReplica(0, 4)));
+    getReplica(0, 0).execute(replica -> replica.transferPrimary(4));
+    runForMillis(14_000);
+
+    assertThat(cluster.getReplicas(0).subList(0, 4).stream().map(this::countCuts))
+        .containsExactlyInAnyOrder(1L, 1L, 1L, 2L);
+    releaseCut(cluster.getReplicas(0));
+  }
+
+  @Test
+  void cutWhoseCopyExceedsItsDiskBudgetBlocksOnlyAMoveThatLeavesItInOneSite() {
+    retainCut(cutId + 1, "tuesday", holders, /* diskBudgetBytes= */ 1);
+    runForMillis(1000);
+
+    for (HostedReplica outgoing : holders.subList(0, 2)) {
+      cluster
+          .getPlacement()
+          .proposeMove(outgoing, cluster.addNode(outgoing.getMachine().getSite()));
+      runForMillis(20_000);
+    }
+
+    assertThat(listVoters()).doesNotContain(holders.get(0)).contains(holders.get(1));
+    releaseCut(cluster.getReplicas(0));
+    releaseCut(holders);
+    runForMillis(10_000);
+  }
+
+  private static List<String> listOwners(HostedReplica replica) {
+    return replica.findStatus().retainedSnapshots().stream()
+        .map(RetainedSnapshotStatus::owner)
+        .toList();
+  }
+
   private void retainCut(long id, String name, List<HostedReplica> replicas) {
+    retainCut(id, name, replicas, Long.MAX_VALUE);
+  }
+
+  private void retainCut(long id, String name, List<HostedReplica> replicas, long diskBudgetBytes) {
     Request retain =
         new CutRequest.RetainSnapshot(
             new ReadOptions(cutId, ReadOptions.UNCHECKED, SECONDS.toNanos(1)),
             new RetentionOptions(
-                id, SnapshotKind.NAMED, "", name, HOURS.toNanos(1), Long.MAX_VALUE),
+                id, SnapshotKind.NAMED, "", name, HOURS.toNanos(1), diskBudgetBytes),
             true);
     releases.add(new SnapshotRequest.RenewSnapshot(id, 0, true));
     replicas.forEach(holder -> getRouter("c").call(holder, List.of(retain), _ -> {}));

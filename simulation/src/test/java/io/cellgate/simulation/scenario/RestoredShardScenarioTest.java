@@ -192,6 +192,24 @@ final class RestoredShardScenarioTest extends Scenario {
         .isEqualTo(isPartial);
   }
 
+  @Test
+  void shardThatStartsAfterALaterElectionStillReportsAPartialTransaction() {
+    List<DataDirectory> olderBackups = createBackups(cluster.getNodes(0));
+    runForMillis(100);
+    incrementOnBothShards();
+    runForMillis(3000);
+    cluster.getNodes(1).forEach(Member::losePower);
+    restoreNodes(olderBackups);
+    runForMillis(6000);
+    cluster.findPrimary(0).getNode().crash();
+    runForMillis(6000);
+    heal();
+    runForMillis(20_000);
+
+    assertThat(cluster.getCounters().getCounter(NodeStatus.PARTIAL_TRANSACTIONS_COUNTER).sum())
+        .isPositive();
+  }
+
   private static final class PartialTransactionException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

@@ -3,6 +3,7 @@ package io.cellgate.simulation.scenario;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cluster;
@@ -29,10 +30,19 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads that outlast the replicas' history, and the snapshots that they retain. */
 final class SlowScanScenarioTest extends Scenario {
   private static final ShardRequest SCAN = ListProgram.createFullScan(0, 1);
+
+  private static final class RefusedPageException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    RefusedPageException(DatabaseException cause) {
+      super(cause);
+    }
+  }
 
   private final List<Scan> scans = new ArrayList<>();
 
@@ -96,6 +106,38 @@ final class SlowScanScenarioTest extends Scenario {
     writeForSeconds(22);
 
     assertThat(scan.readNextPage()).isNull();
+  }
+
+  @Test
+  void scanThatRetainedItsCutOutlivesAOneWayPartition() {
+    assertThat(startScanInOneWayPartition(2).readNextPage()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N66: a replica whose freshness proof has expired retains no cut",
+      withExceptions = RefusedPageException.class)
+  void scanThatStartsInTheLastSecondOfItsReplicasProofOutlivesAOneWayPartition() {
+    DatabaseException error = startScanInOneWayPartition(4).readNextPage();
+
+    if (error != null) {
+      assertThat(error.hasCode(ClusterError.NOT_FRESH)).isTrue();
+      throw new RefusedPageException(error);
+    }
+  }
+
+  /** Nothing that site c sends arrives from {@code delaySeconds} before the scan's first page. */
+  private Scan startScanInOneWayPartition(int delaySeconds) {
+    addFault(
+        cluster
+            .getNetwork()
+            .partition((sender, receiver) ->
+                sender.getSite().equals("c") && !receiver.getSite().equals("c")));
+    writeForSeconds(delaySeconds);
+    runForMillis(200);
+    Scan scan = new Scan(Recency.ROUTER_WRITES).start();
+    writeForSeconds(14);
+    return scan;
   }
 
   @Test

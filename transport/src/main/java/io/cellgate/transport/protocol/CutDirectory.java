@@ -85,6 +85,10 @@ public record CutDirectory(Collection<Reply.SnapshotList> lists, long minRecover
   }
 
   public DatabaseException createMissingError(String name) {
+    if (getLiveCuts().anyMatch(cut -> cut.hasName(PendingCutName.addSuffix(name)))) {
+      return ClusterError.SNAPSHOT_UNAVAILABLE.toException(
+          "Cut '%s' is unavailable: its 'cellgate cuts create' has not finished".formatted(name));
+    }
     String cause =
         getEndedCuts()
             .filter(cut -> cut.name().equals(name))

@@ -33,6 +33,7 @@ import io.cellgate.transport.protocol.ReplicaRequest.RetainHistory;
 import io.cellgate.transport.protocol.SnapshotRequest.ListSnapshots;
 import io.cellgate.transport.protocol.SnapshotRequest.MeasureSnapshot;
 import io.cellgate.transport.protocol.SnapshotRequest.OfferSnapshot;
+import io.cellgate.transport.protocol.SnapshotRequest.PublishSnapshot;
 import io.cellgate.transport.protocol.SnapshotRequest.ReadSnapshot;
 import io.cellgate.transport.protocol.SnapshotRequest.RenewSnapshot;
 import io.cellgate.transport.protocol.SnapshotRequest.ScanChanges;
@@ -64,6 +65,7 @@ public sealed interface Request extends Message
       case RenewSnapshot.TAG ->
           new RenewSnapshot(reader.readLong(), reader.readVarLong(), reader.readBoolean());
       case OfferSnapshot.TAG -> OfferSnapshot.readFields(reader);
+      case PublishSnapshot.TAG -> new PublishSnapshot(reader.readLong());
       case GetLogIndex.TAG -> new GetLogIndex(ReadOptions.readFrom(reader));
       case WaitUntilResolved.TAG -> new WaitUntilResolved(ReadOptions.readFrom(reader));
       case GetChanges.TAG ->

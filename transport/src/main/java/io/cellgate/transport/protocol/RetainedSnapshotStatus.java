@@ -24,6 +24,11 @@ public record RetainedSnapshotStatus(
     return kind == SnapshotKind.NAMED && owner.equals(name);
   }
 
+  /** Like {@link #hasName}, but also true while the cut has its {@link PendingCutName}. */
+  public boolean reservesName(String name) {
+    return kind == SnapshotKind.NAMED && PendingCutName.removeSuffix(owner).equals(name);
+  }
+
   /** Returns the owner, which a client chose, without characters that could control a terminal. */
   public String formatOwner() {
     return owner.replaceAll("\\p{Cntrl}", "?");

@@ -28,6 +28,12 @@ public record RetentionOptions(
         snapshotId, SnapshotKind.EXPORT, "", owner, leaseNanos, diskBudgetBytes);
   }
 
+  /** Returns these options without the suffix of a {@link PendingCutName}. */
+  public RetentionOptions asPublished() {
+    return new RetentionOptions(
+        snapshotId, kind, account, PendingCutName.removeSuffix(owner), leaseNanos, diskBudgetBytes);
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeLong(snapshotId).writeEnum(kind).writeString(account).writeString(owner);
     writer.writeVarLong(leaseNanos).writeVarLong(diskBudgetBytes);

@@ -104,6 +104,19 @@ public sealed interface SnapshotRequest extends Request {
     }
   }
 
+  /**
+   * Durably replaces the {@link PendingCutName} of a named cut by its name. Answered by {@link
+   * Reply.Reached}. Needs cluster version 8.
+   */
+  record PublishSnapshot(long snapshotId) implements SnapshotRequest {
+    static final int TAG = 24;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeLong(snapshotId);
+    }
+  }
+
   /** Answered by {@link Reply.SnapshotList}. */
   record ListSnapshots() implements SnapshotRequest {
     static final int TAG = 22;
