@@ -19,7 +19,6 @@ None is left.
 - Seen: `NodeFailureCounter` counts closed connections, so a read on starved cores got 9001 with no fault.
 - Seen: after R137's fix, 3 of 140 paced statements got 1213 on a busy machine. R58's pacing has no share per account.
 - Seen: R50 also refuses statements that lock no row of the view.
-- Seen in the simulator: in seed 8661, two reverted machines beside three suspended ones lost a commit. In seed 35200 of the unmerged log-only voters, the fault generator reverted four replicas of a shard.
 - Seen: R98's reproduction still showed its bug twice on saturated cores, and passed once. Compaction is suspected.
 
 ## Fixes that no second tester has run on real processes

@@ -1,5 +1,6 @@
 package io.cellgate.simulation.replication;
 
+import io.cellgate.core.runtime.Cancellable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.replication.EntryId;
@@ -62,6 +63,28 @@ final class UndetectableFaultTest {
     shard.getReplicas(0, 1).forEach(SimulatedReplica::kill);
     revertWithClocks(shard.getReplica(2), snapshot);
     shard.getReplicas(3, 4).forEach(SimulatedReplica::start);
+    requireNoPrimaryLacksACommit();
+  }
+
+  /** All three see what a forward step of every wall clock during a site loss shows. */
+  @Test
+  @ExpectedToFail(
+      value = "R203: two peers that were suspended for as long refute the alarm",
+      withExceptions = BrokenPromiseException.class)
+  void revertBesideTwoSuspendedPeersLosesNoWrite() {
+    SimulatedReplica reverted = shard.getReplica(2);
+    shard.runFor(2000);
+    List<Cancellable> suspensions =
+        shard.getReplicas(3, 4).stream()
+            .map(replica -> replica.machine.suspend(/* keepsWallClock= */ true))
+            .toList();
+    MachineSnapshot snapshot = reverted.createMachineSnapshot();
+    commitEntry();
+    shard.runFor(5000);
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::kill);
+    reverted.machine.rewindClock(reverted.revertTo(snapshot), /* keepsWallClock= */ true);
+    reverted.start();
+    suspensions.forEach(Cancellable::cancel);
     requireNoPrimaryLacksACommit();
   }
 
