@@ -1,8 +1,8 @@
 package io.cellgate.simulation.replication;
 
-import io.cellgate.core.runtime.Cancellable;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.replication.EntryId;
 import io.cellgate.simulation.replication.SimulatedReplica.Backup;
 import io.cellgate.simulation.replication.SimulatedReplica.MachineSnapshot;
