@@ -13,4 +13,15 @@ The longest collection took 34 ms. The first guess, that reads waited for the ro
 **Attempt.** A busy node also [sent its keepalives late](X-nodes-late-keepalives.md), which is fixed. With rows of 15 MB, 11 of 12 queries got 9001 before that fix, and 11 and 12 with its first part.
 The rest needs a key computation that can be suspended within a row, which changes the continuation of every scan.
 
+Measured again on 6111d371, with nine processes on three cores and 12 concurrent queries over two rows, beside one connection that repeated a small read:
+
+| Query | Runs | Queries with 9001 | The slowest small read |
+|---|---|---|---|
+| The sort, with rows of 5 MB | 3 | 7, 0 and 2 | 2.7 to 3.3 s |
+| The same rows, unsorted | 2 | 0 | 0.37 s |
+| The sort, with rows of 15 MB | 3 | 11, 8 and 12 | 3.2 to 4.3 s, and 3 to 53 failed |
+| The same rows, unsorted | 2 | 12 just after those sorts, then 0 | 0.32 s, and 4 failed in the first run |
+
+So the keys cause it, and not the size of the rows. No further fix was tried.
+
 The test shows the cause. The integration test depends on the host's speed, so it is not in the suite: [large-keys-test.patch](../alternatives/large-keys-test.patch) has it, unchanged.

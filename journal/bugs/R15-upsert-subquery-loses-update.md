@@ -12,4 +12,5 @@ Found by a model tester of constraints. `ON DUPLICATE KEY UPDATE total = (SELECT
 
 **Cost.** A transaction that holds the duplicate and then inserts into the subquery's range deadlocks with the upsert, as it does at `REPEATABLE READ`. MySQL lets both succeed.
 
-**Open.** The subquery's error is not deferred until a row needs its value. That was not attempted.
+**Open.** The subquery's error is not deferred until a row needs its value. That was not attempted; two designs were only compared by reading.
+Sending the error to the nodes as a value needs a new operator and program form. Continuing as a plain `INSERT` would continue after a failed query, whose locks may be unconfirmed.

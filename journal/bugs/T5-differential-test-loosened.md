@@ -27,3 +27,15 @@ a substituted date, a `REPLACE` that a temporary table cuts, and `SECOND(?)`.
 | Warnings of row comparisons and of counts that no row evaluates; the type of a sum with `MAX(?)`; `NULLIF` of a date parameter; the error for a JSON function's NULL in a `NOT NULL` column | Closed in [W8](W8-more-differences.md), with cases in `differences.txt` |
 | `CONCAT_WS` of a date literal; a parameter added to `YEAR()` in a grouped `AVG` | Still excluded with no test: the minimal statements that were tried agree |
 | Trailing zeros; warnings of `IF`, `CASE` and similar conditions | Not tried |
+
+**Seeds 9000 to 9199** ran once more on 6111d371, without the exclusion of `CONCAT_WS`. Nine of 100,000 statements differed:
+
+| Seeds | Outcome |
+|---|---|
+| 9000, 9089, 9157 | A bug: [R204](R204-parameter-beside-json-in-arithmetic.md) |
+| 9053 | The defect behind the exclusion of `CONCAT_WS`. It shows only from the second row on. `MySqlDefectIT` has it now |
+| 9122 | Probably MySQL's `IN` with a fraction, which takes -2^63 for 2^63; `MySqlDefectIT` has that now. The generated rows were not read |
+| 9199 | MySQL's listed defect of `BETWEEN` with bounds that are equal in the connection's collation |
+| 9066, 9175, 9181 | Differences that the manual lists: a warning of `CAST`, the type of a `COALESCE`, and `NULLIF(1.0, bigint)` |
+
+`INTERSECT` in subqueries stays excluded for the defect that `MySqlDefectIT` shows. Deeper mixing of types was not tried.

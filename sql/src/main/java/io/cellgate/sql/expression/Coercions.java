@@ -277,7 +277,13 @@ final class Coercions {
       return Call.of(Operator.CAST, SqlType.UNSIGNED_BIGINT, unwrapHexadecimal(operand));
     }
     if (type.kind() == TypeKind.JSON) {
-      return Call.of(Operator.CONVERT, SqlType.DOUBLE, operand);
+      // MySQL reads a parameter beside a JSON operand as text, and not as a document.
+      return Call.of(
+          Operator.CONVERT,
+          SqlType.DOUBLE,
+          operand instanceof ParameterSlot
+              ? Call.of(Operator.CONVERT, SqlType.STRING, operand)
+              : operand);
     }
     if (type.getFamily().isTemporal()) {
       return convert(operand, type.scale() == 0 ? SqlType.BIGINT : SqlType.ofDecimal(type.scale()));
