@@ -106,3 +106,4 @@ A model that had not written the change compared each with its predecessor, by r
 | `HotRowOverloadScenarioTest` | A longer queue, with R178 | Not read |
 | `MalformedMessageIT`, `StartPositionScenarioTest`, `EmptiedReplicaTest`, and the 27 expected failures of K68 | Corrected setup, more cases, or a narrower exception | Not read |
 | `DdlInDoubtScenarioTest.catalogLoadsWhileDdlOnAnotherTableIsInDoubt`, an expected failure | Replaced by `priorCatalogLoadsWhileDdlOnAnotherTableIsInDoubt`, which demands the cached catalog and a refused refresh | It demanded that a refresh return a catalog that may lack acknowledged DDL (F131) |
+| `StoredResultTest.fullMemoryBudgetRefusesOnlyLargeResultAndEndsCommand` | Its setup fills the budget with 80 owners instead of 10, for the second reserve of N35 | Not read |

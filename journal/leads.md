@@ -16,7 +16,6 @@ None is left.
 - After a forced recovery during an upgrade, moves need `finalize-upgrade`.
 - Seen: a rolling upgrade under load had four outages of 33 to 93 s while three clusters shared three cores. A shorter run alone had none.
 - Seen: on saturated cores, replica reads took 9 to 14 s just after a site's restart, for three testers. `ReplicaCall` has no timeout of its own while a request is outstanding, but no read hung: with all nodes stopped, or running for 2% of the time, each of 11 reads got 9001 within 4.8 s.
-- Seen: `NodeFailureCounter` counts closed connections, so a read on starved cores got 9001 with no fault.
 - Seen: after R137's fix, 3 of 140 paced statements got 1213 on a busy machine. R58's pacing has no share per account.
 - Seen: R50 also refuses statements that lock no row of the view.
 - Seen: R98's reproduction still showed its bug twice on saturated cores, and passed once. Compaction is suspected.

@@ -1,7 +1,7 @@
 # What clients, peers and backlogs can make a router hold
 
 A resource is charged before it is allocated, and refused where one request can fail. *Shared* marks a `SharedBudget`: when it is full, an account that holds under a 64th
-gets more from a reserve of an eighth, and all accounts without rights together get one 64th. The list comes from reading the code;
+gets more from a reserve of an eighth, one that holds under a 4,096th from a further 64th, and all accounts without rights together get one 64th. The list comes from reading the code;
 [these rows](bugs/X-routers-small-allocations.md) were also tried on a real router. So were [these](bugs/X-routers-uncharged-allocations.md).
 
 | Resource | Budget | Charged | Beyond it |
@@ -41,7 +41,7 @@ Each connection is charged 40 KiB of the heap at its accept. These are its worst
 | The first page of a catalog refresh | 16 KiB and one table, only during its callback |
 | TLS state and an incomplete record | Outside the heap, in BoringSSL; not measured |
 
-The sum is 35 KiB. The heap's budgets add up to 0.72 of it with their reserves, without the read cache. So the worst cases of 20,000 connections and of every budget fit at once
+The sum is 35 KiB. The heap's budgets add up to 0.73 of it with their reserves, without the read cache. So the worst cases of 20,000 connections and of every budget fit at once
 only from a heap of about 3 GiB. Each fits by itself at any heap.
 
 ## Without a budget

@@ -1,6 +1,6 @@
 # C18: Primaries are lost with no fault under CPU starvation
 
-Verdict: breaks no promise.
+Verdict: open; it breaks no promise. Test: `CpuStarvationScenarioTest.starvationOfAllNodesMovesNoPrimary` (expected to fail)
 
 Found by a model, at [a load average of 240](../node-collector.md), and reproduced by a model on real processes of 3400b777. Only availability suffered.
 
@@ -20,6 +20,9 @@ The cluster, clients and checker were those of [B7](B7-rolling-restart-on-satura
 **Cause.** A primary steps down after 1.2 s without a quorum's answer. Beside 96 loops a thread gets about 2% of a core, and peers cannot tell that from a pause.
 
 **Why nothing was changed.** The bound of 30 s is for the loss of one site. Here all three lack CPU, and the cluster recovers by itself when that ends. Longer timeouts would slow every real failover.
+
+**Failed attempt.** The test pauses all six nodes for 1 to 1.5 s at a time during 20 s, which causes four elections on three shards. With 5 s instead of 1.2 s for the quorum's answer, one election remained, and `FailoverTest` and `SiteLinkScenarioTest` passed.
+It was not kept: it is no cure, and a primary that is cut off with its site's router would accept commits that it cannot finish for four times as long.
 
 **Overload by requests.** In [the runs on 256 shards](../overload-recovery.md), no primary lost its quorum in a burst of twice the capacity, a pause of the routers or a site kill. Wide locking statements at 40 times the capacity [still depose primaries](R170-late-wide-batch-is-not-paced.md).
 

@@ -11,3 +11,5 @@ The queue did stall once for about 6 s. In that time nodes dropped 1,700 probes 
 
 **Fix.** A wait now sends four probes instead of one every 800 ms, and a [wait-for graph](../deadlock-detection.md#a-wait-for-graph-behind-the-probes) finds a cycle whose probes were dropped. [R58](R58-waiting-scans-depose-primaries.md) has the cost.
 Any change gives the seed another schedule, so it cannot test the fix. Another seed can still build a backlog that outlasts the limit of `Liveness`.
+
+Seeds 11041 and 19292 exceeded that limit on a branch that was not merged then. Both pass on 4145a5c1, where they have other schedules, so that shows nothing about the backlog.

@@ -25,4 +25,4 @@ The count for each page has no test.
 | A hedged read, or a batch of two shards, is outstanding on two nodes that fail together | A router sees the same in a site loss, which must count once |
 | A client's retry | The router would have to refuse a statement's text for some time, also to other clients, after any two failures in turn |
 
-A router cannot tell a node whose event loop a statement has blocked from one that lacks CPU. So a read on starved cores can get 9001 with no fault, which may be retried.
+A router cannot tell a node whose event loop a statement has blocked from one that lacks CPU. So a read [goes once more](R199-closed-connections-refuse-read.md) to one of its two nodes.

@@ -145,7 +145,7 @@ or one to an account without rights, rechecks the newest accounts; a router's th
 | Time that a client may leave a result unread | 10 minutes; about 100 s for a transaction on primaries | Connection closed |
 
 One account cannot take what the others need. When the limit on transactions, long snapshots, a share of the heap or [query memory](sql.md#limits) is
-reached, accounts that hold less than 1/64 of it get up to that much from a reserve of a further 1/8. All accounts without rights together can hold 1/64.
+reached, accounts that hold less than 1/64 of it get up to that much from a reserve of a further 1/8. After that, a reserve of 1/64 serves those that hold less than 1/4,096. All accounts without rights together can hold 1/64.
 The reserve of connections lies within their limit. The files of cursors and stored results have none.
 
 A result is read from the shards only as fast as the client takes it, unless it is [stored first](sql.md#limits). A malformed packet gets error

@@ -6,7 +6,9 @@ import java.util.Map;
 /**
  * Bytes of one process that several owners, such as SQL accounts, reserve. When the capacity is
  * used up, an owner that holds little still gets memory from an additional reserve, so that no
- * owner can stop the others. A budget of permits counts each as one byte. Thread-safe.
+ * owner can stop the others. A second reserve with smaller shares keeps short statements running
+ * when several owners have used up the first. A budget of permits counts each as one byte.
+ * Thread-safe.
  */
 public final class SharedBudget {
   /** Stands for all clients without rights. Together they can hold only one small share. */
@@ -14,6 +16,9 @@ public final class SharedBudget {
 
   public static final int SMALL_SHARES_PER_CAPACITY = 64;
   private static final int SMALL_SHARES_IN_RESERVE = 8;
+
+  /** The second reserve has the size of one small share. */
+  private static final int MINIMAL_SHARES_PER_SMALL_SHARE = 64;
 
   private final String purpose;
   private final long capacityBytes;
@@ -42,14 +47,23 @@ public final class SharedBudget {
   }
 
   synchronized boolean tryReserve(long owner, long byteCount) {
+    long ownerBytes = bytesByOwner.getOrDefault(owner, 0L) + byteCount;
     boolean isGranted =
-        bytesByOwner.getOrDefault(owner, 0L) + byteCount <= smallShareBytes
-            ? usedBytes + byteCount <= capacityBytes + SMALL_SHARES_IN_RESERVE * smallShareBytes
-            : owner != RESTRICTED_OWNER && usedBytes + byteCount <= capacityBytes;
+        ownerBytes <= getMaxBytes(owner)
+            && usedBytes + byteCount <= capacityBytes + getReserveBytes(ownerBytes);
     if (isGranted) {
       addBytes(owner, byteCount);
     }
     return isGranted;
+  }
+
+  /** Returns how far an owner that would hold {@code ownerBytes} may exceed the capacity. */
+  private long getReserveBytes(long ownerBytes) {
+    if (ownerBytes > smallShareBytes) {
+      return 0;
+    }
+    boolean isMinimal = ownerBytes <= smallShareBytes / MINIMAL_SHARES_PER_SMALL_SHARE;
+    return (SMALL_SHARES_IN_RESERVE + (isMinimal ? 1 : 0)) * smallShareBytes;
   }
 
   /** Ignores the limits. {@code byteCount} is negative for a release. */

@@ -34,6 +34,12 @@ public final class ReplicaCall {
   /** A hedge goes to another site only after this, since the answer costs a round trip anyway. */
   private static final long REMOTE_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(150);
 
+  /** A primary gives the replicas of an idle shard a new freshness proof every 500 ms. */
+  private static final long PROOF_WAIT_NANOS = SECONDS.toNanos(1);
+
+  /** Enough to reconnect to a node that still runs, but not for one that crashed to restart. */
+  private static final long RECONNECT_WAIT_NANOS = SECONDS.toNanos(1);
+
   /** The {@link ReadOptions} of a batch, and the time at which the batch began. */
   public record Target(
       long position,
@@ -90,6 +96,14 @@ public final class ReplicaCall {
   private int latestReplicaIndex;
   private @Nullable Reply refusal;
   private @Nullable NodeFailureCounter nodeFailures;
+
+  /**
+   * The replicas whose connections closed during the read. Once {@link #nodeFailures} is exhausted,
+   * one more request may go to one of them, until the elapsed time is {@link #reconnectEndNanos}.
+   */
+  private int disconnectedMask;
+
+  private long reconnectEndNanos;
   private boolean isCutFixed;
   private boolean isRead;
   private boolean isCountedAsWaiting;
@@ -194,6 +208,9 @@ public final class ReplicaCall {
   }
 
   private void sendRequest(int replicaIndex) {
+    if (hasExhaustedNodes()) {
+      disconnectedMask = 0;
+    }
     triedMask |= 1 << replicaIndex;
     outstandingCount++;
     latestReplicaIndex = replicaIndex;
@@ -227,7 +244,7 @@ public final class ReplicaCall {
             client.getProber().considerProbe(links, reply, createRequest);
           }
           if (isRead && reply instanceof Reply.Unavailable(boolean wasSent) && wasSent) {
-            recordNodeFailure(links.getMember(replicaIndex).spec(), now);
+            recordNodeFailure(replicaIndex, now);
           }
           onReply(reply, replicaIndex);
         };
@@ -238,10 +255,15 @@ public final class ReplicaCall {
     }
   }
 
-  private void recordNodeFailure(ReplicaSpec replica, long sendNanoTime) {
+  private void recordNodeFailure(int replicaIndex, long sendNanoTime) {
     if (nodeFailures == null) {
       nodeFailures = new NodeFailureCounter();
     }
+    if (!nodeFailures.isExhausted()) {
+      disconnectedMask |= 1 << replicaIndex;
+      reconnectEndNanos = getElapsedNanos() + RECONNECT_WAIT_NANOS;
+    }
+    ReplicaSpec replica = links.getMember(replicaIndex).spec();
     nodeFailures.recordFailure(
         replica.nodeId(), replica.site(), sendNanoTime, client.getLoop().nanoTime());
     if (nodeFailures.isExhausted()) {
@@ -289,8 +311,7 @@ public final class ReplicaCall {
     boolean overloaded =
         refusal instanceof Reply.Failed(DatabaseException error)
             && error.hasCode(ClusterError.OVERLOADED);
-    if (getElapsedNanos() >= TIMEOUT_NANOS
-        || (replicaIndex < 0 && (refusal != null || client.isUnreadable(shard)))) {
+    if (getElapsedNanos() >= TIMEOUT_NANOS) {
       refuseCall();
     } else if (replicaIndex >= 0) {
       if (!overloaded
@@ -300,7 +321,33 @@ public final class ReplicaCall {
       } else {
         refuseCall();
       }
+    } else if (isAwaitingProof()) {
+      triedMask = 0;
+    } else if (!isAwaitingReconnection() && (refusal != null || client.isUnreadable(shard))) {
+      refuseCall();
     }
+  }
+
+  /**
+   * A forward step of the wall clocks expires all freshness proofs of a shard that still has its
+   * primary. A shard without a quorum loses its primary long before its proofs expire.
+   */
+  private boolean isAwaitingProof() {
+    return getElapsedNanos() < PROOF_WAIT_NANOS
+        && !hasExhaustedNodes()
+        && links.findPrimary() != null
+        && (refusal == null
+            || (refusal instanceof Reply.Failed(DatabaseException error)
+                && error.hasCode(ClusterError.NOT_FRESH)));
+  }
+
+  /** A connection also closes if either of its ends lacks CPU, and then the read is harmless. */
+  private boolean isAwaitingReconnection() {
+    return hasExhaustedNodes() && disconnectedMask != 0 && getElapsedNanos() < reconnectEndNanos;
+  }
+
+  private boolean hasExhaustedNodes() {
+    return nodeFailures != null && nodeFailures.isExhausted();
   }
 
   /**
@@ -330,11 +377,14 @@ public final class ReplicaCall {
   }
 
   private int chooseUntriedReplica() {
-    if (nodeFailures != null && nodeFailures.isExhausted()) {
-      return -1;
+    int skippedMask = triedMask | excludedMask;
+    if (hasExhaustedNodes()) {
+      if (!isAwaitingReconnection()) {
+        return -1;
+      }
+      skippedMask |= ~disconnectedMask;
     }
-    return links.chooseReplica(
-        target.position(), triedMask | excludedMask, client.getLoop().nanoTime());
+    return links.chooseReplica(target.position(), skippedMask, client.getLoop().nanoTime());
   }
 
   private long getElapsedNanos() {

@@ -55,7 +55,7 @@ final class LoopState {
     this.clientBatch = new ClientBatch(loop::execute);
     this.cluster = sqlLoop.cluster();
     this.admission = new AdmissionControl(loop, cluster::isRecovering);
-    this.pendingLogins = new PendingLogins(loop, sessions);
+    this.pendingLogins = new PendingLogins(loop, this::findPendingConnection);
     this.clusterId = clusterId;
     this.accounts = new AccountRefresher(loop, cluster, catalogs);
     this.currentAccounts = new AccountFreshness(loop, cluster, catalogs, Staleness.CURRENT);
@@ -92,5 +92,12 @@ final class LoopState {
 
   void closeSessions() {
     List.copyOf(sessions.values()).forEach(Session::disconnect);
+  }
+
+  private PendingLogins.@Nullable PendingConnection findPendingConnection(int connectionId) {
+    Session session = sessions.get(connectionId);
+    return session != null && session.getPrincipal().equals(Principal.NONE)
+        ? session::disconnectAndRun
+        : null;
   }
 }

@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.runtime.EventLoop;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,25 +18,32 @@ final class PendingLogins {
   /** A younger connection is probably logging in. */
   private static final long MIN_AGE_NANOS = SECONDS.toNanos(1);
 
-  /** An address that has this many of the oldest logins in a row yields to others at any age. */
+  /** An address that has this many of the oldest logins yields to others at any age. */
   private static final int FLOOD_LOGIN_COUNT = 8;
 
-  /** Bounds the search for those among finished logins. */
+  /** Bounds the search for those among finished logins and those of other addresses. */
   private static final int MAX_INSPECTED_COUNT = 64;
+
+  /** A connection that has not logged in. */
+  @FunctionalInterface
+  interface PendingConnection {
+    void disconnectAndRun(Runnable onClosed);
+  }
 
   private record Login(int connectionId, @Nullable InetAddress address, long startNanoTime) {}
 
   private final EventLoop loop;
-  private final Map<Integer, Session> sessions;
+  private final IntFunction<@Nullable PendingConnection> findConnection;
 
   /**
    * Finished logins are removed when they reach the head, at the latest after the login timeout.
    */
   private final Queue<Login> logins = new ArrayDeque<>();
 
-  PendingLogins(EventLoop loop, Map<Integer, Session> sessions) {
+  /** {@code findConnection} returns null for the id of one that has logged in or closed. */
+  PendingLogins(EventLoop loop, IntFunction<@Nullable PendingConnection> findConnection) {
     this.loop = loop;
-    this.sessions = sessions;
+    this.findConnection = findConnection;
   }
 
   void add(int connectionId, @Nullable InetAddress address) {
@@ -51,12 +58,12 @@ final class PendingLogins {
   boolean tryCloseOldest(@Nullable InetAddress address, Runnable onClosed) {
     removeFinishedLogins();
     Login oldest = logins.peek();
-    Session session = oldest == null ? null : findPendingSession(oldest);
-    if (session == null || !mustYield(logins.element(), address)) {
+    PendingConnection connection = oldest == null ? null : findPendingConnection(oldest);
+    if (connection == null || !mustYield(logins.element(), address)) {
       return false;
     }
     logins.remove();
-    session.disconnectAndRun(() -> loop.execute(onClosed));
+    connection.disconnectAndRun(() -> loop.execute(onClosed));
     return true;
   }
 
@@ -67,20 +74,19 @@ final class PendingLogins {
     return !Objects.equals(oldest.address(), newAddress)
         && logins.stream()
                 .limit(MAX_INSPECTED_COUNT)
-                .filter(login -> findPendingSession(login) != null)
-                .takeWhile(login -> Objects.equals(login.address(), oldest.address()))
+                .filter(login -> findPendingConnection(login) != null)
+                .filter(login -> Objects.equals(login.address(), oldest.address()))
                 .count()
             >= FLOOD_LOGIN_COUNT;
   }
 
   private void removeFinishedLogins() {
-    while (!logins.isEmpty() && findPendingSession(logins.element()) == null) {
+    while (!logins.isEmpty() && findPendingConnection(logins.element()) == null) {
       logins.remove();
     }
   }
 
-  private @Nullable Session findPendingSession(Login login) {
-    Session session = sessions.get(login.connectionId());
-    return session != null && session.getPrincipal().equals(Principal.NONE) ? session : null;
+  private @Nullable PendingConnection findPendingConnection(Login login) {
+    return findConnection.apply(login.connectionId());
   }
 }

@@ -21,20 +21,19 @@ public record SessionLimits(
     Duration writeTimeout,
     long sharedMemoryBytes) {
   /** Covers what a connection holds outside the budgets. See journal/router-allocations.md. */
-  private static final int HEAP_BYTES_PER_CONNECTION = 40 << 10;
+  static final int HEAP_BYTES_PER_CONNECTION = 40 << 10;
 
-  public static final SessionLimits DEFAULT =
-      new SessionLimits(
-          computeMaxConnections(Runtime.getRuntime().maxMemory()),
-          64 << 20,
-          16_382,
-          10_000,
-          16,
-          Duration.ofSeconds(10),
-          Duration.ofSeconds(600),
-          Runtime.getRuntime().maxMemory() / 8);
+  public static final SessionLimits DEFAULT = createDefault(Runtime.getRuntime().maxMemory());
 
-  private static int computeMaxConnections(long heapBytes) {
-    return Math.clamp(heapBytes / HEAP_BYTES_PER_CONNECTION, 1, 20_000);
+  static SessionLimits createDefault(long heapBytes) {
+    return new SessionLimits(
+        Math.clamp(heapBytes / HEAP_BYTES_PER_CONNECTION, 1, 20_000),
+        64 << 20,
+        16_382,
+        10_000,
+        16,
+        Duration.ofSeconds(10),
+        Duration.ofSeconds(600),
+        heapBytes / 8);
   }
 }

@@ -160,10 +160,10 @@ class StoredResultTest extends SessionFixture {
     return statement.getResultSet();
   }
 
-  /** Several owners are needed to take the reserve too. */
+  /** Several owners are needed to take both reserves too. */
   private static List<BudgetReservation> exhaustBudget(SharedBudget budget) {
     List<BudgetReservation> reservations =
-        IntStream.range(1000, 1010)
+        IntStream.range(1000, 1080)
             .mapToObj(owner -> new BudgetReservation(budget, () -> owner))
             .toList();
     for (BudgetReservation reservation : reservations) {

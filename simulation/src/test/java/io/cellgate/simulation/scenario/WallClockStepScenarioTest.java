@@ -1,41 +1,35 @@
 package io.cellgate.simulation.scenario;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.core.error.ClusterError;
+import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.workload.SessionPlan.Mode;
 import io.cellgate.simulation.workload.SessionRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Clients in all sites read from the replicas of an idle shard after a step of all wall clocks. */
+/** Clients in all sites read from the replicas of an idle shard after a step of wall clocks. */
 final class WallClockStepScenarioTest extends Scenario {
-  private static final class RefusedReadException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    RefusedReadException(int refusalCount) {
-      super(refusalCount + " reads got error 9001");
-    }
+  @Test
+  void stepOfThirtySecondsRefusesNoRead() {
+    requireReadsAfterStep(cluster.getMembers(), SECONDS.toNanos(30));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "F20: a forward step of the wall clock ages every freshness proof",
-      withExceptions = RefusedReadException.class)
-  void stepOfThirtySecondsRefusesNoRead() {
-    requireReadsAfterStep(SECONDS.toNanos(30));
+  void stepOnNodesAloneRefusesNoRead() {
+    requireReadsAfterStep(cluster.getNodes(), SECONDS.toNanos(30));
   }
 
   @Test
   void stepOfOneSecondRefusesNoRead() {
-    requireReadsAfterStep(SECONDS.toNanos(1));
+    requireReadsAfterStep(cluster.getMembers(), SECONDS.toNanos(1));
   }
 
-  private void requireReadsAfterStep(long stepNanos) {
-    cluster.getMembers().forEach(member -> member.getMachine().stepWallClock(stepNanos));
+  private void requireReadsAfterStep(List<? extends Member> members, long stepNanos) {
+    members.forEach(member -> member.getMachine().stepWallClock(stepNanos));
     List<SessionRecord> reads = new ArrayList<>();
     for (int round = 0; round < 20; round++) {
       SimulatedCluster.SITES.forEach(site -> reads.add(start(site, planRead(Mode.CUT, X))));
@@ -43,10 +37,6 @@ final class WallClockStepScenarioTest extends Scenario {
     }
     simulation.waitForSessions();
 
-    List<SessionRecord> failedReads = reads.stream().filter(read -> !read.isSuccessful()).toList();
-    failedReads.forEach(read -> assertFailedWith(read, ClusterError.NOT_FRESH));
-    if (!failedReads.isEmpty()) {
-      throw new RefusedReadException(failedReads.size());
-    }
+    assertThat(reads).map(SessionRecord::getError).containsOnlyNulls();
   }
 }
