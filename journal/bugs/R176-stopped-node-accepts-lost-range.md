@@ -6,6 +6,6 @@ Found by a model tester of the fix of [F109](F109-restarted-primary-needs-counte
 
 **Cause.** That fix dated a primary's start by its rollback-detection record. One node's unchanged disk does not show that the others were not restored.
 
-**Fix.** It was undone, since it traded a refusal for a duplicate. With that fix applied again, the test finds a duplicate.
+**Fix.** It was undone, since it traded a refusal for a duplicate. With that fix applied again, the test finds a duplicate. Without it, the test passed 10 of 10 runs of about 24 s.
 
 **Cost.** F109 is open again.
