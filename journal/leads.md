@@ -13,6 +13,9 @@ None is left.
 - K12: after a forced recovery lowers the catalog's generation, a crashed holder's lock may not expire until further DDL.
 - Seen: a burst of 400 to 800 cheap reads of all shards loses 2 to 40% to 9002 after 1 s. 7db1afcd served them in 1.3 to 3 s.
 - F60: a dump with `--skip-extended-insert --no-autocommit` commits once for each row.
+- Seen: `RENAME TABLE` and `TRUNCATE` by another connection succeed on a table that a dump is loading. The load's `COMMIT` then gets 1213 or 9004, and the table is empty.
+- Seen: a killed standby does not resume while the newest full backup was taken with its stream stopped. `Restore` chooses the range before it reads the target's progress.
+- `backup --follow` starts a new stream only after a `StreamLostException`. Any other error that depends on the stored cursor repeats at each start, as R184 did.
 - After a forced recovery during an upgrade, moves need `finalize-upgrade`.
 - Seen: a rolling upgrade under load had four outages of 33 to 93 s while three clusters shared three cores. A shorter run alone had none.
 - Seen: on saturated cores, replica reads took 9 to 14 s just after a site's restart, for three testers. `ReplicaCall` has no timeout of its own while a request is outstanding, but no read hung: with all nodes stopped, or running for 2% of the time, each of 11 reads got 9001 within 4.8 s.

@@ -4,19 +4,27 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
+import io.cellgate.cli.harness.Waiting;
 import io.cellgate.cli.local.LocalCluster;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.export.Manifest;
+import io.cellgate.export.cut.CutLostException;
+import io.cellgate.export.cut.DurableCut;
 import io.cellgate.export.cut.NodeClient;
+import io.cellgate.export.cut.ShardReader;
+import io.cellgate.sql.catalog.RestorePrograms;
 import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.RetentionOptions;
 import io.cellgate.transport.protocol.SnapshotKind;
+import io.cellgate.transport.protocol.SnapshotRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -219,9 +227,35 @@ class IncrementalExportIT {
   @Test
   void incrementWaitsUntilAFollowerHasReceivedBothCuts() throws Exception {
     Queries.execute(writer, "CREATE TABLE orders (id INT PRIMARY KEY)");
-    retainCutOnOneReplica("old", 2);
-    Queries.execute(writer, "INSERT INTO orders VALUES (1)");
-    retainCutOnOneReplica("new", 3);
+    ReplicaSpec lagging = cluster.getConfig().getTopology().getReplicas(0).getLast();
+    cluster.getAdmin().setLag(lagging.id(), Duration.ofMinutes(1));
+    try (NodeClient client = ClusterExports.connectToNodes(cluster.getConfig())) {
+      Waiting.waitUntil(
+          lagging.id() + " is too far behind to receive a cut",
+          () ->
+              client.call(lagging, new SnapshotRequest.ListSnapshots()).join()
+                      instanceof Reply.SnapshotList list
+                  && !list.readable());
+      DurableCut oldCut = retainCut(client, "old", 0, 1);
+      Queries.execute(writer, "INSERT INTO orders VALUES (1)");
+      DurableCut newCut = retainCut(client, "new", 2, 3);
+      ShardReader reader =
+          new ShardReader(
+              client,
+              newCut,
+              oldCut,
+              0,
+              new ShardReader.Policy(null, false, Duration.ofSeconds(1)));
+
+      assertThat(
+              catchThrowable(
+                      () -> reader.requestPage(RestorePrograms.createMarkerRequest(0)).getPage())
+                  instanceof CutLostException)
+          .as("the reader has given up the cuts")
+          .isFalse();
+    } finally {
+      cluster.getAdmin().setLag(lagging.id(), Duration.ZERO);
+    }
 
     runExport(directory, "--tables orders --cut new --since old").requireSuccess();
 
@@ -283,30 +317,33 @@ class IncrementalExportIT {
     return random.nextInt(3) == 0 ? "NULL" : Integer.toString(random.nextInt(100));
   }
 
-  /** Retains a present cut on the replica {@code replicaIndex} of each shard, and on no other. */
-  private void retainCutOnOneReplica(String name, int replicaIndex) {
-    try (NodeClient client = ClusterExports.connectToNodes(cluster.getConfig())) {
-      var _ = client.listRetainedSnapshots();
-      Request request =
-          new CutRequest.RetainSnapshot(
-              new ReadOptions(client.getPosition(), ReadOptions.UNCHECKED, SECONDS.toNanos(4)),
-              new RetentionOptions(
-                  Duration.between(Instant.EPOCH, Instant.now()).toNanos(),
-                  SnapshotKind.NAMED,
-                  "",
-                  name,
-                  HOURS.toNanos(1),
-                  Long.MAX_VALUE),
-              /* durable= */ true);
-      cutNames.add(name);
-      List<CompletableFuture<Reply>> replies =
-          IntStream.range(0, client.getTopology().getShardCount())
-              .mapToObj(shard ->
-                  client.call(client.getTopology().getReplicas(shard).get(replicaIndex), request))
-              .toList();
-      assertThat(replies.stream().map(CompletableFuture::join))
-          .allMatch(Reply.Reached.class::isInstance);
-    }
+  /**
+   * Retains a present cut on the replicas {@code replicaIndexes} of each shard, and on no other.
+   */
+  private DurableCut retainCut(NodeClient client, String name, int... replicaIndexes)
+      throws InterruptedException {
+    var _ = client.listRetainedSnapshots();
+    Request request =
+        new CutRequest.RetainSnapshot(
+            new ReadOptions(client.getPosition(), ReadOptions.UNCHECKED, SECONDS.toNanos(4)),
+            new RetentionOptions(
+                Duration.between(Instant.EPOCH, Instant.now()).toNanos(),
+                SnapshotKind.NAMED,
+                "",
+                name,
+                HOURS.toNanos(1),
+                Long.MAX_VALUE),
+            /* durable= */ true);
+    cutNames.add(name);
+    List<CompletableFuture<Reply>> replies =
+        IntStream.range(0, client.getTopology().getShardCount())
+            .mapToObj(client.getTopology()::getReplicas)
+            .flatMap(replicas -> IntStream.of(replicaIndexes).mapToObj(replicas::get))
+            .map(replica -> client.call(replica, request))
+            .toList();
+    assertThat(replies.stream().map(CompletableFuture::join))
+        .allMatch(Reply.Reached.class::isInstance);
+    return DurableCut.findByName(client, name, Duration.ofMinutes(2));
   }
 
   private void createCut(String name) {
