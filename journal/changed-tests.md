@@ -107,3 +107,4 @@ A model that had not written the change compared each with its predecessor, by r
 | `MalformedMessageIT`, `StartPositionScenarioTest`, `EmptiedReplicaTest`, and the 27 expected failures of K68 | Corrected setup, more cases, or a narrower exception | Not read |
 | `DdlInDoubtScenarioTest.catalogLoadsWhileDdlOnAnotherTableIsInDoubt`, an expected failure | Replaced by `priorCatalogLoadsWhileDdlOnAnotherTableIsInDoubt`, which demands the cached catalog and a refused refresh | It demanded that a refresh return a catalog that may lack acknowledged DDL (F131) |
 | `StoredResultTest.fullMemoryBudgetRefusesOnlyLargeResultAndEndsCommand` | Its setup fills the budget with 80 owners instead of 10, for the second reserve of N35 | Not read |
+| `EmptiedReplicaTest.forcedRecoveryOutlastsARestartBeforeEmptiedReplicasAreVerified`, the expected failure of R181 | It restarted at the first primary, which was when `force-recovery` returned. Its replacement restarts at the command's new end, and adds a power loss. `ForcedRecoveryIT.recoveryOutlastsARestartJustAfterTheCommand` restarts after the real command | Not read |

@@ -1,14 +1,15 @@
 # R181: A restart just after a forced recovery needs another one
 
-Verdict: open. Test: `EmptiedReplicaTest.forcedRecoveryOutlastsARestartBeforeEmptiedReplicasAreVerified`
+Verdict: fixed. Test: `ForcedRecoveryIT.recoveryOutlastsARestartJustAfterTheCommand`, `EmptiedReplicaTest.forcedRecoveryOutlastsARestartOnceThreeVotersAreVerified`, `RandomOperationsIT`
 
-Known issue: If the nodes restart just after `force-recovery`, before three voters are verified, the shard has no primary. Repeat the command.
+Found by `RandomOperationsIT` in one of two full runs: it killed all processes as soon as the recovery had a primary. Two replicas came back verified and three with empty disks, which is no quorum.
+With syncs of 300 ms on the emptied nodes, the new test showed the same on real processes at its first run.
 
-Found by `RandomOperationsIT` in one of two full runs: it killed all processes as soon as the recovery had a primary. Two replicas came back verified and three with empty disks, which is no quorum. The simulator shows the same state; the real run's logs were not kept.
+**Cause.** The acceptance of data loss is in memory, and the command returned once a primary existed. An emptied replica counts as empty until it is verified, which is later.
 
-**Cause.** The acceptance of data loss is in memory, and the command returns once a primary exists. An emptied replica counts as empty until it is verified, which is later.
+**Fix.** The command returns once three voters are verified and have an entry of the primary's recovery epoch (`RecoveryMonitor`). They are a quorum after a crash, and three disks with data after a power loss.
+It lists the replicas that it waits for, and fails if a shard has no primary for 60 s. `RandomOperationsIT` restarts without a wait again.
 
-**Untried.** The command could wait until three voters are verified.
+**Not chosen.** Storing the acceptance: three replicas that are still empty could then elect one of themselves long after the operator saw the logs.
 
-That test was right, and the fix is deferred. `RandomOperationsIT` now waits for verified voters before its restart, and then passed ten runs of ten. The test above keeps the earlier order with a deterministic trigger.
-A second model read both: the wait also removes restarts during ordinary rebuilds for other seeds, so delete it with the fix.
+**Cost.** The command lasts as long as the copy to an emptied voter, with no timeout. A restart while it runs can still need the command again.

@@ -31,7 +31,6 @@ import picocli.CommandLine.Option;
     description =
         "Restarts shards that have no quorum from the replicas that are running. Without --accept-data-loss, it only states what may be lost.")
 final class ForceRecoveryCommand extends ClusterSubcommand {
-  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(30);
 
   @ArgGroup(multiplicity = "1")
@@ -111,17 +110,8 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
             "some nodes did not answer, but the recovery can still start within a minute:"
                 + Polling.formatProblems(errors));
       }
-      Polling.waitUntilResolved(
-          "the recovery did not finish",
-          ELECTION_TIMEOUT,
-          () -> {
-            ClusterStatus current = admin.getStatus();
-            return plans.stream()
-                .filter(plan -> current.findPrimary(plan.shard()) == null)
-                .map(plan -> "shard " + plan.shard() + " has no primary; see 'cluster status'")
-                .toList();
-          });
-      plans.forEach(plan -> output.println("Shard " + plan.shard() + " has a primary again."));
+      new RecoveryMonitor(admin, plans.stream().map(RecoveryPlan::shard).toList())
+          .waitUntilDurable(output);
     }
   }
 

@@ -152,7 +152,7 @@ record RecoveryPlan(int shard, List<Replica> running, long runningVoterCount) {
     return new EntryId(getLog(replica).lastTerm(), getLog(replica).lastIndex(), 0);
   }
 
-  private static ReplicationStatus getLog(Replica replica) {
+  static ReplicationStatus getLog(Replica replica) {
     return requireNonNull(replica.state()).replication();
   }
 }

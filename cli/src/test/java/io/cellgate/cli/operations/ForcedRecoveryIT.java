@@ -11,6 +11,7 @@ import io.cellgate.cli.harness.Waiting;
 import io.cellgate.core.topology.ReplicaSpec;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +87,32 @@ class ForcedRecoveryIT {
       cluster.runCommand("cluster", "moves").requireSuccess();
 
       cluster.kill(cluster.getConfig().getProcessIds().toArray(String[]::new));
+      cluster.startStopped();
+      cluster.waitUntilServing();
+      Notes.assertServing(() -> cluster.connect("c"));
+    }
+  }
+
+  /** The slow disks keep the emptied replicas unverified for a while after the election. */
+  @Test
+  void recoveryOutlastsARestartJustAfterTheCommand() throws SQLException {
+    try (TestCluster cluster = TestCluster.start(1)) {
+      Notes.createTable(() -> cluster.connect("a"));
+      DataLoss.waitUntilReplicated(cluster);
+      List<String> lostIds =
+          cluster.getConfig().getReplicas(0).stream().skip(2).map(ReplicaSpec::nodeId).toList();
+      cluster.kill(lostIds.toArray(String[]::new));
+      lostIds.forEach(cluster::wipe);
+      cluster.startStopped();
+      DataLoss.waitUntilNoPrimary(cluster, 0);
+      lostIds.forEach(id -> cluster.getAdmin().setDiskDelay(id, Duration.ofMillis(300)));
+
+      cluster
+          .runCommand("cluster", "force-recovery", "--shard", "0", "--accept-data-loss")
+          .requireSuccess();
+      cluster.kill(cluster.getConfig().getProcessIds().toArray(String[]::new));
+
+      cluster.getAdmin().healFaults();
       cluster.startStopped();
       cluster.waitUntilServing();
       Notes.assertServing(() -> cluster.connect("c"));

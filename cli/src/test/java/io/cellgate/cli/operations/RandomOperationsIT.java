@@ -78,7 +78,7 @@ class RandomOperationsIT {
     cluster.startStopped();
   }
 
-  private void waitUntilVerified() {
+  private void forceRecovery() {
     Waiting.waitUntil(
         "every voter is verified",
         () -> {
@@ -88,10 +88,6 @@ class RandomOperationsIT {
               .allMatch(
                   replica -> replica.state() != null && replica.state().replication().verified());
         });
-  }
-
-  private void forceRecovery() {
-    waitUntilVerified();
     String[] lostIds =
         drawVoters().stream().limit(3).map(ReplicaSpec::nodeId).toArray(String[]::new);
     cluster.kill(lostIds);
@@ -106,9 +102,7 @@ class RandomOperationsIT {
         });
   }
 
-  /** A restart before emptied replicas are verified needs another forced recovery (R181). */
   private void restartProcesses() {
-    waitUntilVerified();
     cluster.kill(
         cluster.getConfig().getProcesses().stream().map(ProcessConfig::id).toArray(String[]::new));
     cluster.startStopped();

@@ -49,7 +49,8 @@ public final class Polling {
         : text + "\n  and " + (problems.size() - MAX_LISTED_PROBLEMS) + " more";
   }
 
-  private static void sleepFor(Duration duration) {
+  /** Throws a {@link CommandException} if the thread is interrupted. */
+  public static void sleepFor(Duration duration) {
     try {
       Thread.sleep(duration);
     } catch (InterruptedException e) {
