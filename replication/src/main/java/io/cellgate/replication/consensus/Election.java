@@ -247,9 +247,7 @@ final class Election {
     if (!granted) {
       return new VoteResponse(log.getTerm(), request, granted, state, replica.incarnation);
     }
-    EntryId recorded = log.getRecordedCommit();
-    EntryId committed =
-        recorded.index() > replica.getCommitted().index() ? recorded : replica.getCommitted();
+    EntryId committed = replica.getKnownCommit();
     if (replica.canDiscardCommit(committed, request.last())) {
       committed = EntryId.NONE;
     }

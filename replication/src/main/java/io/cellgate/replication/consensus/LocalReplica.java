@@ -306,6 +306,12 @@ public final class LocalReplica {
     return committed;
   }
 
+  /** Like {@link #getCommitted}, but includes what an earlier process has recorded. */
+  EntryId getKnownCommit() {
+    EntryId recorded = log.getRecordedCommit();
+    return recorded.index() > committed.index() ? recorded : committed;
+  }
+
   public ClosedPosition getClosedPosition() {
     return closed;
   }

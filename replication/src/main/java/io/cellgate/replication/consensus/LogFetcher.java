@@ -12,8 +12,9 @@ import io.cellgate.replication.log.EntryLog;
 /**
  * Extends the log of an emptied or unverified replica from a {@link LogSource} while there is no
  * primary, so that the shard's newest writes are in two sites again. The effect is that of delayed
- * appends which are never acknowledged: nothing is truncated or committed, and the replica counts
- * as before.
+ * appends which are never acknowledged: nothing is committed, and the replica counts as before. It
+ * replaces entries only if the source has a commit of a later term than any of them. Every later
+ * primary has that commit, and so lacks what the source lacks of the earlier terms.
  */
 final class LogFetcher {
   /** An election that can succeed ends sooner, and the source has heard from all its peers. */
@@ -38,28 +39,53 @@ final class LogFetcher {
   /** Candidates repeat their pre-votes while there is no primary, so retries need no timer. */
   void onPreVote(int candidate, EntryId candidateLast, long now) {
     if (now >= nextRequestTime && EntryId.LOG_ORDER.compare(candidateLast, log.getLast()) > 0) {
-      sendRequest(candidate, now);
+      sendRequest(candidate, log.getLast(), now);
     }
   }
 
   /** The caller has checked that this replica knows no primary. */
   void onResponse(int source, LogResponse response, long now) {
-    if (canFetch()
-        && response.term() == log.getTerm()
-        && response.previous().equals(log.getLast())) {
-      log.adoptTermStarts(response.termStarts());
-      response.entries().forEach(log::append);
-      sendRequest(source, now);
+    if (!canFetch() || response.term() != log.getTerm()) {
+      return;
+    }
+    EntryId previous = response.previous();
+    if (previous.equals(log.getLast())) {
+      appendEntries(source, response, now);
+    } else if (response.committedTerm() > log.getLast().term()) {
+      replaceSuffix(source, response, now);
     }
   }
 
-  private void sendRequest(int source, long now) {
+  private void replaceSuffix(int source, LogResponse response, long now) {
+    EntryId previous = response.previous();
+    EntryId first = response.entries().getFirst().getId();
+    long index = log.findLastIndex(previous.term(), previous.index());
+    if (index < Math.max(replica.getKnownCommit().index(), log.getBase().index())
+        || log.hasForkAt(previous)) {
+      return;
+    }
+    if (!log.hasEntry(previous)) {
+      sendRequest(source, log.getId(index), now);
+    } else if (!log.hasEntry(first)
+        && !ForkedBranch.isReplacedBy(log, first, response.termStarts())) {
+      log.truncateAbove(index);
+      appendEntries(source, response, now);
+    }
+  }
+
+  private void appendEntries(int source, LogResponse response, long now) {
+    log.adoptTermStarts(response.termStarts());
+    response.entries().forEach(log::append);
+    sendRequest(source, log.getLast(), now);
+  }
+
+  private void sendRequest(int source, EntryId last, long now) {
     if (canFetch()
         && log.getUnsyncedBytes() < FollowerProgress.MAX_IN_FLIGHT_BYTES
         && !log.isNodeBacklogFull()) {
       // The jitter keeps a retry from always following the pre-vote of the same candidate.
       nextRequestTime = now + replica.host.getRandom().nextLong(RETRY_DELAY_NANOS);
-      replica.host.send(source, new LogRequest(log.getTerm(), log.getLast()));
+      replica.host.send(source, new LogRequest(log.getTerm(), last));
     }
   }
 

@@ -47,10 +47,17 @@ final class LogSource {
   /** Answers the pending request if it can, and returns the time of the next poll. */
   long poll(long now) {
     EntryId peerLast = requestedAfter;
-    if (peerLast == null || peerLast.index() >= log.getLast().index()) {
+    if (peerLast == null) {
       return Long.MAX_VALUE;
     }
-    if (peerLast.index() < log.getRetainedIndex()) {
+    long previousIndex =
+        isSuperseded(peerLast)
+            ? log.findLastRetainedIndex(peerLast.term(), peerLast.index())
+            : peerLast.index();
+    if (previousIndex >= log.getLast().index()) {
+      return Long.MAX_VALUE;
+    }
+    if (previousIndex < log.getRetainedIndex()) {
       requestedAfter = null;
       if (snapshot == null || snapshot.isFinished()) {
         snapshot = replica.host.sendSnapshot(peer, log.getTerm());
@@ -62,24 +69,35 @@ final class LogSource {
     if (waitNanos > 0) {
       return now + waitNanos;
     }
-    if (reader.hasEntry(peerLast.index() + 1)) {
+    if (reader.hasEntry(previousIndex + 1)) {
       requestedAfter = null;
-      sendEntries(peerLast, now);
+      sendEntries(peerLast, previousIndex, now);
     } else {
-      reader.startRead(peerLast.index() + 1);
+      reader.startRead(previousIndex + 1);
     }
     return Long.MAX_VALUE;
   }
 
-  private void sendEntries(EntryId peerLast, long now) {
-    long firstIndex = peerLast.index() + 1;
+  /** Returns whether the entries through {@code peerLast} that this log lacks can never commit. */
+  private boolean isSuperseded(EntryId peerLast) {
+    return replica.getKnownCommit().term() > peerLast.term();
+  }
+
+  private void sendEntries(EntryId peerLast, long previousIndex, long now) {
+    long firstIndex = previousIndex + 1;
     EntryId previous =
-        requireNonNullElseGet(reader.findPreviousId(firstIndex), () -> log.getId(peerLast.index()));
-    if (previous.equals(peerLast)) {
+        requireNonNullElseGet(reader.findPreviousId(firstIndex), () -> log.getId(previousIndex));
+    if (previous.equals(peerLast) || isSuperseded(peerLast)) {
       List<LogEntry> entries = reader.takeEntries(firstIndex, MAX_RESPONSE_BYTES);
       pacer.recordEntries(entries.size(), LogEntry.sumMemoryBytes(entries), now);
       replica.host.send(
-          peer, new LogResponse(log.getTerm(), previous, log.getTermStarts(), entries));
+          peer,
+          new LogResponse(
+              log.getTerm(),
+              previous,
+              replica.getKnownCommit().term(),
+              log.getTermStarts(),
+              entries));
     }
   }
 

@@ -54,6 +54,7 @@ public sealed interface RaftMessage extends Message {
           new LogResponse(
               term,
               EntryId.readFrom(reader),
+              reader.readVarLong(),
               TermStarts.readFrom(reader),
               reader.readList(LogEntry::readFrom));
       case PROGRESS_REQUEST -> new ProgressRequest(term, reader.readLong(), reader.readBoolean());
@@ -346,8 +347,8 @@ public sealed interface RaftMessage extends Message {
   }
 
   /**
-   * An emptied or unverified replica that knows no primary asks for the entries after its {@code
-   * last}.
+   * An emptied or unverified replica that knows no primary asks for the entries after {@code last},
+   * which is its last entry that the source may have.
    */
   record LogRequest(long term, EntryId last) implements RaftMessage {
     @Override
@@ -356,13 +357,23 @@ public sealed interface RaftMessage extends Message {
     }
   }
 
-  /** Answers a {@link LogRequest}. It states no commit, and is not acknowledged. */
-  record LogResponse(long term, EntryId previous, TermStarts termStarts, List<LogEntry> entries)
+  /**
+   * Answers a {@link LogRequest}. It commits nothing, and is not acknowledged.
+   *
+   * @param previous the requested entry, or else the source's last one that the requester may have
+   * @param committedTerm the term of the last entry that the source knows to be committed
+   */
+  record LogResponse(
+      long term,
+      EntryId previous,
+      long committedTerm,
+      TermStarts termStarts,
+      List<LogEntry> entries)
       implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       previous.writeTo(writeHeader(writer, Type.LOG_RESPONSE, term));
-      termStarts.writeTo(writer);
+      termStarts.writeTo(writer.writeVarLong(committedTerm));
       writer.writeList(entries, LogEntry::writeTo);
     }
   }

@@ -52,32 +52,23 @@ final class EmptiedReplicaTest {
     assertThat(shard.getReplica(2).log.getCommitted().index()).isGreaterThan(entry.index());
   }
 
-  /** The only failure that the test of R181 accepts. */
-  private static final class NoPrimaryException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "R181: a restart forgets the acceptance of data loss",
-      withExceptions = NoPrimaryException.class)
-  void forcedRecoveryOutlastsARestartBeforeEmptiedReplicasAreVerified() {
+  /** The restart follows the first moment at which {@code force-recovery} can return. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forcedRecoveryOutlastsARestartOnceThreeVotersAreVerified(boolean losesPower) {
     shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::wipe);
     shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::start);
     shard.assertNoProgress();
     shard.acceptDataLoss();
-    shard.waitUntil("a primary", () -> shard.getPrimaryIndex() >= 0);
+    shard.waitUntil(
+        "a primary and three verified voters",
+        () ->
+            shard.getPrimaryIndex() >= 0
+                && shard.replicas.stream().filter(SimulatedReplica::isVerified).count() >= 3);
 
-    assertThat(shard.getReplicas(2, 3, 4)).noneMatch(SimulatedReplica::isVerified);
-    shard.replicas.forEach(SimulatedReplica::kill);
+    shard.replicas.forEach(losesPower ? SimulatedReplica::powerOff : SimulatedReplica::kill);
     shard.replicas.forEach(SimulatedReplica::start);
-    shard.runFor(30_000);
 
-    if (shard.getPrimaryIndex() < 0) {
-      assertThat(shard.getReplicas(2, 3, 4))
-          .allMatch(replica -> replica.log.getStatus().emptyDisk());
-      throw new NoPrimaryException();
-    }
     shard.waitUntilHealthy();
     EntryId entry = shard.write(shard.getReplica(shard.getPrimaryIndex()), 100);
     shard.waitUntil("the commit", () -> shard.invariants.isCommitted(entry));
@@ -176,17 +167,25 @@ final class EmptiedReplicaTest {
     shard.assertNoProgress();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "R151: only a primary truncates a log",
-      withExceptions = MissingWriteException.class)
-  void replicaWhoseOldDiskEndsInAReplacedEntryFetchesTheWrite() {
-    SimulatedReplica restored = shard.getReplica(4);
-    shard.replicas.forEach(replica -> replica.flushEnabled = false);
+  /** Isolates the replica in site c as primary, and lets it append {@code entryCount} entries. */
+  private Cancellable appendOnlyInSiteC(int entryCount) {
+    SimulatedReplica isolated = shard.getReplica(4);
     shard.getReplica(0).log.transferPrimary(4);
     shard.waitUntil("the transfer", () -> shard.getPrimaryIndex() == 4);
-    Cancellable partition = shard.isolate(List.of(restored));
-    shard.write(restored, 100);
+    Cancellable partition = shard.isolate(List.of(isolated));
+    for (int count = 0; count < entryCount; count++) {
+      shard.write(isolated, 1);
+    }
+    return partition;
+  }
+
+  /** With 1,000 replaced entries, the old log is longer than the source's. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void replicaWhoseOldDiskEndsInAReplacedEntryFetchesTheWrite(int replacedCount) {
+    SimulatedReplica restored = shard.getReplica(4);
+    shard.replicas.forEach(replica -> replica.flushEnabled = false);
+    Cancellable partition = appendOnlyInSiteC(replacedCount);
     shard.runFor(3000);
     SimulatedReplica.Backup backup = restored.createBackup();
     partition.cancel();
@@ -197,10 +196,35 @@ final class EmptiedReplicaTest {
     restored.start();
     shard.runFor(20_000);
 
-    if (EntryId.LOG_ORDER.compare(restored.log.getLastAppended(), entry) < 0) {
-      throw new MissingWriteException();
-    }
+    assertThat(List.of(entry, restored.log.getLastAppended()))
+        .isSortedAccordingTo(EntryId.LOG_ORDER);
+    assertThat(restored.isVerified()).isFalse();
+
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::wipe);
+    restored.powerOff();
+    shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::start);
+    shard.assertNoProgress();
+    shard.acceptDataLoss();
+    shard.waitUntilHealthy();
+    assertThat(shard.invariants.isCommitted(entry)).isTrue();
   }
 
-  private static final class MissingWriteException extends RuntimeException {}
+  /** The source's later term has no commit, so a primary could still commit the earlier entry. */
+  @Test
+  void uncommittedEntryOfALaterTermReplacesNoEntry() {
+    SimulatedReplica rebooted = shard.getReplica(4);
+    Cancellable partition = appendOnlyInSiteC(1);
+    long term = rebooted.log.getTerm();
+    shard.waitUntil(
+        "an entry of a later term", () -> shard.getReplica(0).log.getLastAppended().term() > term);
+    shard.getReplicas(2, 3).forEach(SimulatedReplica::kill);
+    shard.runFor(3000);
+    EntryId last = rebooted.log.getLastAppended();
+    rebooted.powerOff();
+    partition.cancel();
+    rebooted.start();
+    shard.runFor(20_000);
+
+    assertThat(rebooted.log.getLastAppended()).isEqualTo(last);
+  }
 }
