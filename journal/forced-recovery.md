@@ -29,5 +29,5 @@ Read and found safe: resolve reports, single-shard outcomes, freshness proofs, a
 
 ## What remains
 
-- A follower that has not applied the withdrawal can show the transaction, within the staleness bound.
+- A follower that the command does not reach can show the transaction, within the staleness bound ([N7](bugs/N7-forced-recovery-splits-outcome.md)).
 - Two successive recoveries of different participants, where the second loses the only commit while its answer is still in flight, are covered in [cluster-generations.md](cluster-generations.md).

@@ -1,6 +1,6 @@
 # N7: A forced recovery makes a healthy shard abort a transaction that another has committed
 
-Verdict: partly fixed. Test: `ForcedRecoveryScenarioTest.oldVoteDoesNotAbortWhatARouterHasCommittedElsewhere`, `ForcedRecoveryScenarioTest.recoveryKeepsAllOrNoneOfATransaction` (expected to fail)
+Verdict: partly fixed. Test: `ForcedRecoveryScenarioTest.oldVoteDoesNotAbortWhatARouterHasCommittedElsewhere`, `ForcedRecoveryScenarioTest.followerThatMissesTheSealShowsNoCommitThatARouterLookedUpBeforeTheRecovery`, `ForcedRecoveryScenarioTest.recoveryKeepsAllOrNoneOfATransaction` (expected to fail)
 
 Found by reading (L4), and reproduced by a model tester of recovery. The variant with no router fault reproduced too
 (`oldVoteDoesNotAbortWhatAnotherShardHasCommittedOnVotes`).
@@ -22,9 +22,11 @@ A delay, or counting only votes after the first "expired", is not enough: a paus
 | A shard that recovers in isolation has an old clock, so its watermark is below the lost PREPARE, and it answered "aborted" | A shard that was ever recovered answers "expired" for an unknown transaction older than 5 s |
 
 The last one is a timing argument: it assumes that a restart from old disks and a forced recovery take over 5 s together.
-A follower that has not applied the seal can still show a looked-up transaction, within the staleness bound.
-No fix exists for that. The transaction was committed when the router looked it up, and a follower that has received nothing since has the same inputs whether or not a forced recovery then discarded it.
-It must serve in the first case, so it serves in both until its freshness proof is 5 s old. The recovered shard's own followers show discarded writes for as long.
+
+**A follower that has not applied the seal** still showed a looked-up transaction, within the staleness bound. That was thought unfixable, since such a follower had received nothing that showed the recovery.
+But the command reaches every node that it does not fence. Before any loss is accepted, each replica now forgets the commits that routers have looked up, and asks again
+(`followerThatMissesTheSealShowsNoCommitThatARouterLookedUpBeforeTheRecovery`, which fails without that). Routers' caches serve no key that is in doubt.
+By reading, two cases remain for up to 5 s: a node that the command does not reach, which the runbook powers off, and a router's lookup that spans both the loss of the vote's last replica and the command.
 
 **Cost.** One more entry and round trip, only after an "expired" answer. On a shard that was ever recovered, a cross-shard commit that a failover
 interrupts for over 5 s gets 9004 instead of 1213. No stored format changed.

@@ -143,7 +143,8 @@ public final class Node {
 
   /**
    * Makes the primaries forget what other participants have answered about transactions in doubt.
-   * It precedes a forced recovery, since answers from before and after one can miss a commit.
+   * It precedes a forced recovery, since answers from before and after one can miss a commit. All
+   * replicas also forget the commits that routers have inferred from such answers.
    */
   public void discardCommitVotes() {
     replicasById.values().forEach(Replica::discardCommitVotes);

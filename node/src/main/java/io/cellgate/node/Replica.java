@@ -235,6 +235,7 @@ public final class Replica {
 
   /** See {@link Node#discardCommitVotes}. */
   public void discardCommitVotes() {
+    loop.runTask(context.state()::discardRecordedCommits);
     runAsPrimary(PrimaryTerm::discardCommitVotes);
   }
 

@@ -105,6 +105,7 @@ public final class Intent {
 
   void markUndecided() {
     commitPosition = UNDECIDED;
+    lookupPosition = 0;
   }
 
   /** Returns whether no earlier call passed a cut as high as {@code cutPosition}. */

@@ -345,6 +345,11 @@ public final class ShardState {
     }
   }
 
+  /** Undoes every {@link #recordCommit}, whose votes a forced recovery can take back. */
+  public void discardRecordedCommits() {
+    prepared.values().forEach(transaction -> transaction.intent().markUndecided());
+  }
+
   /** Lets reads up to {@code position} skip the PREPARE of {@code id}. This is soft state too. */
   public void recordAbsence(TransactionId id, long position) {
     Prepared transaction = prepared.get(id);

@@ -9,6 +9,7 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.PageMeter;
+import io.cellgate.node.Replica;
 import io.cellgate.replication.EntryId;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.cluster.DataDirectory;
@@ -42,6 +43,7 @@ import io.cellgate.transport.protocol.TransactionId;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -556,6 +558,32 @@ final class ForcedRecoveryScenarioTest extends Scenario {
     sendLookupResult.run();
     assertThat(readAtClosedPosition(follower)).isNotInstanceOf(Reply.Rows.class);
 
+    assertCommittedWritesAfterHealing(0, 0, 0);
+  }
+
+  @Test
+  void followerThatMissesTheSealShowsNoCommitThatARouterLookedUpBeforeTheRecovery() {
+    HostedReplica follower = getReplica(0, 4);
+    addFault(separateShards(0, 1));
+    Cancellable partition = separateShards(1, 2);
+    prepareOnAllShards(SimulatedProcess::kill);
+    sendFromRouter(new ReplicaRequest.Committed(commitId, commitPosition), follower);
+    assertThat(readAtClosedPosition(follower)).isInstanceOf(Reply.Rows.class);
+    cluster.getNodes(1).forEach(Member::losePower);
+    // The request of force-recovery that precedes the acceptance of data loss.
+    Stream.of(0, 2)
+        .flatMap(shard -> cluster.getReplicas(shard).stream())
+        .forEach(hosted -> hosted.execute(Replica::discardCommitVotes));
+    recoverFromBackups();
+
+    isolateFromPeers(follower);
+    partition.cancel();
+    simulation.waitUntilSolved(() -> countInDoubt(2) > 0 ? "shard 2 is in doubt" : null);
+
+    assertThat(
+            readDirectly(
+                follower, follower.findStatus().closedPosition(), Cluster.MAX_STALENESS_NANOS))
+        .isNotInstanceOf(Reply.Rows.class);
     assertCommittedWritesAfterHealing(0, 0, 0);
   }
 
