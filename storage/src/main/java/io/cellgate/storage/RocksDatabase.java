@@ -5,12 +5,15 @@ import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Holder;
 import org.rocksdb.LiveFileMetaData;
@@ -206,11 +209,42 @@ final class RocksDatabase implements TieredReader {
 
   /** Flushes, and makes {@code directory} a database of hard links to this one's files. */
   void linkFiles(Path directory) {
+    rewriteDeletedTables();
     try (org.rocksdb.Checkpoint checkpoint = org.rocksdb.Checkpoint.create(database)) {
       checkpoint.createCheckpoint(directory.toString());
     } catch (RocksDBException e) {
       throw translate(e);
     }
+  }
+
+  /**
+   * A table that was deleted by mistake stays readable while it is open, but cannot be linked. It
+   * may be the last copy of its rows, so a compaction writes them to a new file.
+   */
+  private void rewriteDeletedTables() {
+    try (CompactRangeOptions compaction =
+        new CompactRangeOptions()
+            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
+      for (LiveFileMetaData table : database.getLiveFilesMetaData()) {
+        Path file = Path.of(table.path(), table.fileName());
+        // A compaction may have replaced the table since it was listed.
+        if (Files.notExists(file) && Files.exists(path.resolve("CURRENT")) && isLive(table)) {
+          LOGGER.warn("The table {} was deleted; rewriting it from its open descriptor", file);
+          database.compactRange(
+              database.getDefaultColumnFamily(),
+              table.smallestKey(),
+              table.largestKey(),
+              compaction);
+        }
+      }
+    } catch (RocksDBException e) {
+      throw translate(e);
+    }
+  }
+
+  private boolean isLive(LiveFileMetaData table) {
+    return database.getLiveFilesMetaData().stream()
+        .anyMatch(live -> live.fileName().equals(table.fileName()));
   }
 
   Path getPath() {

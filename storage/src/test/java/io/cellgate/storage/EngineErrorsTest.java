@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -92,6 +94,30 @@ final class EngineErrorsTest {
   void readOfAMissingTableIsCorruption() throws IOException {
     Files.delete(findFile(generation, ".sst"));
     assertThatThrownBy(() -> readAll(engine)).isInstanceOf(EngineCorruptedException.class);
+  }
+
+  @Test
+  void checkpointRewritesOpenTablesThatWereDeleted() throws IOException {
+    assertThat(engine.tryWrite(List.of(new Write(encode("a"), encode("1"))), List.of())).isTrue();
+    engine.flush();
+    assertThat(readAll(engine)).hasSize(TABLE_COUNT + 1);
+    for (File table : generation.toFile().listFiles((_, name) -> name.endsWith(".sst"))) {
+      Files.delete(table.toPath());
+    }
+
+    try (Checkpoint checkpoint = engine.createCheckpoint()) {
+      assertThat(readAll(checkpoint)).hasSize(TABLE_COUNT + 1);
+    }
+
+    engine.close();
+    reopenEngine();
+    assertThat(readAll(engine)).hasSize(TABLE_COUNT + 1);
+  }
+
+  @Test
+  void checkpointOfADeletedTableThatIsNotOpenIsCorruption() throws IOException {
+    Files.delete(findFile(generation, ".sst"));
+    assertThatThrownBy(engine::createCheckpoint).isInstanceOf(EngineCorruptedException.class);
   }
 
   @Test
@@ -179,6 +205,30 @@ final class EngineErrorsTest {
     assertThatThrownBy(engine::flush).isInstanceOf(EngineCorruptedException.class);
     assertThatThrownBy(() -> engine.tryWrite(writes, List.of()))
         .isInstanceOf(EngineCorruptedException.class);
+  }
+
+  /** RocksDB treats EDQUOT as it does ELOOP. */
+  @Test
+  @ExpectedToFail(
+      value = "K25: RocksDB resumes only after ENOSPC",
+      withExceptions = UncheckedIOException.class)
+  void writesResumeAfterAFlushHasExceededAQuota() throws IOException {
+    List<Write> writes = List.of(new Write(encode("a"), encode("1")));
+    assertThat(engine.tryWrite(writes, List.of())).isTrue();
+    List<Path> newTables =
+        IntStream.range(0, 1000)
+            .mapToObj(fileNumber -> generation.resolve("%06d.sst".formatted(fileNumber)))
+            .filter(Files::notExists)
+            .toList();
+    for (Path table : newTables) {
+      Files.createSymbolicLink(table, table);
+    }
+    assertThatThrownBy(engine::flush).isInstanceOf(UncheckedIOException.class);
+    for (Path table : newTables) {
+      Files.deleteIfExists(table);
+    }
+
+    assertThat(engine.tryWrite(writes, List.of())).isTrue();
   }
 
   @Test
