@@ -15,7 +15,7 @@ Two hours are 150 million entries per node. Their index would take 3.6 GB of hea
 | When | Only while a member lacks the entries | Archiving always is simpler, but doubles the log's writes, and keeps a quarter of every disk full |
 | Who knows what is needed | Each node reports its durable commit indexes to every peer, in its health report | A floor in the primary's appends must be inherited through elections, and does not say which node is behind |
 | Safety | The base, recovery and elections do not know the archive. A range counts only if the log has its last entry with the same chained checksum | Lowering the base would make damage to hours-old data a reason to rebuild the node |
-| Limit | The lower of 25% of the disk, and the free space above a reserve of 5% (`log_reserve_percent`) | A fixed share fills a disk that four nodes use. With this rule, n archives take n/(n+1) of the spare space at most |
+| Limit | The lower of 25% of the disk, and the free space above a reserve of 5% (`log_reserve_percent`) | A fixed share fills a disk that four nodes use. With this rule, n archives take n/(n+1) of the spare space at most. A running peer's catch-up may use part of the reserve ([K41](bugs/K41-copy-repeats-below-the-reserve.md)) |
 | A node that has already fallen out of the archive | It is still waited for, for up to 24 hours | Releasing at once would discard the log of a copy whose receiver reboots |
 | A receiver whose engines are slower than the link | It reports a backlog above 1 GiB of unflushed log, and its primaries slow down to the write rate plus 1 MiB/s | With no limit, the whole outage would land in its segments. The first version paused, which never ends if one engine cannot flush, and stops the catch-up of all other shards |
 | `replace_after` | A shard that lacks one voter waits six times as long, or until the log no longer covers the node | With 30 minutes for all, the controller began a copy of hours for a node that could return in minutes. The price: a dead node's shards have four voters for 3 hours, not 30 minutes, unless someone runs `cluster repair` |

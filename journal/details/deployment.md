@@ -13,7 +13,7 @@
 `add-router` and `remove-router` work alike. With `--data-dir`, the commands also start the processes and delete the directories of removed ones.
 
 - A change needs a majority of the processes, and one that was added counts, so start it before adding more. Other hosts need no new topology file.
-- Concurrent commands make their changes one after the other. One that is killed during its change delays the next by up to 30 s.
+- Concurrent commands, `replace-node` included, make their changes one after the other. One that is killed during its change delays the next by up to 30 s.
 - A site keeps at least two nodes and one router. An id is never used again, and a removal cannot be cancelled. Interrupting a command stops nothing.
 - The removal of a node that is down ends when it returns, after `replace_after`, or with `cluster repair`, since it may hold the last copy of a cut. It does not end while the running nodes hold a cut for some shards but not all. A cut of which they hold nothing is lost with the node.
 - A removed node deletes its data and exits; one that was removed while it was down keeps its data. A removed router exits once its clients have left, or after 45 s. Disable their services.
@@ -155,7 +155,7 @@ that is not enough, it exits with a message that names the directory and the fre
 
 While a node is down, each of its peers keeps the entries that it misses, so that it needs no copy when it returns. That takes at most `log_disk_percent` of the disk, and never
 more than stays free above `log_reserve_percent`. So nodes can share a disk, and the log gives way when the data grows.
-A node with less free space than the reserve keeps none, so a long copy under writes may not finish until you lower it.
+While a running node is catching up, its peers may keep log up to a third of their free space, even within the reserve. Otherwise a copy under writes would never finish.
 
 Plan free space of twice the downtime times `cellgate_node_log_bytes_per_second`, plus the reserve. For two hours at 25,000 writes/s on six nodes, extrapolated from 3.5 MB/s with rows of 120 bytes:
 

@@ -7,7 +7,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * How much log a node archives for replicas that lack it. See journal/log-archive.md.
  *
  * @param diskPercent the largest share of the disk that the archive takes
- * @param reservePercent the share of the disk that stays free, however many nodes use the disk
+ * @param reservePercent the share of the disk that stays free, however many nodes use the disk,
+ *     unless a running peer is catching up
  * @param maxDowntimeNanos nothing is kept for a node that has sent no report for this long
  * @param maxUnflushedBytes above this much unflushed log, a node's own catch-up is slowed down
  */
@@ -40,5 +41,17 @@ public record LogRetention(
   public long computeLimitBytes(long archiveBytes, long freeBytes, long totalBytes) {
     long spareBytes = freeBytes - totalBytes / 100 * reservePercent;
     return Math.clamp(spareBytes / 2 + archiveBytes / 2, 0, totalBytes / 100 * diskPercent);
+  }
+
+  /**
+   * Like {@link #computeLimitBytes}, while a running peer lacks purged entries. The archive may
+   * then reach a third of the free space, even within the reserve: without one, a copy under writes
+   * would be repeated for ever.
+   */
+  public long computeCatchUpLimitBytes(long archiveBytes, long freeBytes, long totalBytes) {
+    return Math.clamp(
+        freeBytes / 4 + archiveBytes / 4,
+        computeLimitBytes(archiveBytes, freeBytes, totalBytes),
+        totalBytes / 100 * diskPercent);
   }
 }

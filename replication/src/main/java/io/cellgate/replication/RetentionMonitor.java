@@ -87,12 +87,16 @@ final class RetentionMonitor {
     recentNanos = recentNanos * decay + (double) elapsedNanos;
     sampleTime += elapsedNanos;
     sampledEndAddress = log.getEndAddress();
+    Set<String> nodeIds =
+        selectPeers((raftLog, peer) ->
+            peer.getStoredIndex(raftLog.getShard()) < raftLog.getEntryLog().getBase().index());
+    archive.setPeerCatchingUp(
+        nodeIds.stream()
+            .map(health::getPeer)
+            .anyMatch(peer -> peer.hasReported() && !isDown(peer)));
     if (archive.getSizeBytes() == 0) {
       startBytesByNode.clear();
     } else {
-      Set<String> nodeIds =
-          selectPeers((raftLog, peer) ->
-              peer.getStoredIndex(raftLog.getShard()) < raftLog.getEntryLog().getBase().index());
       startBytesByNode.keySet().retainAll(nodeIds);
       nodeIds.forEach(nodeId -> startBytesByNode.putIfAbsent(nodeId, sampledArchiveBytes));
       updateExpiredNodes();

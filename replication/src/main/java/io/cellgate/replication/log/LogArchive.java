@@ -65,6 +65,7 @@ public final class LogArchive {
   private boolean deleting;
 
   private boolean checkScheduled;
+  private boolean isPeerCatchingUp;
 
   LogArchive(
       EventLoop loop,
@@ -158,7 +159,14 @@ public final class LogArchive {
   }
 
   public long getLimitBytes() {
-    return retention.computeLimitBytes(sizeBytes, disk.getFreeBytes(), disk.getTotalBytes());
+    return isPeerCatchingUp
+        ? retention.computeCatchUpLimitBytes(sizeBytes, disk.getFreeBytes(), disk.getTotalBytes())
+        : retention.computeLimitBytes(sizeBytes, disk.getFreeBytes(), disk.getTotalBytes());
+  }
+
+  /** Sets whether a running peer lacks entries that have left the segments. */
+  public void setPeerCatchingUp(boolean isPeerCatchingUp) {
+    this.isPeerCatchingUp = isPeerCatchingUp;
   }
 
   private long getNextSequence() {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.LogRetention;
 import io.cellgate.replication.ReplicationOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,31 @@ final class LogRetentionTest {
     shard.getReplica(shard.getPrimaryIndex()).kill();
     shard.waitUntilHealthy();
     assertThat(replica.getCounter(SNAPSHOT_COUNTER)).isEqualTo(1);
+  }
+
+  /** A reserve of the whole disk stands for a disk with less free space than its reserve. */
+  @Test
+  void copyUnderWritesEndsAlthoughItsPeersAreBelowTheirReserve() {
+    SimulatedShard shard =
+        new SimulatedShard(1, 40, SMALL_OPTIONS.withRetention(LogRetention.create(25, 100)))
+            .createCluster();
+    shard.replicas.forEach(peer -> peer.disk.setCapacityBytes(1 << 30));
+    shard.startWrites();
+    shard.runFor(10_000);
+    SimulatedReplica replica = shard.getReplica(4);
+    replica.wipe();
+    replica.start();
+    replica.stateMachine.setChunkDelay(MILLISECONDS.toNanos(300));
+    shard.runFor(120_000);
+
+    assertThat(replica.isVerified())
+        .as("verified after %d copies", replica.getCounter(SNAPSHOT_COUNTER))
+        .isTrue();
+
+    replica.kill();
+    shard.runFor(20_000);
+    assertThat(shard.getReplicas(0, 1, 2, 3))
+        .allMatch(peer -> peer.getRetentionStatus().archiveBytes() == 0);
   }
 
   @Test
