@@ -15,7 +15,7 @@ At its next start it is verified once both witnesses confirm the record. A witne
 | It is verified, and has run since the reading, which is under 10 minutes old | It has forgotten what follows |
 | No absent voter has sent it a consensus message since the reading | A quorum without X, or of all five. Each has a witness and an absent voter, and one of those is its primary or candidate, unless X is |
 | Its log has no entry of a later term than the record's | A quorum that a later run of X led, or a forced recovery |
-| It has answered no other incarnation of X since the reading | A later run of X that this rule verified |
+| Since the reading, it has given no other incarnation of X a confirmation, nor any answer to one with a rollback-detection record | A later run of X that this rule verified |
 | Its voters are the record's five | A quorum of other voters |
 
 So no later run of X has counted in any quorum, and the disk has every promise that X made. The record names its witnesses, since two runs could otherwise be confirmed by disjoint pairs.

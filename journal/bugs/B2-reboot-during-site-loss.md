@@ -11,4 +11,7 @@ replicas and that disk would then be lost if it counted, which `DiskRuleTest.rep
 
 **A clean reboot is fixed.** The two remaining peers confirm that the node has been in no quorum since it stopped. [clean-reboots.md](../clean-reboots.md) has the rule, its limits and its cost.
 
+**A wrong image used up the confirmation** (a lead of a model tester; `CleanRebootTest.currentDiskRejoinsAfterAnOutdatedImageWasRefused` fails without the fix). After a start on an outdated image, the witnesses also refused the current disk,
+because any answer ended their confirmation. A refusal now ends it only if the replica has its rollback-detection record, since only then does a refusal verify it. The status gives each witness's reason. Both changed messages are of cluster version 8.
+
 Known issue: If a host loses power while a site is down, or two surviving hosts reboot together, their shards that had three replicas left refuse requests until the site returns. Replace the lost nodes with `cluster replace-node`, or accept the risk of `cluster force-recovery`.

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,9 @@ final class RejoinAttempt {
 
   /** By witness, the incarnation of this replica to which it has confirmed the record. */
   private final Map<Integer, Long> confirmedIncarnations = new HashMap<>();
+
+  /** By witness, for the status. */
+  private final Map<String, String> refusalsById = new TreeMap<>();
 
   private long nextRequestTime = Long.MIN_VALUE;
 
@@ -114,6 +118,16 @@ final class RejoinAttempt {
 
   /** Returns a suffix for the replica's status. */
   String describeWait() {
+    if (!isDiskCurrent() && !refusalsById.isEmpty()) {
+      return refusalsById.entrySet().stream()
+          .map(refusal ->
+              "; %s does not confirm this replica's clean stop, because %s"
+                  .formatted(refusal.getKey(), refusal.getValue()))
+          .collect(Collectors.joining());
+    }
+    if (!isDiskCurrent() && !isLogComplete) {
+      return "; this replica's log lacks entries that it had at its clean stop";
+    }
     return "; after its clean stop, this replica waits for %s%s"
         .formatted(
             record.witnesses().stream()
@@ -125,7 +139,7 @@ final class RejoinAttempt {
   void poll(long now) {
     if (now >= answerDeadline && isDiskCurrent() && !replica.isForked()) {
       replica.markVerified();
-    } else {
+    } else if (hasRollbackRecord || isLogComplete) {
       sendRequestsIfDue(now);
     }
   }
@@ -144,7 +158,7 @@ final class RejoinAttempt {
             .toList();
     if (reachedWitnesses.size() >= (isDiskCurrent() ? 1 : StopRecord.WITNESS_COUNT)) {
       nextRequestTime = now + RETRY_DELAY_NANOS;
-      var request = new RejoinMessage.Request(replica.getIncarnation(), record);
+      var request = new RejoinMessage.Request(replica.getIncarnation(), hasRollbackRecord, record);
       reachedWitnesses.forEach(witness -> links.send(peers.register(witness), request));
     }
   }
@@ -154,7 +168,11 @@ final class RejoinAttempt {
     if (response.incarnation() != incarnation || replica.isForked()) {
       return;
     }
-    if (response.confirmed() && isLogComplete) {
+    String witnessId = peers.getSpec(witness).id();
+    refusalsById.remove(witnessId);
+    if (!response.refusal().isEmpty()) {
+      refusalsById.put(witnessId, response.refusal());
+    } else if (isLogComplete) {
       confirmedIncarnations.put(witness, incarnation);
     }
     if (isDiskCurrent()

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This replica as a witness of another's {@link StopRecord}. Any quorum without the stopped replica
@@ -59,19 +60,37 @@ final class RejoinWitness {
     if (last != null && last.response().incarnation() == request.incarnation()) {
       return last.response();
     }
-    StopRecord record = request.record();
-    long lastEventTime = last == null ? startTime : last.time();
-    for (String absentId : record.absentIds()) {
-      lastEventTime = Math.max(lastEventTime, getMessageTime(absentId));
+    String refusal = findRefusal(request.record(), peers.getSpec(sender).id(), last, now);
+    var response = new RejoinMessage.Response(request.incarnation(), refusal);
+    if (refusal.isEmpty() || request.hasRollbackRecord()) {
+      lastAnswersByPeer.put(sender, new Answer(now, response));
     }
-    boolean isConfirmed =
-        log.isVerified()
-            && log.getLastAppended().term() <= record.term()
-            && hasVotersOf(record, peers.getSpec(sender).id())
-            && hasReadingAfter(record, Math.max(lastEventTime, now - MAX_RECORD_AGE_NANOS));
-    var response = new RejoinMessage.Response(request.incarnation(), isConfirmed);
-    lastAnswersByPeer.put(sender, new Answer(now, response));
     return response;
+  }
+
+  /** Returns why this replica does not confirm {@code record}, or an empty string. */
+  private String findRefusal(StopRecord record, String stoppedId, @Nullable Answer last, long now) {
+    if (!log.isVerified()) {
+      return "it is unverified";
+    }
+    if (!hasReadingAfter(record, startTime)) {
+      return "it has restarted since the stop";
+    }
+    if (!hasReadingAfter(record, now - MAX_RECORD_AGE_NANOS)) {
+      return "the stop was over 10 minutes ago";
+    }
+    if (last != null && !hasReadingAfter(record, last.time())) {
+      return "this replica has run since the stop that its disk records";
+    }
+    for (String absentId : record.absentIds()) {
+      if (!hasReadingAfter(record, getMessageTime(absentId))) {
+        return absentId + " has run since the stop";
+      }
+    }
+    if (log.getLastAppended().term() > record.term()) {
+      return "the shard has had a later primary";
+    }
+    return hasVotersOf(record, stoppedId) ? "" : "the voters have changed";
   }
 
   private long getMessageTime(String replicaId) {

@@ -9,23 +9,34 @@ import io.cellgate.transport.Message;
 public sealed interface RejoinMessage extends Message {
   static RejoinMessage readFrom(ByteReader reader) {
     return reader.readBoolean()
-        ? new Request(reader.readLong(), StopRecord.readFrom(reader))
-        : new Response(reader.readLong(), reader.readBoolean());
+        ? new Request(reader.readLong(), reader.readBoolean(), StopRecord.readFrom(reader))
+        : new Response(reader.readLong(), reader.readString());
   }
 
-  /** Asks the recipient to confirm {@code record} to the sender's {@code incarnation}. */
-  record Request(long incarnation, StopRecord record) implements RejoinMessage {
+  /**
+   * Asks the recipient to confirm {@code record} to the sender's {@code incarnation}.
+   *
+   * @param hasRollbackRecord whether a refusal can verify the sender too
+   */
+  record Request(long incarnation, boolean hasRollbackRecord, StopRecord record)
+      implements RejoinMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      record.writeTo(writer.writeBoolean(true).writeLong(incarnation));
+      record.writeTo(
+          writer.writeBoolean(true).writeLong(incarnation).writeBoolean(hasRollbackRecord));
     }
   }
 
-  /** The witness confirms the record to no other incarnation, whether or not {@code confirmed}. */
-  record Response(long incarnation, boolean confirmed) implements RejoinMessage {
+  /**
+   * After an answer that can verify {@code incarnation}, the witness confirms the record to no
+   * other.
+   *
+   * @param refusal why the witness does not confirm the record; empty if it does
+   */
+  record Response(long incarnation, String refusal) implements RejoinMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeBoolean(false).writeLong(incarnation).writeBoolean(confirmed);
+      writer.writeBoolean(false).writeLong(incarnation).writeString(refusal);
     }
   }
 }

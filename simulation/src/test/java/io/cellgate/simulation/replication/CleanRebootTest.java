@@ -75,6 +75,28 @@ final class CleanRebootTest {
   }
 
   @Test
+  void currentDiskRejoinsAfterAnOutdatedImageWasRefused() {
+    isolateReplicas(0, 1);
+    stopped.shutDown();
+    Backup outdated = stopped.createBackup();
+    stopped.start();
+    waitUntilWriteCommits();
+    stopped.shutDown();
+    Backup current = stopped.createBackup();
+    stopped.restore(outdated);
+    stopped.start();
+    shard.assertNoProgress();
+    String problem = stopped.log.getStatus().problem();
+
+    stopped.shutDown();
+    stopped.restore(current);
+    stopped.start();
+
+    waitUntilWriteCommits();
+    assertThat(problem).contains("b-0 does not confirm", "this replica has run since the stop");
+  }
+
+  @Test
   void survivorsThatStopTogetherRejoinWithoutAReboot() {
     isolateReplicas(0, 1);
     shard.getReplicas(2, 3, 4).forEach(SimulatedReplica::stopCleanly);
