@@ -9,8 +9,6 @@ None is left.
 ## Could hang or refuse
 
 - W1: with two required hosts, a write needs readable replicas on two other hosts, and a new router needs three hosts. It finds only two if its site's nodes are lost and each other site has one host.
-- B2: starting a wrong image once uses up the witnesses' confirmation, and the status does not say why a stop record was refused.
-- K12: after a forced recovery lowers the catalog's generation, a crashed holder's lock may not expire until further DDL.
 - Seen: a burst of 400 to 800 cheap reads of all shards loses 2 to 40% to 9002 after 1 s. 7db1afcd served them in 1.3 to 3 s.
 - F60: a dump with `--skip-extended-insert --no-autocommit` commits once for each row.
 - Seen: `RENAME TABLE` and `TRUNCATE` by another connection succeed on a table that a dump is loading. The load's `COMMIT` then gets 1213 or 9004, and the table is empty.

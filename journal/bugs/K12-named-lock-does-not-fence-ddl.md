@@ -13,4 +13,7 @@ Failing the resumed job at the fence was rejected by reading: a waiting migrator
 
 **Left.** Each takeover leaves one small key, since a delayed transaction can look for it at any time. That gives no wrong answer (`NamedLockTest.takeoverLeavesNoKey`, expected to fail). Writes on a holder's other connections are not fenced, as in MySQL.
 
+**A lead that did not hold.** A lock waits for the catalog generation of its job, which a forced recovery could have lowered. But the lock's job and that generation are one commit on the lock's shard, and the repair continues above the newest catalog of any shard.
+The lock expires whichever of two shards lost the commit (`ResumedJobFenceTest.lockExpiresAfterAShardHasLostTheStartOfTheJob`).
+
 **Cost.** One round trip for each such transaction, and two more to start a job. `KILL` or a router's crash frees a lock only when its holder's schema job ends; `KILL QUERY` before it ends that job.

@@ -69,6 +69,32 @@ class OutdatedPlacementIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "K22: a retired replica with data blocks its successor until there is a primary",
+      withExceptions = KnownBugException.class)
+  void restoredRetiredReplicaDoesNotBlockItsSuccessorAfterARebootOfAllNodes(
+      @TempDir Path backupDirectory) {
+    String nodeId = cluster.getStatus().getReplica("shard-0-a-1").node();
+    runClusterCommand("add-node", "--site=a");
+    replaceReplicas(nodeId);
+    copyTree(getDirectory(nodeId), backupDirectory.resolve(nodeId));
+    cluster.startStopped();
+    runClusterCommand("remove-node", "--id=node-a-2");
+
+    killAllProcesses();
+    for (ProcessConfig node : cluster.getConfig().getNodes()) {
+      new DataDirectory(cluster.getConfig(), node.id()).deleteRollbackRecord();
+    }
+    cluster.wipe(nodeId);
+    copyTree(backupDirectory.resolve(nodeId), getDirectory(nodeId));
+    cluster.startStopped();
+
+    runCheck(
+        "shard 0 has no primary",
+        () -> cluster.getAdmin().waitUntilServing(Duration.ofSeconds(15)));
+  }
+
+  @Test
   void removedNodeCanOnlyReadThePlacement() {
     runClusterCommand("add-node", "--site=a");
     ClusterConfig config = cluster.getConfig();

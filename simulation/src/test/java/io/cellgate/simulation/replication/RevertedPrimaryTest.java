@@ -1,7 +1,9 @@
 package io.cellgate.simulation.replication;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.replication.EntryId;
 import io.cellgate.simulation.replication.SimulatedReplica.Backup;
@@ -155,6 +157,22 @@ final class RevertedPrimaryTest {
     assertThat(shard.getReplicas(2, 3))
         .allMatch(replica -> replica.rebuildCount == 0)
         .allMatch(replica -> replica.log.getLastAppended().equals(acknowledged));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K28: the reverted primary's branch could have been committed on the two lost disks",
+      withExceptions = KnownBugException.class)
+  void shardRestartsAfterARevertAndTheLossOfTwoDisks() {
+    EntryId acknowledged = commitAndRevert(1, 2, 3, 4);
+    partition.cancel();
+    writeSecondBranch();
+    shard.waitUntil("an unverified primary", () -> !primary.isVerified());
+    shard.getReplicas(3, 4).forEach(SimulatedReplica::wipe);
+    shard.getReplicas(3, 4).forEach(SimulatedReplica::start);
+
+    runCheck("expected a primary.*has found a fork of its log", shard::waitUntilHealthy);
+    assertThat(shard.invariants.isCommitted(acknowledged)).isTrue();
   }
 
   /** Returns the last entries of the branches of replicas 1 and 2, and of replicas 0, 3 and 4. */

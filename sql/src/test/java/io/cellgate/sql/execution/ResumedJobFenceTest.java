@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.DdlChecks;
 import io.cellgate.sql.catalog.DdlExecutor;
 import io.cellgate.sql.catalog.NamedLockStore;
@@ -17,12 +19,15 @@ import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.program.PageLimits;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The router of a named lock's holder crashes during the holder's schema job. */
 class ResumedJobFenceTest {
@@ -31,14 +36,17 @@ class ResumedJobFenceTest {
   private static final Owner SECOND_OWNER = new Owner(2, 2, 2);
 
   private final TestDatabase database = new TestDatabase(2, PageLimits.ON_REPLICAS);
-  private final NamedLockStore locks =
+  private NamedLockStore locks =
       new NamedLockStore(database.cluster, database.loop, database.catalogCache, 0);
+
+  private List<NavigableMap<byte[], byte[]>> entriesBeforeJob;
 
   @BeforeEach
   void abandonJobOfLockHolder() {
     database.run("CREATE TABLE t (id INT PRIMARY KEY, code INT)");
     database.run("INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)");
     assertThat(changeLock(Change.ACQUIRE, FIRST_OWNER)).isTrue();
+    entriesBeforeJob = Stream.of(0, 1).map(database.cluster::getEntries).toList();
     long generation = database.catalogCache.getCatalog().getGeneration();
     var _ = startUnderLock("ALTER TABLE t ADD KEY (code)");
     database.loop.runUntil(() -> database.catalogCache.getCatalog().getGeneration() > generation);
@@ -117,6 +125,24 @@ class ResumedJobFenceTest {
             fence,
             Callback.of(_ -> result.complete(true), result::completeExceptionally));
     return result;
+  }
+
+  /** The lock's job and that job's catalog generation are one commit on the lock's shard. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void lockExpiresAfterAShardHasLostTheStartOfTheJob(int shard) {
+    database.cluster.replaceEntries(shard, entriesBeforeJob.get(shard));
+    database.cluster.advancePosition(NamedLockStore.LEASE.toNanos() + 1);
+    // A restarted router has no catalog of its own.
+    CatalogCache cache = new CatalogCache();
+    CompletableFuture<Catalog> repair = new CompletableFuture<>();
+    new DdlExecutor(database.cluster, database.loop, cache)
+        .repairCatalog(Callback.of(repair::complete, repair::completeExceptionally));
+    database.loop.runUntil(repair::isDone);
+    while (database.loop.runNextTask()) {}
+    locks = new NamedLockStore(database.cluster, database.loop, cache, 0);
+
+    assertThat(changeLock(Change.ACQUIRE, SECOND_OWNER)).isTrue();
   }
 
   /** Returns whether {@code owner} then holds the lock. */
