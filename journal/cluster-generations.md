@@ -24,7 +24,7 @@ and all activate the child and close their older connections. A running process 
 | Fault, found by reading | Fix and test |
 |---|---|
 | A node that was only paused was fenced although another shard needed it. With a site down, that shard then waited for the site | The command refuses without `--accept-quorum-loss` (`GenerationChangeIT`) |
-| A second command could replace a child that the first had activated on some members | It takes the lock of `add-node` on every member, and reads their states again before each step (the same class). A command that stalls for 30 s between that check and its request can still split them until restarts |
+| A second command could replace a child that the first had activated on some members | It takes the lock of `add-node` on every member, and reads their states again before each step (the same class). Members refuse its requests once another command has taken the lock ([K81](bugs/K81-stalled-command-outlasts-its-lock.md)) |
 | If only fenced processes answered, they entered a child of their old generation, verified | The generation of the topology file counts as activated (the same class) |
 | A child could be lower than one that only a stopped node had activated | It is above every prepared one (the same class) |
 | `remove-node` writes the topology file when its moves end, and so undid a recovery's generation | No write lowers it (`TopologyFileTest`) |

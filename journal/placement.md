@@ -40,7 +40,8 @@ take a site's last two routers, and two local additions could choose the same po
 | A lock from the reading of the map to its announcement | Chosen (`ResizeLock`, `ConcurrentResizeIT`) |
 
 Each process grants the lock in memory for 30 s. A command needs every process that answers, and a majority. It renews the lock and compares the map again just before it announces.
-Two conflicting changes remain possible if a command is paused for 30 s exactly between those two steps, or if its announcement reaches only processes that are then cut off, in which case it fails and says so.
+A process refuses the announcement if another command has taken the lock meanwhile ([K81](bugs/K81-stalled-command-outlasts-its-lock.md)).
+Two conflicting changes remain possible if an announcement reaches only processes that are then cut off, in which case the command fails and says so.
 The bindings then still keep two nodes with one id out of overlapping quorums.
 
 ## Spreading it

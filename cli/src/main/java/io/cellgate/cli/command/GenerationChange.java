@@ -99,13 +99,13 @@ final class GenerationChange {
     try (ResizeLock lock = new ResizeLock(admin)) {
       lock.lockProcesses(membersById.keySet());
       requireStates(id -> requireNonNull(membersById.get(id)).generation());
-      sendToMembers(new AdminRequest.PrepareGeneration(parent, child));
+      sendToMembers(new AdminRequest.PrepareGeneration(parent, child, lock.getOwnerId()));
       // The lease may have expired meanwhile.
       lock.lockProcesses(membersById.keySet());
       requireStates(_ -> new GenerationState(parent, child));
       TopologyFile.updateFile(
           config, stored -> stored.withSettings(stored.getSettings().withGeneration(child)));
-      sendToMembers(new AdminRequest.ActivateGeneration(child));
+      sendToMembers(new AdminRequest.ActivateGeneration(child, lock.getOwnerId()));
     }
     sendToMembers(new AdminRequest.DiscardCommitVotes());
     return child;

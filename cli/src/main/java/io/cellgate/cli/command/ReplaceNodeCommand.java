@@ -7,6 +7,7 @@ import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.Polling;
 import io.cellgate.server.admin.ProcessAddress;
 import io.cellgate.server.admin.ProcessStatus;
+import io.cellgate.server.admin.ResizeLock;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.Hosts;
@@ -65,7 +66,8 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
     List<String> ids = selectIds(config);
     List<String> otherIds =
         config.getProcessIds().stream().filter(otherId -> !ids.contains(otherId)).toList();
-    try (ClusterAdmin admin = new ClusterAdmin(config)) {
+    try (ClusterAdmin admin = new ClusterAdmin(config);
+        ResizeLock lock = new ResizeLock(admin)) {
       ClusterStatus status = admin.getStatus();
       // All at once, because the hosts of a partly replaced placement can be invalid.
       ClusterConfig newConfig =
@@ -73,9 +75,12 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
               ids.stream()
                   .map(id -> replaceProcess(config, config.getProcess(id), status))
                   .toList());
-      Map<String, ProcessStatus> statuses = admin.getProcessStatuses(otherIds);
+      List<String> runningIds =
+          otherIds.stream().filter(status.collectProcessStatuses()::containsKey).toList();
+      lock.lockProcesses(runningIds);
+      Map<String, ProcessStatus> statuses = admin.getProcessStatuses(runningIds);
       ProcessAddress.requireCurrentFile(newConfig, statuses);
-      Map<String, String> errors = announceAddresses(admin, newConfig, ids, otherIds);
+      Map<String, String> errors = announceAddresses(admin, lock, newConfig, ids, otherIds);
       Map<String, String> refusals = new TreeMap<>(errors);
       refusals.keySet().retainAll(statuses.keySet());
       int informedCount = otherIds.size() - errors.size();
@@ -120,7 +125,11 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
 
   /** Returns the error of each of {@code recipientIds} that did not store all addresses. */
   private static Map<String, String> announceAddresses(
-      ClusterAdmin admin, ClusterConfig newConfig, List<String> ids, List<String> recipientIds) {
+      ClusterAdmin admin,
+      ResizeLock lock,
+      ClusterConfig newConfig,
+      List<String> ids,
+      List<String> recipientIds) {
     Map<String, Peer> peers = newConfig.getPeers();
     Map<String, String> errors = new TreeMap<>();
     for (String id : ids) {
@@ -130,7 +139,8 @@ final class ReplaceNodeCommand extends ClusterSubcommand {
                   .filter(recipientId -> !errors.containsKey(recipientId))
                   .toList(),
               new AdminRequest.SetAddress(
-                  ProcessAddress.fromPeer(Objects.requireNonNull(peers.get(id))))));
+                  ProcessAddress.fromPeer(Objects.requireNonNull(peers.get(id))),
+                  lock.getOwnerId())));
     }
     return errors;
   }

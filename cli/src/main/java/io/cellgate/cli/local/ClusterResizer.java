@@ -105,7 +105,7 @@ public final class ClusterResizer {
         throw new CommandException(
             "nothing was changed, because another command changed the processes first");
       }
-      announce(updates);
+      announce(updates, lock);
       return processes;
     }
   }
@@ -151,9 +151,12 @@ public final class ClusterResizer {
     }
   }
 
-  private void announce(PlacementMap updates) {
+  private void announce(PlacementMap updates, ResizeLock lock) {
     // Witnesses are counted without new processes, which do not run yet.
     ClusterConfig before = admin.getConfig();
+    // A file that cannot be written must end the command before it changes anything.
+    TopologyFile.updateFile(before, UnaryOperator.identity());
+    lock.announceUpdates(updates);
     admin.getView().merge(updates);
     TopologyFile.updateFile(admin.getConfig(), UnaryOperator.identity());
     Map<String, PlacementReport> reports =

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.DataLoss;
+import io.cellgate.cli.harness.StalledCommand;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ProcessStatus;
+import io.cellgate.server.admin.ResizeLock;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.TopologyFile;
 import io.cellgate.transport.netty.ClusterGeneration;
@@ -48,6 +50,34 @@ class GenerationChangeIT {
   }
 
   @Test
+  void stalledChangeActivatesNothingOnceAnotherHasTheLock() {
+    try (TestCluster cluster = TestCluster.start(1);
+        ResizeLock lock = new ResizeLock(cluster.getAdmin())) {
+      GenerationChange change = planChange(cluster);
+
+      Future<ClusterGeneration> stalled =
+          StalledCommand.run(
+              cluster,
+              () -> change.startGeneration(0),
+              () -> {
+                lock.lockProcesses(cluster.getConfig().getProcessIds());
+                // The other command's first step has reached one node so far.
+                cluster
+                    .getAdmin()
+                    .sendRequest(
+                        List.of("node-a-0"),
+                        new AdminRequest.PrepareGeneration(
+                            ClusterGeneration.INITIAL, INTERRUPTED, lock.getOwnerId()));
+              });
+
+      assertThat(stalled.exceptionNow()).hasMessageContaining("no recovery was started");
+      assertThat(cluster.getStatus().collectProcessStatuses().values())
+          .extracting(process -> process.generation().active())
+          .containsOnly(ClusterGeneration.INITIAL);
+    }
+  }
+
+  @Test
   void nodeThatAloneActivatedAnInterruptedChangeJoinsTheNext() {
     try (TestCluster cluster = TestCluster.start(1)) {
       ClusterAdmin admin = cluster.getAdmin();
@@ -62,11 +92,11 @@ class GenerationChangeIT {
       assertThat(
               admin.sendRequest(
                   config.getProcessIds(),
-                  new AdminRequest.PrepareGeneration(ClusterGeneration.INITIAL, INTERRUPTED)))
+                  new AdminRequest.PrepareGeneration(ClusterGeneration.INITIAL, INTERRUPTED, null)))
           .isEmpty();
       assertThat(
               admin.sendRequest(
-                  List.of("node-a-0"), new AdminRequest.ActivateGeneration(INTERRUPTED)))
+                  List.of("node-a-0"), new AdminRequest.ActivateGeneration(INTERRUPTED, null)))
           .isEmpty();
       GenerationChange.requireOneGeneration(newerConfig, cluster.getStatus());
       cluster.waitUntilServing();

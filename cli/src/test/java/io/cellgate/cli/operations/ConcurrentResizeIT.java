@@ -2,17 +2,21 @@ package io.cellgate.cli.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.cli.harness.StalledCommand;
 import io.cellgate.cli.harness.TestCluster;
 import io.cellgate.cli.local.ClusterResizer;
 import io.cellgate.cli.local.NewProcesses;
 import io.cellgate.server.admin.ClusterAdmin;
+import io.cellgate.server.admin.ResizeLock;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.PlacementFile;
+import io.cellgate.server.config.PlacementMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -58,6 +62,25 @@ class ConcurrentResizeIT {
             }));
 
     assertThat(errors).singleElement().asString().contains("would have no router");
+  }
+
+  @Test
+  void stalledRemovalIsRefusedOnceAnotherCommandHasTheLock() {
+    cluster.runCommand("cluster", "add-router", "--site", "c").requireSuccess();
+    try (ClusterAdmin admin = new ClusterAdmin(cluster.getConfig());
+        ResizeLock lock = new ResizeLock(cluster.getAdmin())) {
+      Future<?> stalled =
+          StalledCommand.run(
+              cluster,
+              () ->
+                  new ClusterResizer(admin)
+                      .removeProcesses(config -> List.of(config.getProcess("router-c-0"))),
+              lock::lockAndLoadConfig);
+
+      assertThat(stalled.exceptionNow()).hasMessageContaining("has taken the lock");
+      assertThat(cluster.getAdmin().refreshConfig().getState("router-c-0"))
+          .isEqualTo(PlacementMap.State.ACTIVE);
+    }
   }
 
   private interface Change {

@@ -16,6 +16,7 @@ import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.ProcessAddress;
+import io.cellgate.server.admin.ResizeLock;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.ProcessConfig;
@@ -34,6 +35,8 @@ import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -114,7 +117,26 @@ class NodeIdentityIT {
     }
   }
 
-  /** Each of two concurrent commands has reached half of the peers first. */
+  /** The test is the first command, which has made its checks when the second one starts. */
+  @Test
+  void secondOfTwoConcurrentReplacementsChangesNothing() {
+    cluster.wipe(nodeId);
+    List<String> otherIds =
+        config.getProcessIds().stream().filter(id -> !id.equals(nodeId)).toList();
+    CompletableFuture<CommandResult> second;
+    try (ResizeLock lock = new ResizeLock(cluster.getAdmin())) {
+      lock.lockProcesses(otherIds);
+      second = CompletableFuture.supplyAsync(() -> replaceNode("127.0.0.8"));
+      second.copy().completeOnTimeout(null, 2, TimeUnit.SECONDS).join();
+      announceReplacement("127.0.0.7", otherIds.toArray(String[]::new));
+    }
+
+    assertThat(second.join().requireFailure()).contains("lacks an earlier replacement");
+  }
+
+  /**
+   * Each of two commands that could not reach the other's half of the peers has informed its own.
+   */
   @Test
   void replacementsThatSplitThePeersStopTheShardUntilTheNodeIsReplacedAgain() throws Exception {
     try (Connection connection = cluster.connect("a")) {
@@ -160,7 +182,7 @@ class NodeIdentityIT {
     assertThat(
             cluster
                 .getAdmin()
-                .sendRequest(List.of(recipientIds), new AdminRequest.SetAddress(address)))
+                .sendRequest(List.of(recipientIds), new AdminRequest.SetAddress(address, null)))
         .isEmpty();
   }
 

@@ -38,6 +38,15 @@ import org.jspecify.annotations.Nullable;
 public sealed interface AdminRequest {
   sealed interface FromAnyMember extends AdminRequest {}
 
+  /**
+   * A request that relies on checks made under the {@link ResizeLock}. It fails if another command
+   * has taken the lock since.
+   */
+  sealed interface UnderLock extends AdminRequest {
+    /** Returns null if the sender has no lock, or is of cluster version 7. */
+    @Nullable Long lockOwnerId();
+  }
+
   record GetStatus() implements FromAnyMember {}
 
   /** Fails, and starts a read at {@code position}, unless the router has {@code generation}. */
@@ -47,7 +56,8 @@ public sealed interface AdminRequest {
    * Merges {@code updates}. The reply has a {@link PlacementReport} instead of a status. {@code
    * digest} is that of the sender's whole map.
    */
-  record SyncPlacement(PlacementMap updates, long digest) implements FromAnyMember {}
+  record SyncPlacement(PlacementMap updates, long digest, @Nullable Long lockOwnerId)
+      implements FromAnyMember, UnderLock {}
 
   /**
    * The primaries on the node check and append those of {@code proposals} that are for their
@@ -83,18 +93,20 @@ public sealed interface AdminRequest {
   record SetDraining(boolean draining) implements AdminRequest {}
 
   /** Announces a replaced node. It fails unless it is a repetition or a later generation. */
-  record SetAddress(ProcessAddress address) implements AdminRequest {}
+  record SetAddress(ProcessAddress address, @Nullable Long lockOwnerId) implements UnderLock {}
 
   record TransferPrimary(int shard, int replicaIndex) implements AdminRequest {}
 
   /** Fails unless the process has activated or prepared {@code parent}. */
-  record PrepareGeneration(ClusterGeneration parent, ClusterGeneration child)
-      implements AdminRequest {}
+  record PrepareGeneration(
+      ClusterGeneration parent, ClusterGeneration child, @Nullable Long lockOwnerId)
+      implements UnderLock {}
 
   /**
    * Is answered once the process has no connection to one that has not prepared {@code generation}.
    */
-  record ActivateGeneration(ClusterGeneration generation) implements AdminRequest {}
+  record ActivateGeneration(ClusterGeneration generation, @Nullable Long lockOwnerId)
+      implements UnderLock {}
 
   /**
    * Is answered once the process has stored both versions, and has no connection to a build that
@@ -102,7 +114,7 @@ public sealed interface AdminRequest {
    */
   record RaiseVersions(int required, int active) implements AdminRequest {}
 
-  /** Makes a node's primaries ask again about their transactions in doubt. A router ignores it. */
+  /** Makes a node's replicas ask again about their transactions in doubt. A router ignores it. */
   record DiscardCommitVotes() implements AdminRequest {}
 
   /** Applies to those shards that the node hosts. Each has the end of its newest listed log. */

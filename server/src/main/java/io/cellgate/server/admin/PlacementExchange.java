@@ -84,7 +84,7 @@ public final class PlacementExchange {
   private Map<String, PlacementReport> sendUpdates(Collection<String> ids, PlacementMap updates) {
     Map<String, PlacementReport> reports = new LinkedHashMap<>();
     client
-        .sendRequest(ids, new AdminRequest.SyncPlacement(updates, view.getDigest()))
+        .sendRequest(ids, new AdminRequest.SyncPlacement(updates, view.getDigest(), null))
         .forEach((id, reply) -> {
           if (reply.placement() != null) {
             reports.put(id, reply.placement());

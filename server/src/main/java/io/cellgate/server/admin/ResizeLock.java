@@ -2,6 +2,7 @@ package io.cellgate.server.admin;
 
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
+import io.cellgate.server.config.PlacementMap;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
@@ -15,7 +16,7 @@ import java.util.function.Supplier;
 /**
  * Lets one command at a time choose, check and announce the addition or removal of processes. The
  * placement map would merge two such changes that are valid only alone, such as two with one id. A
- * change of the cluster generation takes it too.
+ * replacement and a change of the cluster generation take it too.
  */
 public final class ResizeLock implements AutoCloseable {
   /** How long a command that was killed blocks the others. */
@@ -23,6 +24,8 @@ public final class ResizeLock implements AutoCloseable {
 
   private static final Duration MAX_BACKOFF = Duration.ofMillis(300);
   private static final String REFUSAL = "another command is adding, removing or fencing processes";
+  private static final String LOST_LOCK =
+      "another command has taken the lock, or the process has restarted";
 
   /** One process's part of the lock. Thread-safe. */
   public static final class Grant {
@@ -43,6 +46,17 @@ public final class ResizeLock implements AutoCloseable {
       }
       ownerId = request.ownerId();
       expiryNanoTime = request.locked() ? now + LEASE.toNanos() : now;
+    }
+
+    /**
+     * Throws a {@link CommandException} if another owner has had the lock since the sender of
+     * {@code request}, or may have had it before this process started. An expiry alone is harmless.
+     */
+    public synchronized void requireLastOwner(AdminRequest.UnderLock request) {
+      Long senderId = request.lockOwnerId();
+      if (senderId != null && senderId != ownerId) {
+        throw new CommandException(LOST_LOCK);
+      }
     }
   }
 
@@ -69,6 +83,28 @@ public final class ResizeLock implements AutoCloseable {
   /** Takes or renews the lock at each of {@code ids}, which need not be a majority. */
   public void lockProcesses(Collection<String> ids) {
     waitForLock(() -> tryLock(ids, ids.size(), "all " + ids.size() + " that answered before"));
+  }
+
+  /** Returns the {@link AdminRequest.UnderLock#lockOwnerId} of this command's requests. */
+  public long getOwnerId() {
+    return ownerId;
+  }
+
+  /**
+   * Gives {@code updates} to the processes that have granted the lock, from which they spread.
+   *
+   * @throws CommandException if none accepts them, as after another command has taken the lock
+   */
+  public void announceUpdates(PlacementMap updates) {
+    Map<String, String> errors =
+        admin.sendRequest(
+            grantingIds,
+            new AdminRequest.SyncPlacement(updates, admin.getView().getDigest(), ownerId));
+    if (errors.size() == grantingIds.size()) {
+      throw new CommandException(
+          "no process has confirmed the change; see 'cluster status', and repeat the command:"
+              + Polling.formatProblems(ClusterAdmin.formatErrors(errors)));
+    }
   }
 
   private static void waitForLock(Supplier<List<String>> tryLock) {

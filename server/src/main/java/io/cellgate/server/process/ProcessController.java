@@ -108,6 +108,9 @@ final class ProcessController {
       }
       LOGGER.info("Executing the operator's request {}", request);
     }
+    if (request instanceof AdminRequest.UnderLock underLock) {
+      resizeGrant.requireLastOwner(underLock);
+    }
     switch (request) {
       case AdminRequest.GetStatus _ -> {}
       case AdminRequest.ConfirmCatalog(long generation, long position) -> {
@@ -145,16 +148,16 @@ final class ProcessController {
       case AdminRequest.Repair _ -> agent.requestRepair();
       case AdminRequest.SetFaults(Faults faults) -> receiveFaults(faults);
       case AdminRequest.SetDraining(boolean newDraining) -> setDraining(newDraining);
-      case AdminRequest.SetAddress(ProcessAddress address) -> replacePeer(address);
+      case AdminRequest.SetAddress(ProcessAddress address, _) -> replacePeer(address);
       case AdminRequest.TransferPrimary(int shard, int replicaIndex) -> {
         Objects.checkIndex(replicaIndex, Placement.REPLICA_COUNT);
         executeOnReplicas(Set.of(shard), replica -> replica.transferPrimary(replicaIndex));
       }
-      case AdminRequest.PrepareGeneration(ClusterGeneration parent, ClusterGeneration child) -> {
+      case AdminRequest.PrepareGeneration(ClusterGeneration parent, ClusterGeneration child, _) -> {
         context.generations().prepareGeneration(parent, child);
         closeFencedConnections();
       }
-      case AdminRequest.ActivateGeneration(ClusterGeneration generation) -> {
+      case AdminRequest.ActivateGeneration(ClusterGeneration generation, _) -> {
         context.generations().activateGeneration(generation);
         closeFencedConnections();
       }
@@ -175,7 +178,7 @@ final class ProcessController {
   private AdminReply answerRemovedPeer(String peerId, AdminRequest request) {
     if (request instanceof AdminRequest.SyncPlacement sync) {
       return createPlacementReply(
-          syncPlacement(new AdminRequest.SyncPlacement(PlacementMap.EMPTY, sync.digest())));
+          syncPlacement(new AdminRequest.SyncPlacement(PlacementMap.EMPTY, sync.digest(), null)));
     }
     throw new CommandException("'" + peerId + "' was removed from the cluster");
   }

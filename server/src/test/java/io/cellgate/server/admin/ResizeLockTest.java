@@ -2,6 +2,7 @@ package io.cellgate.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellgate.transport.netty.ClusterGeneration;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,21 @@ class ResizeLockTest {
     setLock(2, true);
 
     assertThatThrownBy(() -> setLock(1, true)).hasMessageContaining("another command");
+  }
+
+  @Test
+  void requestOfAnOwnerIsAcceptedUntilAnotherTakesTheLock() {
+    AdminRequest.UnderLock request =
+        new AdminRequest.ActivateGeneration(ClusterGeneration.INITIAL, 1L);
+    assertThatThrownBy(() -> grant.requireLastOwner(request)).hasMessageContaining("restarted");
+    setLock(1, true);
+    nanoTime = Duration.ofSeconds(60).toNanos();
+    grant.requireLastOwner(request);
+
+    setLock(2, true);
+    setLock(2, false);
+
+    assertThatThrownBy(() -> grant.requireLastOwner(request)).hasMessageContaining("has taken");
   }
 
   private void setLock(long ownerId, boolean locked) {
