@@ -212,7 +212,8 @@ public final class TestCluster implements AutoCloseable {
     return result;
   }
 
-  private void reloadPlacement() {
+  /** Reads the placement that the processes have stored, as {@code cluster start} does. */
+  public void reloadPlacement() {
     if (Files.exists(getConfig().getFile())) {
       admin
           .getView()

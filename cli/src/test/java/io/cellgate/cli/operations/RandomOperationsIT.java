@@ -50,6 +50,12 @@ class RandomOperationsIT {
     cluster.runCommand(arguments).requireSuccess();
   }
 
+  /** A removal can have ended since the last status, and its node then refuses to start. */
+  private void startStopped() {
+    cluster.reloadPlacement();
+    cluster.startStopped();
+  }
+
   private void waitUntilSettled() {
     runCommand("cluster", "moves");
     cluster.waitUntilServing();
@@ -75,7 +81,7 @@ class RandomOperationsIT {
     cluster.kill(failed.nodeId());
     runCommand("cluster", "add-node", "--site", failed.site(), "--no-wait");
     runCommand("cluster", "repair");
-    cluster.startStopped();
+    startStopped();
   }
 
   private void forceRecovery() {
@@ -92,7 +98,7 @@ class RandomOperationsIT {
         drawVoters().stream().limit(3).map(ReplicaSpec::nodeId).toArray(String[]::new);
     cluster.kill(lostIds);
     List.of(lostIds).forEach(cluster::wipe);
-    cluster.startStopped();
+    startStopped();
     // It refuses until a shard's primary has stepped down, and if a move has kept a quorum.
     Waiting.waitUntil(
         "every shard has a primary",
@@ -105,7 +111,7 @@ class RandomOperationsIT {
   private void restartProcesses() {
     cluster.kill(
         cluster.getConfig().getProcesses().stream().map(ProcessConfig::id).toArray(String[]::new));
-    cluster.startStopped();
+    startStopped();
     cluster.waitUntilServing();
   }
 }
