@@ -19,7 +19,7 @@ public interface Execution {
       context.getTransaction().declareSingleStatement();
     }
     ExecutionContext complete = context.appendSessionValues(plan.sessionValues());
-    SafeUpdates.checkPatterns(plan.keyLikes(), complete.parameters());
+    SafeUpdates.checkPatterns(plan.keyPatterns(), complete.parameters());
     return switch (plan.operation()) {
       case Operation.PointRead read -> new PointReadExecution(read, complete, sink, callback);
       case Operation.KeyListRead read ->

@@ -100,7 +100,7 @@ final class ModifyPlanner {
         new JoinPlanner(from, ScanOrder.ofRequired(sortKeys), null).chooseJoin();
     TableScan scan = join.scans().getFirst().withEntryLocks(binder.getForeignKeys());
     if (binder.getOptions().requiresSafeUpdates() && keySelect.limit() == null) {
-      binder.requirePatternPrefixes(SafeUpdates.checkScan(scan));
+      binder.requirePatternPrefixes(SafeUpdates.checkScan(table, from.getFilters(), scan));
     }
     // InnoDB waits for every row that it must sort.
     Select.Lock lock =

@@ -1,6 +1,5 @@
 package io.cellgate.sql.plan;
 
-import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.SessionValue;
 import io.cellgate.sql.program.GuardedTable;
 import java.util.List;
@@ -13,7 +12,7 @@ import java.util.List;
  * @param isVolatile whether it calls RAND or UUID, so that no result of it may be used again
  * @param tables the stored tables that the statement names
  * @param sessionValues the values that follow the statement's own parameters
- * @param keyLikes the arguments of {@link SafeUpdates#checkPatterns}
+ * @param keyPatterns the argument of {@link SafeUpdates#checkPatterns}
  */
 public record Plan(
     List<ResultColumn> columns,
@@ -22,7 +21,7 @@ public record Plan(
     boolean isVolatile,
     List<GuardedTable> tables,
     List<SessionValue> sessionValues,
-    List<Call> keyLikes,
+    List<SafeUpdates.KeyPatterns> keyPatterns,
     Operation operation) {
   /** The kind of session that a plan runs on. */
   public enum Access {

@@ -8,9 +8,11 @@ import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.program.KeyCondition;
 import io.cellgate.sql.program.TableScan;
+import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.type.Row;
 import io.cellgate.sql.type.TextFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,31 +21,59 @@ public final class SafeUpdates {
   private SafeUpdates() {}
 
   /**
-   * Fails if {@code scan} reads all keys. Returns each LIKE that is an index's only restriction,
-   * whose pattern only {@link #checkPatterns} can see.
+   * The LIKEs through which a statement restricts one index. Only an execution has their patterns.
    */
-  static List<Call> checkScan(TableScan scan) {
+  public record KeyPatterns(List<Call> likes) {
+    private boolean hasLeadingWildcard(@Nullable Object[] parameters) {
+      return likes.stream()
+          .map(like -> like.operands().get(1).evaluate(Row.EMPTY, parameters))
+          .filter(Objects::nonNull)
+          .map(TextFormat::toText)
+          .anyMatch(pattern -> pattern.startsWith("%") || pattern.startsWith("_"));
+    }
+  }
+
+  /**
+   * Fails if {@code conjuncts} restrict no index of {@code table}, whichever {@code scan} uses.
+   * Returns the argument of {@link #checkPatterns}.
+   */
+  static List<KeyPatterns> checkScan(
+      BoundTable table, List<BoundExpression> conjuncts, TableScan scan) {
     if (scan.filters().stream().anyMatch(filter -> excludesKeys(filter, scan))) {
       return List.of();
     }
     if (scan.path().conditions().contains(KeyCondition.ALL_KEYS)) {
       throw createError();
     }
-    return scan.path().conditions().stream()
-        .filter(condition -> condition.prefix().isEmpty())
-        .flatMap(condition -> Stream.ofNullable(condition.like()))
+    // A match uses only the first LIKE on a column, so each one is also tried alone.
+    List<List<BoundExpression>> variants =
+        Stream.concat(Stream.of(conjuncts), conjuncts.stream().map(List::of)).toList();
+    return Stream.concat(
+            Stream.of(scan.path().conditions()),
+            table.getDefinition().indexes().stream()
+                .filter(IndexDefinition::readable)
+                .map(index -> new IndexMatcher(table, index, BoundExpression::isConstant))
+                .flatMap(matcher -> variants.stream().map(matcher::findBestMatch))
+                .map(IndexMatcher.Match::conditions))
+        .filter(conditions -> !conditions.contains(KeyCondition.ALL_KEYS))
+        .map(SafeUpdates::findPatterns)
         .toList();
   }
 
-  /** Fails if the pattern of one of {@code likes} starts with a wildcard. */
-  public static void checkPatterns(List<Call> likes, @Nullable Object[] parameters) {
-    for (Call like : likes) {
-      Object pattern = like.operands().get(1).evaluate(Row.EMPTY, parameters);
-      String text = pattern == null ? "" : TextFormat.toText(pattern);
-      if (text.startsWith("%") || text.startsWith("_")) {
-        throw createError();
-      }
+  /** Fails if each of {@code alternatives}, if any, has a pattern that starts with a wildcard. */
+  public static void checkPatterns(List<KeyPatterns> alternatives, @Nullable Object[] parameters) {
+    if (!alternatives.isEmpty()
+        && alternatives.stream().allMatch(patterns -> patterns.hasLeadingWildcard(parameters))) {
+      throw createError();
     }
+  }
+
+  private static KeyPatterns findPatterns(List<KeyCondition> conditions) {
+    return new KeyPatterns(
+        conditions.stream()
+            .filter(condition -> condition.prefix().isEmpty())
+            .flatMap(condition -> Stream.ofNullable(condition.like()))
+            .toList());
   }
 
   /** MySQL reads {@code id <> 0} and {@code id NOT IN (1, 2)} as ranges of an index. */

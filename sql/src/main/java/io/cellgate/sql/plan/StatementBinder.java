@@ -16,7 +16,6 @@ import io.cellgate.sql.catalog.TableStatistics;
 import io.cellgate.sql.catalog.View;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
-import io.cellgate.sql.expression.Call;
 import io.cellgate.sql.expression.ConnectionEncoding;
 import io.cellgate.sql.expression.Operator;
 import io.cellgate.sql.expression.ParameterInference;
@@ -45,7 +44,7 @@ final class StatementBinder {
   private final PlanContext context;
   private final @Nullable ParameterInference inference;
   private final List<SessionValue> sessionValues = new ArrayList<>();
-  private final List<Call> keyLikes = new ArrayList<>();
+  private final List<SafeUpdates.KeyPatterns> keyPatterns = new ArrayList<>();
   private final List<GuardedTable> tables = new ArrayList<>();
   private final TimeLookups timeLookups = new TimeLookups();
   private final PlanExpansion expansion = new PlanExpansion();
@@ -220,9 +219,9 @@ final class StatementBinder {
         : createBinder(_ -> null).bindWithActualType(node, SqlType.UNSIGNED_BIGINT);
   }
 
-  /** Makes each execution pass {@code likes} to {@link SafeUpdates#checkPatterns}. */
-  void requirePatternPrefixes(List<Call> likes) {
-    keyLikes.addAll(likes);
+  /** Makes each execution pass {@code alternatives} to {@link SafeUpdates#checkPatterns}. */
+  void requirePatternPrefixes(List<SafeUpdates.KeyPatterns> alternatives) {
+    keyPatterns.addAll(alternatives);
   }
 
   Plan createPlan(List<ResultColumn> columns, Plan.Access access, Operation operation) {
@@ -237,7 +236,7 @@ final class StatementBinder {
         volatileCallCount > 0,
         List.copyOf(tables),
         List.copyOf(sessionValues),
-        List.copyOf(keyLikes),
+        List.copyOf(keyPatterns),
         operation);
   }
 
