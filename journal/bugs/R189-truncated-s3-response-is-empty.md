@@ -9,4 +9,6 @@ A listing whose body ended early was an error that nothing repeated.
 
 **Fix.** A listing must end with a page that says `IsTruncated` false, and a file must have its announced length. Other responses, and XML that does not parse, are repeated up to eight times. The tester's script restored 3 of 3 rows (one run).
 
+A second model tester cut SeaweedFS's responses at other offsets. The first fix still repeated nothing that ended within the status line or just before the body, nor a 404 without its error code. Those ended `backup --follow`, and reads and listings now repeat them too. A write or deletion whose status line is cut still fails.
+
 **Cost.** A store that omits `IsTruncated` is refused.

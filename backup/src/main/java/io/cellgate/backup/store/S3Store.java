@@ -23,6 +23,7 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
@@ -32,6 +33,7 @@ import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
@@ -218,9 +220,7 @@ final class S3Store implements ObjectStore {
           return response;
         }
       } catch (BackupException e) {
-        // The client repeats no request whose XML body ends early.
-        if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
-            .noneMatch(XMLStreamException.class::isInstance)) {
+        if (attempt == MAX_ATTEMPTS - 1 || !isTruncation(e.getCause())) {
           throw e;
         }
       }
@@ -228,6 +228,20 @@ final class S3Store implements ObjectStore {
     throw new BackupException(
         "cannot %s %s: the server sent %d incomplete responses"
             .formatted(verb, getLocation(name), MAX_ATTEMPTS));
+  }
+
+  /**
+   * Returns whether the client fails with {@code error}, and repeats nothing, if a response ends
+   * early. An error response without its body has no code, so a 404 does not show a missing file.
+   */
+  private static boolean isTruncation(@Nullable Throwable error) {
+    if (error instanceof S3Exception response) {
+      return response.statusCode() < HttpStatusCode.INTERNAL_SERVER_ERROR
+          && (response.awsErrorDetails() == null || response.awsErrorDetails().errorCode() == null);
+    }
+    return error instanceof UncheckedIOException
+        || Stream.iterate(error, Objects::nonNull, Throwable::getCause)
+            .anyMatch(XMLStreamException.class::isInstance);
   }
 
   private <T> T sendRequest(String verb, String name, Supplier<T> request) {

@@ -20,14 +20,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class S3StoreTest {
   private static final int TIMEOUT_MILLIS = 60_000;
-
-  private static final String TRUNCATED_HEADERS = "HTTP/1.1 200 OK\r\nContent-Type: appl";
-  private static final String TRUNCATED_BODY =
-      "HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n<ListBucketResult>";
 
   /** More than the buffers of both sockets hold. */
   private static final int CONTENT_BYTES = 32 << 20;
@@ -57,7 +53,7 @@ class S3StoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {TRUNCATED_HEADERS, TRUNCATED_BODY})
+  @MethodSource("listTruncatedResponses")
   void repeatsAListingWhoseResponseEndsEarly(String firstResponse) throws Exception {
     String body =
         "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>backups/file</Key></Contents></ListBucketResult>";
@@ -69,11 +65,22 @@ class S3StoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {TRUNCATED_HEADERS, TRUNCATED_BODY})
+  @MethodSource("listTruncatedResponses")
   void repeatsAReadWhoseResponseEndsEarly(String firstResponse) throws Exception {
     byte[] content = callAfterTruncation(firstResponse, store -> store.readFile("file"), "content");
 
     assertThat(content).asString(US_ASCII).isEqualTo("content");
+  }
+
+  static List<String> listTruncatedResponses() {
+    return List.of(
+        "HTTP/1.1 20",
+        "HTTP/1.1 200 OK\r\nContent-Type: appl",
+        "HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n",
+        "HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n<ListBucketResult>",
+        "HTTP/1.1 404 Not Found\r\nContent-Type: appl",
+        "HTTP/1.1 404 Not Found\r\nContent-Length: 99\r\n\r\n",
+        "HTTP/1.1 404 Not Found\r\nContent-Length: 99\r\n\r\n<Error><Co");
   }
 
   /** The server closes its connection after {@code firstResponse}, and sends {@code body} next. */
