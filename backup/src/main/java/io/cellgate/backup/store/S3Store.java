@@ -187,7 +187,12 @@ final class S3Store implements ObjectStore {
     Long contentLength = object.response().contentLength();
     int length = object.asByteArrayUnsafe().length;
     return contentLength == null
-        ? object.response().sdkHttpResponse().firstMatchingHeader("Transfer-Encoding").isPresent()
+        ? object
+                .response()
+                .sdkHttpResponse()
+                .firstMatchingHeader("Transfer-Encoding")
+                .filter("chunked"::equalsIgnoreCase)
+                .isPresent()
             || length > 0
         : contentLength == length;
   }

@@ -75,6 +75,8 @@ class S3StoreTest {
   static List<String> listTruncatedResponses() {
     return List.of(
         "HTTP/1.1 20",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chu",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked",
         "HTTP/1.1 200 OK\r\nContent-Type: appl",
         "HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n",
         "HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n<ListBucketResult>",
