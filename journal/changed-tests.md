@@ -100,12 +100,12 @@ A model that had not written the change compared each with its predecessor, by r
 | `CutsDuringMovesIT` | Waits until the cut is recorded, and repeats `repair` once instead of for 60 s | Narrower, but asserts more |
 | `readFromAnotherHostOfASmallSiteNeedsNoCheck` | Runs only with small sites (W1) | Follows the intended change |
 | `LogDecoderTest`, and K13's case of `BackupFaultIT` | Demand a refusal of the times that the log cannot place | The first is as strict as the log allows. The second had stopped checking a time between the head and the first restart, and checks it again |
-| `ArchiveTest.createBackup` gives a backup the position at which its first segment starts, instead of 0 | A prune now also compares positions (R190), and a backup at 0 needs every segment | No assertion changed. Not read by a second model |
-| `EngineFlush` uses a new id for each call | A replica refuses the id of a released cut (K36) | No assertion changed |
+| `ArchiveTest.createBackup` gives a backup the position at which its first segment starts, instead of 0 | A prune now also compares positions (R190), and a backup at 0 needs every segment | As strict |
+| `EngineFlush` uses a new id for each call | A replica refuses the id of a released cut (K36) | As strict |
 | `CatalogRepairTest` | One case expects NULL instead of 1264 | Follows R144's design |
-| `HotRowOverloadScenarioTest` | A longer queue, with R178 | Not read |
+| `HotRowOverloadScenarioTest` | A longer queue, with R178 | Weaker: it allows 100 waiters instead of 30, and 300 steps to drain instead of 100. That is the cost of R178, whose two new cases demand that fixed pools are not refused |
 | `MalformedMessageIT`, `StartPositionScenarioTest`, `EmptiedReplicaTest`, and the 27 expected failures of K68 | Corrected setup, more cases, or a narrower exception | Not read |
-| `DdlInDoubtScenarioTest.catalogLoadsWhileDdlOnAnotherTableIsInDoubt`, an expected failure | Replaced by `priorCatalogLoadsWhileDdlOnAnotherTableIsInDoubt`, which demands the cached catalog and a refused refresh | It demanded that a refresh return a catalog that may lack acknowledged DDL (F131) |
-| `StoredResultTest.fullMemoryBudgetRefusesOnlyLargeResultAndEndsCommand` | Its setup fills the budget with 80 owners instead of 10, for the second reserve of N35 | Not read |
+| `DdlInDoubtScenarioTest.catalogLoadsWhileDdlOnAnotherTableIsInDoubt`, an expected failure | Replaced by `priorCatalogLoadsWhileDdlOnAnotherTableIsInDoubt`, which demands the cached catalog and a refused refresh | It demanded that a refresh return a catalog that may lack acknowledged DDL (F131). Stricter on safety, but it would pass if `CatalogRefresher` never called `loadPriorCatalog` |
+| `StoredResultTest.fullMemoryBudgetRefusesOnlyLargeResultAndEndsCommand` | Its setup fills the budget with 80 owners instead of 10, for the second reserve of N35 | As strict |
 | `EmptiedReplicaTest.forcedRecoveryOutlastsARestartBeforeEmptiedReplicasAreVerified`, the expected failure of R181 | It restarted at the first primary, which was when `force-recovery` returned. Its replacement restarts at the command's new end, and adds a power loss. `ForcedRecoveryIT.recoveryOutlastsARestartJustAfterTheCommand` restarts after the real command | Not read |
 | `RandomOperationsIT` | The wait for verified voters before its restart is removed (R181). One of the next four runs then started a node whose removal had ended since the last status, and which rightly refused. The test now reads the stored placement before a start, as `cluster start` does | Not read |

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.runtime.EventLoop;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
-import java.util.Objects;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,7 @@ final class PendingLogins {
   /** A younger connection is probably logging in. */
   private static final long MIN_AGE_NANOS = SECONDS.toNanos(1);
 
-  /** An address that has this many of the oldest logins yields to others at any age. */
+  /** An address that has this many of the oldest logins yields at any age to those with fewer. */
   private static final int FLOOD_LOGIN_COUNT = 8;
 
   /** Bounds the search for those among finished logins and those of other addresses. */
@@ -57,27 +59,36 @@ final class PendingLogins {
    */
   boolean tryCloseOldest(@Nullable InetAddress address, Runnable onClosed) {
     removeFinishedLogins();
-    Login oldest = logins.peek();
-    PendingConnection connection = oldest == null ? null : findPendingConnection(oldest);
-    if (connection == null || !mustYield(logins.element(), address)) {
+    Login yielding = findYieldingLogin(address);
+    PendingConnection connection = yielding == null ? null : findPendingConnection(yielding);
+    if (connection == null) {
       return false;
     }
-    logins.remove();
+    logins.remove(yielding);
     connection.disconnectAndRun(() -> loop.execute(onClosed));
     return true;
   }
 
-  private boolean mustYield(Login oldest, @Nullable InetAddress newAddress) {
-    if (loop.nanoTime() - oldest.startNanoTime() >= MIN_AGE_NANOS) {
-      return true;
+  private @Nullable Login findYieldingLogin(@Nullable InetAddress newAddress) {
+    Login oldest = logins.peek();
+    if (oldest == null || loop.nanoTime() - oldest.startNanoTime() >= MIN_AGE_NANOS) {
+      return oldest;
     }
-    return !Objects.equals(oldest.address(), newAddress)
-        && logins.stream()
-                .limit(MAX_INSPECTED_COUNT)
-                .filter(login -> findPendingConnection(login) != null)
-                .filter(login -> Objects.equals(login.address(), oldest.address()))
-                .count()
-            >= FLOOD_LOGIN_COUNT;
+    List<Login> inspected =
+        logins.stream()
+            .limit(MAX_INSPECTED_COUNT)
+            .filter(login -> findPendingConnection(login) != null)
+            .toList();
+    Map<@Nullable InetAddress, Integer> countsByAddress = new HashMap<>();
+    inspected.forEach(login -> countsByAddress.merge(login.address(), 1, Integer::sum));
+    countsByAddress.values().removeIf(count -> count < FLOOD_LOGIN_COUNT);
+    if (countsByAddress.containsKey(newAddress)) {
+      return null;
+    }
+    return inspected.stream()
+        .filter(login -> countsByAddress.containsKey(login.address()))
+        .findFirst()
+        .orElse(null);
   }
 
   private void removeFinishedLogins() {

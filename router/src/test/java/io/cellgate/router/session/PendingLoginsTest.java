@@ -33,6 +33,15 @@ class PendingLoginsTest {
   }
 
   @Test
+  void floodYieldsAlthoughTheOldestLoginIsOfAnotherAddress() {
+    logins.add(0, createAddress(100));
+    addFlood(6);
+
+    assertThat(tryAdmit(CLIENT_ADDRESS)).isTrue();
+    assertThat(closedIds).containsExactly(1);
+  }
+
+  @Test
   void youngLoginDoesNotYieldToAFlood() {
     logins.add(0, CLIENT_ADDRESS);
     addFlood(2);
