@@ -22,6 +22,9 @@ Measured again on 6111d371, with nine processes on three cores and 12 concurrent
 | The sort, with rows of 15 MB | 3 | 11, 8 and 12 | 3.2 to 4.3 s, and 3 to 53 failed |
 | The same rows, unsorted | 2 | 12 just after those sorts, then 0 | 0.32 s, and 4 failed in the first run |
 
-So the keys cause it, and not the size of the rows. No further fix was tried.
+So the keys cause it, and not the size of the rows.
+
+**Second attempt.** [`lower-row-step-limit.patch`](../alternatives/lower-row-step-limit.patch) bounds a task by refusing a row above 2^22 steps, a sixteenth of the limit. Eight passing unit tests then failed, among them an `UPDATE` of the largest row.
+So stored rows would become unusable, and it was not kept. A computation that can be suspended was not built.
 
 The test shows the cause. The integration test depends on the host's speed, so it is not in the suite: [large-keys-test.patch](../alternatives/large-keys-test.patch) has it, unchanged.

@@ -15,3 +15,7 @@ Found by a model tester of the fixes of [F126](F126-malformed-integer-with-compe
 
 **Failed attempt.** Assuming a table scan for an `OR` of several columns, if one is in no index whose first column has a condition, made 16 more of F126's 12,441 cases agree and none wrong.
 But of 2,520 refused statements aimed at that rule, 1,086 agreed and 48 returned other rows than MySQL, such as `id = ? OR code = ?` with `KEY (tenant, code)`. It was reverted.
+
+**Second attempt.** [`scan-unless-covering-index.patch`](../alternatives/scan-unless-covering-index.patch) assumes a scan unless the index has all columns of the table, and the test then passes.
+Of 1,296 queries on `KEY (tenant, uuid)`, with 3 or 900 rows, 528 agreed, 672 were still refused, and 96 had MySQL's rows but differed in warning 1292. Whether those 96 differ without the patch was not measured.
+It was not kept: that warning fails a write, and neither writes nor the first attempt's 48 wrong results were compared.

@@ -17,3 +17,6 @@ Failing the resumed job at the fence was rejected by reading: a waiting migrator
 The lock expires whichever of two shards lost the commit (`ResumedJobFenceTest.lockExpiresAfterAShardHasLostTheStartOfTheJob`).
 
 **Cost.** One round trip for each such transaction, and two more to start a job. `KILL` or a router's crash frees a lock only when its holder's schema job ends; `KILL QUERY` before it ends that job.
+
+**Attempt at the key.** [`fence-key-of-valid-acquisition.patch`](../alternatives/fence-key-of-valid-acquisition.patch) inverts the fence: an acquisition writes the key, and a takeover or release deletes it. A takeover then leaves nothing.
+But a transaction whose snapshot precedes `GET_LOCK` gets 1213 at the fence, a release in a writing transaction leaves the key, and one case of `killedHolderDoesNotCommitUnderNextHolder` timed out. It was not kept.

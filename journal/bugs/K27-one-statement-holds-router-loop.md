@@ -17,4 +17,7 @@ No request failed. Whether the cascade's delay was one task or a lack of CPU was
 **Cause.** The planner runs in one task of the connection's event loop.
 
 **Attempt.** A profile of the six runs has no single step to bound. The search for a join order has 158 of the planner's 290 samples, and [a budget on it](../merge-planner.md) was tried before, so about 0.3 s would remain.
-A lower limit on joins would refuse statements that the release runs. What is left is to plan large statements on a worker thread. That was not built: the planner reads the session's state, and its callers expect a plan at once.
+A lower limit on joins would refuse statements that the release runs.
+
+[`plan-on-worker-thread.patch`](../alternatives/plan-on-worker-thread.patch) plans such a statement on a worker thread. In one run each of the test's join as a `SELECT` with `LIMIT 0`, on a busy machine, the slowest `SELECT 1` fell from 1.2 s to 87 ms, or 5.0% of the statement.
+The test itself, with `EXPLAIN`, still failed. By reading, the worker also uses the session's state while a `KILL` or a close can change it, loses the planner's warnings, and ends the router on an unexpected exception. It was not kept.

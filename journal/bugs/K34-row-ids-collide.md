@@ -8,5 +8,7 @@ Found by a model, by reading. A search with Pollard's rho method found the test'
 
 **Cause.** A row id is a hash of the old key and the job's id, and has 63 bits.
 
-**Options, compared by reasoning.** Probing for a free id does not work: a write beside the job deletes a row's copy by computing its id again, and so does `LostCopy` after a forced recovery, when the job's markers are gone.
-The complement of the old key is unique only for one integer column. It would also need a new field in the stored job, since jobs of 7db1afcd must keep their hashes. Neither was built.
+**Rejected by reasoning.** Probing for a free id does not work: a write beside the job deletes a row's copy by computing its id again, and so does `LostCopy` after a forced recovery, when the job's markers are gone.
+
+**Attempt.** [`integer-keys-as-row-ids.patch`](../alternatives/integer-keys-as-row-ids.patch) uses the complement of a key that is one nonnegative integer. The test then passes, but a second unit test shows that a row gets another id than 7db1afcd computes.
+By reading, a job that spans an upgrade would then miss the copies that it must delete, so the stored job needs a new field. Other keys, with more than 63 bits, would still collide. It was not kept.

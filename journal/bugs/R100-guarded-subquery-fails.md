@@ -13,3 +13,7 @@ Catching the batch's error instead would continue a statement after a failed req
 An expression with `RAND` or `UUID` has no guard.
 
 **Cost.** The condition before a correlated subquery is evaluated twice.
+
+**Attempt.** [`guarded-subqueries-on-router.patch`](../alternatives/guarded-subqueries-on-router.patch) keeps a condition with a guarded subquery on the router, and the first expected failure then passes.
+But `id = 1 OR id = (SELECT MIN(...)) FOR UPDATE` became a full scan and locked a row that MySQL leaves free. And `v > 0 OR id = (SELECT ...)` lost a 1242 that MySQL raises although no row needs the subquery.
+It was not kept. The derived table's column was not attempted.

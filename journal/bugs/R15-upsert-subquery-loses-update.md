@@ -12,5 +12,8 @@ Found by a model tester of constraints. `ON DUPLICATE KEY UPDATE total = (SELECT
 
 **Cost.** A transaction that holds the duplicate and then inserts into the subquery's range deadlocks with the upsert, as it does at `REPEATABLE READ`. MySQL lets both succeed.
 
-**Open.** The subquery's error is not deferred until a row needs its value. That was not attempted; two designs were only compared by reading.
-Sending the error to the nodes as a value needs a new operator and program form. Continuing as a plain `INSERT` would continue after a failed query, whose locks may be unconfirmed.
+**Open.** The subquery's error is not deferred until a row needs its value.
+
+**Attempt.** [`deferred-upsert-subquery-error.patch`](../alternatives/deferred-upsert-subquery-error.patch) catches 1242, runs the upsert with NULLs, and raises the error if a row was a duplicate.
+The plain case then agrees with MySQL, with and without a duplicate. But one query computes the subqueries of `VALUES` and of the update, so two of five statements stored NULL, where MySQL stores 3 or gives 1242.
+`INSERT ... SELECT` still failed. A fix needs an error for each value, which the nodes' program cannot carry. It was not kept.

@@ -20,3 +20,6 @@ Model testers of the fixes left these as leads. Each was repeated on real proces
 A `CAST` whose bytes are read through an alias, a derived table or a subquery is still UTF-8. The manual lists these.
 
 **Cost.** None measured.
+
+**Regression.** A model tester of the fix found that a latin1 or utf8mb3 reader got 1235 from a view with such a `CAST`. A view now reads UTF-8 for every reader (`ConnectionIT.bytesOfACastInAViewDoNotDependOnItsReader`).
+It does not store its creator's character set, as MySQL's does. A statement's own `LENGTH(CAST(...)) > 0` is still refused, although its result would agree.

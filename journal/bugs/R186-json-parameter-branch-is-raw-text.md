@@ -14,3 +14,6 @@ A use that is overlooked now gives the same document in another spelling, instea
 **Left.** `GROUP_CONCAT` keeps the client's text, and MySQL does not. The reverse holds for a subquery without `FROM`, and for `INSERT ... SELECT` into a text column; these two agreed before. Arithmetic on invalid JSON is error 3141, and 0 in MySQL.
 
 **Cost.** The parameter is parsed twice.
+
+**Regression.** A model tester of the fix found error 3141 for `COALESCE(j->'$.name', ?)` with a text default, under `GROUP BY` of a primary key and in an assignment to an `ENUM`. Both keep the client's text again.
+If the join has no index, MySQL gives 3141, and here the text is returned, as before the fix. Other `GROUP BY` lists are still normalized.

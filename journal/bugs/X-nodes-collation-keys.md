@@ -25,3 +25,5 @@ Counting keys at first refused a `COUNT(DISTINCT)` of two large rows, which the 
 **What remains.** A row near the step limit still holds an event loop for half a second or more. At a load average of 32, the run with the refused groups had one election and one unresponsive peer.
 `LargeRowsTest.costlyConditionOfOneRowTakesSeveralRequests` shows the cause, and is expected to fail. Like [F128](F128-large-sorts-get-9001.md), it needs an evaluation that can be suspended within a row.
 On 6111d371, one locking comparison of two strings of 7 million characters took 0.2 to 0.3 s in three runs on real processes, and no concurrent read failed. A single such statement on a quiet cluster does not refute the bug.
+
+A lower step limit [was tried for both bugs](F128-large-sorts-get-9001.md), and refused updates of valid rows.

@@ -9,9 +9,9 @@ three `DROP TABLE` statements of 100 tables each. That scales to about 1,700 tab
 So every database can be dropped, in parts, as the error says. The limit on a cross-shard transaction is documented, and `sql-schema.md` now names this case.
 
 By reading, a long `DROP TABLE` or `RENAME TABLE` list meets the same limit. The catalog repair writes to each shard only what that shard lacks, and the tables whose indexes it resets. It would need
-as many lost changes on the recovered shards as the limit above times the primaries per node. That was not run.
+as many lost changes on the recovered shards as the limit above times the primaries per node. [K91](K91-catalog-repair-exceeds-prepare-budget.md) shows that.
 
 Not done: a `DROP DATABASE` in several transactions, which would no longer be atomic.
 
 **Attempt.** [`skip-absent-catalog-keys.patch`](../alternatives/skip-absent-catalog-keys.patch) deletes only keys that exist. In the scenario, tables without `AUTO_INCREMENT` were refused from 9 on, and without it already with 4, the fewest tried; the test's 16 still get 1197.
-It was not kept: it only moves the limit, and by reading, a counter or fence that is first written during the DDL would outlive its table. It does not affect the repair's writes (K91), which were not run.
+It was not kept: it only moves the limit, and by reading, a counter or fence that is first written during the DDL would outlive its table. It does not affect the repair's writes.

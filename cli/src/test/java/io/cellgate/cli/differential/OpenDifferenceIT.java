@@ -92,6 +92,23 @@ class OpenDifferenceIT {
   }
 
   @Test
+  @ExpectedToFail(value = "R188: error 1260", withExceptions = KnownBugException.class)
+  void writeThatDiscardsATruncatedGroupAgrees() throws Exception {
+    for (ProtocolClient client : List.of(mysql, cellgate)) {
+      client.requireSuccess("CREATE TABLE members (id INT PRIMARY KEY, team INT)");
+      client.requireSuccess("CREATE TABLE rosters (team INT PRIMARY KEY, ids TEXT)");
+      client.requireSuccess("INSERT INTO members VALUES (11, 1), (12, 1), (13, 1), (14, 2)");
+      client.requireSuccess("SET group_concat_max_len = 4");
+    }
+    String write =
+        "INSERT INTO rosters SELECT team, GROUP_CONCAT(id ORDER BY id) FROM members"
+            + " GROUP BY team HAVING COUNT(*) = 1";
+    mysql.requireSuccess(write);
+
+    runCheck("but was: 1260", () -> assertThat(cellgate.query(write).errorCode()).isZero());
+  }
+
+  @Test
   void overlappingDelimiterAgrees() throws Exception {
     checkAgreement("SELECT SUBSTRING_INDEX('a:::b', '::', -1)");
   }

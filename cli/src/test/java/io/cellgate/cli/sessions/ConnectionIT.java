@@ -141,6 +141,21 @@ class ConnectionIT {
   }
 
   @Test
+  void bytesOfACastInAViewDoNotDependOnItsReader() throws IOException {
+    observer.query("CREATE TABLE notes (id INT PRIMARY KEY, note VARCHAR(8))");
+    observer.query("INSERT INTO notes VALUES (1, 'é😀')");
+    observer.query("CREATE VIEW encoded AS SELECT id, HEX(CAST(note AS CHAR)) bytes FROM notes");
+    for (int collationId : new int[] {8, 33}) {
+      try (CommandClient reader = connect(collationId)) {
+        assertThat(reader.query("SELECT bytes FROM encoded")).contains("C3A9F09F9880");
+        assertThat(
+                reader.query("SELECT HEX(CAST(note AS CHAR)) FROM encoded JOIN notes USING (id)"))
+            .startsWith("ERROR 1235");
+      }
+    }
+  }
+
+  @Test
   void utf8mb3ClientGetsQuestionMarksForFourByteCharacters() throws IOException {
     observer.query("CREATE TABLE notes (id INT PRIMARY KEY, note VARCHAR(8))");
     observer.query("INSERT INTO notes VALUES (1, 'é😀€')");

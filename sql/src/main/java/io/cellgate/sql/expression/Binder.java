@@ -149,7 +149,9 @@ public final class Binder {
     if (isTextColumn && type.getFamily().isTemporal()) {
       return coercions.toText(value);
     }
-    return isTextColumn ? JsonParameters.restoreClientText(value) : value;
+    return isTextColumn || columnType.kind() == TypeKind.ENUM
+        ? JsonParameters.restoreClientText(value)
+        : value;
   }
 
   /** MySQL stores the digits of a DECIMAL's value, which can be more or fewer than its type's. */

@@ -196,7 +196,7 @@ final class QueryBlock implements BoundQuery {
   /** Is called once, if the outputs go to the client. */
   void localizeOutputs(SessionTimeZone timeZone) {
     outputs = outputs.stream().map(timeZone::localizeTimestamp).toList();
-    if (isStreamed()) {
+    if (isStreamed() || isGroupedInKeyOrder()) {
       outputs = outputs.stream().map(JsonParameters::restoreClientText).toList();
     }
   }
@@ -222,6 +222,22 @@ final class QueryBlock implements BoundQuery {
                 .filter(table -> sortSlots.intersects(table.getSlots()))
                 .count()
             <= 1;
+  }
+
+  /** Returns whether MySQL can return each group while it scans the first table's primary key. */
+  private boolean isGroupedInKeyOrder() {
+    if (distinct || !windows.isEmpty() || rollup != null || group.getTables().isEmpty()) {
+      return false;
+    }
+    BoundTable table = group.getTables().getFirst();
+    if (!table.isStored()) {
+      return false;
+    }
+    List<BoundExpression> keyColumns =
+        table.getDefinition().getPrimaryKey().columns().stream()
+            .map(column -> new BoundColumn(table, column).toExpression())
+            .toList();
+    return groupKeys.equals(keyColumns) && groupKeys.containsAll(getSortExpressions());
   }
 
   /** Returns whether this only filters and projects a join, as a merged view does. */

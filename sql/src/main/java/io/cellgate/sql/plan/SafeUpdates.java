@@ -76,7 +76,7 @@ public final class SafeUpdates {
             .toList());
   }
 
-  /** MySQL reads {@code id <> 0} and {@code id NOT IN (1, 2)} as ranges of an index. */
+  /** MySQL reads {@code <>}, {@code NOT IN} and {@code IS NOT NULL} as ranges of an index. */
   private static boolean excludesKeys(BoundExpression filter, TableScan scan) {
     if (!(filter instanceof Call call)) {
       return false;
@@ -85,9 +85,12 @@ public final class SafeUpdates {
         switch (call.operator()) {
           case NOT_EQUAL -> call.operands();
           case NOT ->
-              call.operands().getFirst() instanceof Call list
-                      && (list.operator() == Operator.IN || list.operator() == Operator.IN_SORTED)
-                  ? list.operands()
+              call.operands().getFirst() instanceof Call negated
+                      && (negated.operator() == Operator.IN
+                          || negated.operator() == Operator.IN_SORTED
+                          || (negated.operator() == Operator.IS_NULL
+                              && isNullableColumn(negated.operands().getFirst(), scan)))
+                  ? negated.operands()
                   : List.of();
           default -> List.of();
         };
@@ -98,6 +101,11 @@ public final class SafeUpdates {
         && scan.table().definition().indexes().stream()
             .anyMatch(index ->
                 index.readable() && scan.firstSlot() + index.columns().getFirst() == column.slot());
+  }
+
+  private static boolean isNullableColumn(BoundExpression value, TableScan scan) {
+    return value instanceof ColumnSlot column
+        && scan.table().definition().columns().get(column.slot() - scan.firstSlot()).nullable();
   }
 
   private static DatabaseException createError() {

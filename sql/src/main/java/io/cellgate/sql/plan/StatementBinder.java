@@ -53,6 +53,7 @@ final class StatementBinder {
   private int volatileCallCount;
   private boolean readsViews;
   private Collation literalCollation;
+  private ConnectionEncoding castEncoding;
   private @Nullable List<String> resolvedNames;
   private @Nullable Select bufferedQuery;
 
@@ -61,6 +62,7 @@ final class StatementBinder {
     this.context = context;
     this.inference = inference;
     literalCollation = context.connectionCollation();
+    castEncoding = context.options().connectionEncoding();
   }
 
   /**
@@ -70,6 +72,9 @@ final class StatementBinder {
   BoundQuery bindInView(View view, Supplier<BoundQuery> binding) {
     Collation outerCollation = literalCollation;
     literalCollation = view.shape().collation();
+    // A view does not store its creator's character set, and its reader's does not apply.
+    ConnectionEncoding outerEncoding = castEncoding;
+    castEncoding = ConnectionEncoding.UTF8MB4;
     List<String> outerNames = resolvedNames;
     List<String> names = collectResolutions();
     try {
@@ -79,6 +84,7 @@ final class StatementBinder {
     } finally {
       resolvedNames = outerNames;
       literalCollation = outerCollation;
+      castEncoding = outerEncoding;
     }
   }
 
@@ -306,7 +312,7 @@ final class StatementBinder {
 
           @Override
           public ConnectionEncoding getConnectionEncoding() {
-            return context.options().connectionEncoding();
+            return castEncoding;
           }
 
           @Override
