@@ -109,3 +109,7 @@ A model that had not written the change compared each with its predecessor, by r
 | `StoredResultTest.fullMemoryBudgetRefusesOnlyLargeResultAndEndsCommand` | Its setup fills the budget with 80 owners instead of 10, for the second reserve of N35 | As strict |
 | `EmptiedReplicaTest.forcedRecoveryOutlastsARestartBeforeEmptiedReplicasAreVerified`, the expected failure of R181 | It restarted at the first primary, which was when `force-recovery` returned. Its replacement restarts at the command's new end, and adds a power loss. `ForcedRecoveryIT.recoveryOutlastsARestartJustAfterTheCommand` restarts after the real command | Not read |
 | `RandomOperationsIT` | The wait for verified voters before its restart is removed (R181). One of the next four runs then started a node whose removal had ended since the last status, and which rightly refused. The test now reads the stored placement before a start, as `cluster start` does | Not read |
+| `UnflushedBacklogTest`, `BackgroundThrottleTest.catchUpYieldsToItsReceiversRequests` | With N58, they measure a replay by the last entry before the log's gap. `catchUpThatCommitsWaitForIsNotRateLimited` disables gaps, since commits otherwise no longer wait. The limits are unchanged | Not read |
+| `ReplicaCopyTest.copyKeepsItsTurnWhileItsSourceRestarts` | With N58, the replica is healthy before its files are deleted, so the test waits 20 ms for the next turn | Not read |
+| K4's expected failure in `RevertedMajorityTest` | The holder applies nothing, since it would now apply its own branch before a gap | Not read |
+| Every simulator seed | With N58, it also draws limits for gaps and delays their filling. Half of the site losses follow a catch-up that cannot end | Not read |

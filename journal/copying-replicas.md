@@ -37,7 +37,7 @@ which checks its own file and is rebuilt if that fails too. Verifying on the sou
 **Keys that must not travel.** The records of changed keys hold only for the engine that wrote them, and the row scan stopped below them. The receiver now deletes their range before it uses the files.
 A received cut already has its source's end marker (N21), so its own marker is longer, and its description has the expected value.
 
-**Slack** is the number of running, verified voters beyond three. The least goes first. Only a negative slack preempts, because slack flickers with every slow acknowledgement, and each new attempt costs the source a flush.
+**Slack** is the number of running, verified voters beyond three. The least goes first. A voter with a [gap](log-only-voters.md) is not counted. Only a negative slack preempts, because slack flickers with every slow acknowledgement, and each new attempt costs the source a flush.
 
 ## Measurements
 

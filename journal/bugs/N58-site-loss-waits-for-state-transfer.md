@@ -1,17 +1,18 @@
 # N58: A site loss stops writes until a state transfer ends
 
-Verdict: open. Test: `StateTransferLimitsTest.siteLossDuringALongTransferStopsWritesForAtMost30Seconds`
-
-Known issue: if a site is lost while a surviving replica still needs its shard's whole state, that shard commits nothing until the transfer ends. At the 207 MB/s measured for a shard of 2 GB, that exceeds 30 s from 6 GB, or from 3.7 GB on a link of 1 Gbit/s. Return a node that was down before its shards' logs move on, and take a site down only once all replicas have caught up.
+Verdict: partly fixed. Test: `StateTransferLimitsTest.siteLossDuringALongTransferStopsWritesForAtMost30Seconds`, `LogGapTest`. `LogGapTest.writesOutlastASiteLossAtTheLimitOfTheLogAfterAGap` is expected to fail.
 
 Found by a model tester of recovery: writes stopped for 61 s with a shard of 1 GB.
 
 **Cause.** With three replicas left, each commit needs all of them. The transfer was limited to 16 MiB/s, and to the node's 64 MiB/s, although commits waited for it.
 
-**Fixed part.** Neither limit applies while commits are stalled (`UnflushedBacklogTest.catchUpThatCommitsWaitForIsNotRateLimited`). The same reproduction stopped
+**First fix.** Neither limit applies while commits are stalled (`UnflushedBacklogTest.catchUpThatCommitsWaitForIsNotRateLimited`). The same reproduction stopped
 writes for 4 s, in one run.
 
-**What is left.** The time still grows with the shard. A copy now [survives a new primary](../copying-replicas.md), and such shards go first, four at a time. A bound needs a
-follower that acknowledges new entries before it has the state below them. It could not become primary or serve reads, so elections would change too. That was not attempted.
+**Second fix.** The time still grew with the shard, and passed 30 s at about 4 GB. A replica that needs a copy or a long replay now [stores new entries after a gap](../log-only-voters.md), and counts toward quorums.
+On real processes a site loss during a replay stopped writes for 1.0 and 1.1 s.
+
+**What is left.** The log after a node's gaps is limited to the size of its heap, and cannot be purged while a site with two replicas is down. Beyond that, commits wait for the copy as before.
+A replica that has lost its disk or rebooted also needs up to 2 s to be verified before the site is lost. And two replicas with gaps do not count for a primary that has restarted since the loss of the site with one replica.
 
 **Cost.** During such an outage, transfers can saturate the link to that node.

@@ -5,10 +5,20 @@ import java.util.Set;
 /**
  * Checks the model with all rules, and without each. Exits with 1 after an unexpected result.
  *
- * <p>Usage: java -Xmx6g Checks.java [all | mutants]
+ * <p>Usage: java -Xmx6g Checks.java [built | all | mutants]
  */
 final class Checks {
   private static final int TABLE_BITS = 26;
+  private static final EnumSet<LogOnlyVoterModel.Rule> DESIGN_RULES =
+      EnumSet.complementOf(
+          EnumSet.of(
+              LogOnlyVoterModel.Rule.BASE_HAS_ROWS_ON_A_MAJORITY,
+              LogOnlyVoterModel.Rule.COMMIT_WITH_HISTORY));
+  private static final EnumSet<LogOnlyVoterModel.Rule> BUILT_RULES =
+      EnumSet.of(
+          LogOnlyVoterModel.Rule.VERIFY_BY_NEW_ENTRY,
+          LogOnlyVoterModel.Rule.BASE_HAS_ROWS_ON_A_MAJORITY,
+          LogOnlyVoterModel.Rule.COMMIT_WITH_HISTORY);
   private static final String SPARE_IS_VERIFIED =
       """
       r0 appends entry 1 in configuration 0
@@ -49,9 +59,12 @@ final class Checks {
 
   public static void main(String[] arguments) {
     String selection = arguments.length == 0 ? "" : arguments[0];
-    if (!selection.equals("all")) {
-      for (LogOnlyVoterModel.Rule rule : LogOnlyVoterModel.Rule.values()) {
-        Set<LogOnlyVoterModel.Rule> rules = EnumSet.complementOf(EnumSet.of(rule));
+    if (selection.isEmpty() || selection.equals("built")) {
+      checkBuiltVariant();
+    }
+    if (selection.isEmpty() || selection.equals("mutants")) {
+      for (LogOnlyVoterModel.Rule rule : DESIGN_RULES) {
+        Set<LogOnlyVoterModel.Rule> rules = removeRule(DESIGN_RULES, rule);
         LogOnlyVoterModel model =
             switch (rule) {
               case VERIFY_BY_NEW_ENTRY -> new LogOnlyVoterModel(rules, 2, 1, 1, false);
@@ -61,6 +74,7 @@ final class Checks {
               case BASE_HAS_ROWS_OUTSIDE_EVERY_SITE -> new LogOnlyVoterModel(rules, 2, 2, 1, false);
               case JOINT_CONFIGURATION, REPLACED_REPLICA_KEEPS_LOG ->
                   new LogOnlyVoterModel(rules, 2, 3, 0, true);
+              case BASE_HAS_ROWS_ON_A_MAJORITY, COMMIT_WITH_HISTORY -> throw new AssertionError(rule);
             };
         Checker.Result result =
             TRACES.containsKey(rule)
@@ -69,8 +83,8 @@ final class Checks {
         printResult("without " + rule, result, true);
       }
     }
-    if (!selection.equals("mutants")) {
-      Set<LogOnlyVoterModel.Rule> rules = EnumSet.allOf(LogOnlyVoterModel.Rule.class);
+    if (selection.isEmpty() || selection.equals("all")) {
+      Set<LogOnlyVoterModel.Rule> rules = DESIGN_RULES;
       int[][] bounds = {{1, 2, 2, 0}, {2, 1, 1, 0}, {2, 2, 0, 0}};
       for (int[] bound : bounds) {
         var model = new LogOnlyVoterModel(rules, bound[0], bound[1], bound[2], bound[3] == 1);
@@ -80,6 +94,29 @@ final class Checks {
       printResult(describeBounds(large), Checker.simulateRuns(large, 20_000, 250), false);
     }
     System.exit(hasMismatch ? 1 : 0);
+  }
+
+  private static void checkBuiltVariant() {
+    // Only a replaced replica erases its log without this rule, and this variant has none.
+    EnumSet<LogOnlyVoterModel.Rule> rules = BUILT_RULES.clone();
+    rules.add(LogOnlyVoterModel.Rule.REPLACED_REPLICA_KEEPS_LOG);
+    for (LogOnlyVoterModel.Rule rule : BUILT_RULES) {
+      var model = new LogOnlyVoterModel(removeRule(rules, rule), 4, 10, 4, false, true);
+      printResult("built, without " + rule, Checker.simulateRuns(model, 100_000, 250), true);
+    }
+    for (int[] bound : new int[][] {{1, 2, 2}, {1, 3, 2}, {2, 1, 1}, {2, 2, 0}, {2, 2, 1}}) {
+      var model = new LogOnlyVoterModel(rules, bound[0], bound[1], bound[2], false, true);
+      printResult("built, " + describeBounds(model), Checker.searchStates(model, TABLE_BITS), false);
+    }
+    var large = new LogOnlyVoterModel(rules, 4, 10, 4, false, true);
+    printResult("built, " + describeBounds(large), Checker.simulateRuns(large, 100_000, 250), false);
+  }
+
+  private static Set<LogOnlyVoterModel.Rule> removeRule(
+      EnumSet<LogOnlyVoterModel.Rule> rules, LogOnlyVoterModel.Rule rule) {
+    Set<LogOnlyVoterModel.Rule> remaining = rules.clone();
+    remaining.remove(rule);
+    return remaining;
   }
 
   private static String describeBounds(LogOnlyVoterModel model) {

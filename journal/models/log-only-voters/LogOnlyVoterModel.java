@@ -7,7 +7,7 @@ import java.util.Set;
  * journal/log-only-voters.md.
  */
 record LogOnlyVoterModel(
-    Set<Rule> rules, int maxTerm, int maxEntryCount, int maxWipeCount, boolean hasSpare)
+    Set<Rule> rules, int maxTerm, int maxEntryCount, int maxWipeCount, boolean hasSpare, boolean isBuiltVariant)
     implements Model {
   enum Rule {
     /** An emptied replica counts only once it has a committed entry created after its loss. */
@@ -18,9 +18,19 @@ record LogOnlyVoterModel(
     BASE_HAS_ROWS_OUTSIDE_EVERY_SITE,
     /** A write is acknowledged only if the other sites hold all of its history. */
     ACKNOWLEDGE_WITH_HISTORY,
+    /** As built, in place of the two rules for a base: three other voters have its rows. */
+    BASE_HAS_ROWS_ON_A_MAJORITY,
+    /** As built, in place of the rule for acknowledgements: that condition decides the commit. */
+    COMMIT_WITH_HISTORY,
     JOINT_CONFIGURATION,
     /** A replaced replica that may return keeps its log and term. */
     REPLACED_REPLICA_KEEPS_LOG
+  }
+
+  /** Creates the first design, which has none of the rules of the built variant. */
+  LogOnlyVoterModel(
+      Set<Rule> rules, int maxTerm, int maxEntryCount, int maxWipeCount, boolean hasSpare) {
+    this(rules, maxTerm, maxEntryCount, maxWipeCount, hasSpare, false);
   }
 
   private static final int REPLICA_COUNT = 6, SITE_COUNT = 3, REPLACED = 1, SPARE = 5, NONE = -1;
@@ -49,7 +59,10 @@ record LogOnlyVoterModel(
   private static final int RECENT_BASES = 53;
 
   // Offsets of arrays with one value per entry.
-  private static final int PARENT = 54, ENTRY_TERM = 66, CONFIGURATION = 78, STATE_BYTES = 90;
+  private static final int PARENT = 54, ENTRY_TERM = 66, CONFIGURATION = 78;
+
+  /** The last entry created before the last wipe. Only the built variant sets it. */
+  private static final int WIPE_ENTRY = 90, STATE_BYTES = 91;
 
   @Override
   public List<byte[]> getInitialStates() {
@@ -164,6 +177,7 @@ record LogOnlyVoterModel(
       next[WIPE_COUNT]++;
       next[ACKNOWLEDGED] = NONE;
       next[RECENT_BASES] = 0;
+      next[WIPE_ENTRY] = isBuiltVariant ? state[ENTRY_COUNT] : 0;
       transitions.add(next, "r%d is emptied", replica);
     }
   }
@@ -239,8 +253,15 @@ record LogOnlyVoterModel(
       return;
     }
     if (state[COMMIT + primary] != last) {
-      addResponder(next, primary, follower);
+      if (!rules.contains(Rule.COMMIT_WITH_HISTORY)
+          || !hasGap(state, follower)
+          || hasRowsOutside(state, getSite(primary), state[BASE + follower])) {
+        addResponder(next, primary, follower);
+      }
       if (hasQuorum(next, primary)) {
+        if (isBuiltVariant && !hasGap(state, primary) && last > state[WIPE_ENTRY]) {
+          next[ACKNOWLEDGED] = (byte) Math.max(last, state[ACKNOWLEDGED]);
+        }
         next[COMMIT + primary] = last;
         next[RESPONDERS + primary] = 0;
         if (hasEntry(state, last, state[COMMITTED])) {
@@ -284,6 +305,13 @@ record LogOnlyVoterModel(
   }
 
   private boolean permitsBase(byte[] state, int primary, int follower, int base) {
+    int holderCount = 0;
+    for (int other = 0; other < SPARE; other++) {
+      holderCount += other != follower && hasEntry(state, getRowsEntry(state, other), base) ? 1 : 0;
+    }
+    if (holderCount < 3 && rules.contains(Rule.BASE_HAS_ROWS_ON_A_MAJORITY)) {
+      return false;
+    }
     for (int site = 0; site < SITE_COUNT; site++) {
       boolean isChecked =
           rules.contains(
@@ -321,7 +349,7 @@ record LogOnlyVoterModel(
               && hasEntry(state, state[LAST + holder], write)
               && (!hasGap(state, holder) || hasRowsOutside(state, site, state[BASE + holder]));
     }
-    if (hasHistory && !hasGap(state, primary) && write > Math.max(0, state[ACKNOWLEDGED])) {
+    if (!isBuiltVariant && hasHistory && !hasGap(state, primary) && write > Math.max(0, state[ACKNOWLEDGED])) {
       byte[] next = state.clone();
       next[ACKNOWLEDGED] = (byte) write;
       transitions.add(next, "r%d acknowledges entry %d", primary, write);
@@ -361,6 +389,9 @@ record LogOnlyVoterModel(
           return "a term has two primaries";
         }
       }
+    }
+    if (isBuiltVariant && !canRestore(state, NONE, state[COMMITTED])) {
+      return "two emptied disks have lost the history of a committed entry";
     }
     for (int site = 0; site < SITE_COUNT; site++) {
       if (state[ACKNOWLEDGED] != NONE && !canRestore(state, site, state[ACKNOWLEDGED])) {

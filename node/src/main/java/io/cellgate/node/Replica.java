@@ -244,6 +244,11 @@ public final class Replica {
     log.acceptDataLoss(newestLast, minEpoch);
   }
 
+  /** See {@link ReplicatedLog#abandonGapAbove}. */
+  public void abandonGapAbove(EntryId completeLast) {
+    log.abandonGapAbove(completeLast);
+  }
+
   /** Ends all work, and runs {@code onStopped} once the engine can be closed. */
   void stop(Runnable onStopped) {
     setReportSource(() -> ReplicaReport.DOWN);

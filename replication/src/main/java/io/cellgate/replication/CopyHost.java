@@ -38,7 +38,7 @@ record CopyHost(
 
   @Override
   public EntryId getCommitted() {
-    return replica.getCommitted();
+    return replica.getApplicable();
   }
 
   @Override
@@ -63,7 +63,7 @@ record CopyHost(
 
   @Override
   public long getRetainedIndex() {
-    return log.getRetainedIndex();
+    return log.getContiguousIndex();
   }
 
   @Override
@@ -74,8 +74,8 @@ record CopyHost(
 
   private Lookup continueLookup(EntryReader reader, EntryId entry) {
     long index = entry.index();
-    if (index <= log.getRetainedIndex() || index > log.getLast().index()) {
-      return entry.equals(log.getBase()) ? Lookup.FOUND : Lookup.MISSING;
+    if (index <= log.getContiguousIndex() || index > log.getLast().index()) {
+      return entry.equals(log.getContiguousBase()) ? Lookup.FOUND : Lookup.MISSING;
     }
     if (!reader.hasEntry(index)) {
       reader.startRead(index);

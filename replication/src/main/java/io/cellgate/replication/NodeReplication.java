@@ -172,8 +172,7 @@ public final class NodeReplication {
             log,
             () -> raftLogsByShard.values().forEach(RaftLog::requestPoll),
             environment.counters());
-    retention =
-        new RetentionMonitor(loop, options.retention(), log, health, raftLogsByShard.values());
+    retention = new RetentionMonitor(loop, options, log, health, raftLogsByShard.values());
   }
 
   public RetentionStatus getRetentionStatus() {

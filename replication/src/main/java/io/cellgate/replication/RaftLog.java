@@ -23,6 +23,7 @@ import io.cellgate.replication.health.PeerNode;
 import io.cellgate.replication.health.PeerSite;
 import io.cellgate.replication.health.Ping;
 import io.cellgate.replication.log.EntryLog;
+import io.cellgate.replication.log.LogGap;
 import io.cellgate.replication.log.LogStore;
 import io.cellgate.replication.log.RollbackRecord;
 import io.cellgate.replication.log.SharedLog;
@@ -126,7 +127,12 @@ public final class RaftLog implements ReplicatedLog {
     revertGuard = new RevertGuard(clockMonitor, replica, consensus);
     rejoinWitness =
         new RejoinWitness(
-            this, environment.spec().id(), peers, clockMonitor.getClockId(), loop.nanoTime());
+            this,
+            replica::isVerified,
+            environment.spec().id(),
+            peers,
+            clockMonitor.getClockId(),
+            loop.nanoTime());
     if (stopRecord != null) {
       rejoinAttempt =
           new RejoinAttempt(
@@ -340,7 +346,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public boolean isVerified() {
-    return replica.isVerified();
+    return replica.isVerified() && !replica.hasGap();
   }
 
   @Override
@@ -381,14 +387,15 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public EntryId getCommitted() {
-    return replica.getCommitted();
+    return replica.getApplicable();
   }
 
   @Override
   public CommittedHistory getCommittedHistory() {
     EntryId recorded = log.getRecordedCommit();
     return new CommittedHistory(
-        recorded.index() > getCommitted().index() ? recorded : getCommitted(), log.getTermStarts());
+        recorded.index() > replica.getCommitted().index() ? recorded : replica.getCommitted(),
+        log.getTermStarts());
   }
 
   @Override
@@ -403,7 +410,7 @@ public final class RaftLog implements ReplicatedLog {
         || !log.mayContain(last)) {
       return HistoryComparison.DIVERGES;
     }
-    return last.index() < log.getBase().index()
+    return last.index() < log.getContiguousBase().index()
             && log.getTermStarts().hasDroppedTermOf(last.index())
         ? HistoryComparison.UNKNOWN
         : HistoryComparison.CONTAINS;
@@ -449,6 +456,13 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void abandonGapAbove(EntryId completeLast) {
+    consensus.abandonGapAbove(completeLast);
+    updateRollbackRecord(loop.nanoTime());
+    requestPoll();
+  }
+
+  @Override
   public LogTail getTail() {
     return tail;
   }
@@ -466,6 +480,7 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public ReplicationStatus getStatus() {
     String diskProblem = store.describeStall();
+    LogGap gap = log.findGap();
     return new ReplicationStatus(
         getTerm(),
         getPrimaryIndex(),
@@ -477,7 +492,8 @@ public final class RaftLog implements ReplicatedLog {
         log.getLast().index(),
         diskProblem.isEmpty() ? describeProblem() : diskProblem,
         health.describeSlowness(),
-        diskProblem.isEmpty() ? consensus.getHistoryComparisons() : Map.of());
+        diskProblem.isEmpty() ? consensus.getHistoryComparisons() : Map.of(),
+        gap == null ? null : new ReplicationStatus.Gap(gap.previous(), gap.last()));
   }
 
   private String describeProblem() {
@@ -642,6 +658,20 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public BulkPacer getPacer(int peer) {
       return getPeerNode(peer).getPacer();
+    }
+
+    @Override
+    public long getReportedIndex(int peer) {
+      PeerNode node = getPeerNode(peer);
+      if (!node.hasReported()) {
+        return NO_REPORT;
+      }
+      return node.hasLostEntries(shard) ? 0 : node.getStoredIndex(shard);
+    }
+
+    @Override
+    public GapOptions.Usage getGapUsage() {
+      return retention.getGapUsage();
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class RejoinWitness {
   private record Answer(long time, RejoinMessage.Response response) {}
 
   private final ReplicatedLog log;
+  private final BooleanSupplier isVerified;
   private final String ownId;
   private final PeerTable peers;
   private final long clockId;
@@ -38,7 +40,14 @@ final class RejoinWitness {
   /** By peer, the time of its last consensus message. */
   private long[] messageTimes = {};
 
-  RejoinWitness(ReplicatedLog log, String ownId, PeerTable peers, long clockId, long startTime) {
+  RejoinWitness(
+      ReplicatedLog log,
+      BooleanSupplier isVerified,
+      String ownId,
+      PeerTable peers,
+      long clockId,
+      long startTime) {
+    this.isVerified = isVerified;
     this.log = log;
     this.ownId = ownId;
     this.peers = peers;
@@ -70,7 +79,7 @@ final class RejoinWitness {
 
   /** Returns why this replica does not confirm {@code record}, or an empty string. */
   private String findRefusal(StopRecord record, String stoppedId, @Nullable Answer last, long now) {
-    if (!log.isVerified()) {
+    if (!isVerified.getAsBoolean()) {
       return "it is unverified";
     }
     if (!hasReadingAfter(record, startTime)) {

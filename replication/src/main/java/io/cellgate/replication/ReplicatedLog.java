@@ -43,7 +43,10 @@ public interface ReplicatedLog {
   /** Returns whether this replica is primary and no other replica can write yet. */
   boolean hasLease();
 
-  /** Returns whether this replica counts toward quorums. An unverified replica answers no read. */
+  /**
+   * Returns whether this replica counts toward quorums, and its log has no gap. Otherwise it
+   * answers no read.
+   */
   boolean isVerified();
 
   long getTerm();
@@ -76,7 +79,10 @@ public interface ReplicatedLog {
   /** Returns the last entry of this replica's log, committed or not. */
   EntryId getLastAppended();
 
-  /** Returns the last entry that is known to be committed and that this replica holds. */
+  /**
+   * Returns the last entry that is known to be committed and that this replica holds, before any
+   * gap.
+   */
   EntryId getCommitted();
 
   /**
@@ -113,6 +119,13 @@ public interface ReplicatedLog {
    * @param minEpoch the lowest {@link RecoveryEpoch} that the recovery may start
    */
   void acceptDataLoss(EntryId newestLast, long minEpoch);
+
+  /**
+   * Precedes {@link #acceptDataLoss}. If this log has a gap that ends after {@code completeLast},
+   * the newest entry whose whole history a reachable replica holds, it discards the entries after
+   * that gap and counts as an empty disk.
+   */
+  void abandonGapAbove(EntryId completeLast);
 
   CommittedHistory getCommittedHistory();
 

@@ -22,7 +22,8 @@ public record ReplicationOptions(
     long cachedBytes,
     int messageBytes,
     LogRetention retention,
-    int busyPollsPerSecond) {
+    int busyPollsPerSecond,
+    GapOptions gaps) {
   /** Below this rate, a delayed round would have too few polls to combine. */
   private static final int DEFAULT_BUSY_POLLS_PER_SECOND = 5000;
 
@@ -48,7 +49,8 @@ public record ReplicationOptions(
         cachedBytes,
         messageBytes,
         LogRetention.RUNNING_NODES,
-        DEFAULT_BUSY_POLLS_PER_SECOND);
+        DEFAULT_BUSY_POLLS_PER_SECOND,
+        GapOptions.DEFAULT);
   }
 
   /** Returns the defaults for a node that hosts {@code replicaCount} replicas. */
@@ -63,7 +65,8 @@ public record ReplicationOptions(
         256 << 10,
         LogRetention.create(
             LogRetention.DEFAULT_DISK_PERCENT, LogRetention.DEFAULT_RESERVE_PERCENT),
-        DEFAULT_BUSY_POLLS_PER_SECOND);
+        DEFAULT_BUSY_POLLS_PER_SECOND,
+        GapOptions.DEFAULT);
   }
 
   public long getMaxUnreadBytes() {
@@ -79,7 +82,8 @@ public record ReplicationOptions(
         Math.min(cachedBytes, maxBytes),
         messageBytes,
         retention,
-        busyPollsPerSecond);
+        busyPollsPerSecond,
+        gaps);
   }
 
   public ReplicationOptions withRetention(LogRetention newRetention) {
@@ -91,7 +95,8 @@ public record ReplicationOptions(
         cachedBytes,
         messageBytes,
         newRetention,
-        busyPollsPerSecond);
+        busyPollsPerSecond,
+        gaps);
   }
 
   public ReplicationOptions withBusyPollsPerSecond(int newBusyPollsPerSecond) {
@@ -103,6 +108,20 @@ public record ReplicationOptions(
         cachedBytes,
         messageBytes,
         retention,
-        newBusyPollsPerSecond);
+        newBusyPollsPerSecond,
+        gaps);
+  }
+
+  public ReplicationOptions withGaps(GapOptions newGaps) {
+    return new ReplicationOptions(
+        idleIntervalNanos,
+        failbackDelayNanos,
+        segmentBytes,
+        retainedBytes,
+        cachedBytes,
+        messageBytes,
+        retention,
+        busyPollsPerSecond,
+        newGaps);
   }
 }

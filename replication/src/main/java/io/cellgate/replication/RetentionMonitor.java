@@ -32,6 +32,7 @@ final class RetentionMonitor {
 
   private final EventLoop loop;
   private final LogRetention retention;
+  private final GapOptions gapOptions;
   private final SharedLog log;
   private final LogArchive archive;
   private final HealthMonitor health;
@@ -41,6 +42,7 @@ final class RetentionMonitor {
   private final Map<String, Long> startBytesByNode = new HashMap<>();
 
   private Set<String> expiredNodeIds = Set.of();
+  private GapOptions.Usage gapUsage = GapOptions.Usage.BELOW_TARGET;
   private long sampleTime;
   private long sampledEndAddress;
   private long sampledArchiveBytes;
@@ -52,12 +54,13 @@ final class RetentionMonitor {
 
   RetentionMonitor(
       EventLoop loop,
-      LogRetention retention,
+      ReplicationOptions options,
       SharedLog log,
       HealthMonitor health,
       Collection<RaftLog> raftLogs) {
     this.loop = loop;
-    this.retention = retention;
+    this.retention = options.retention();
+    this.gapOptions = options.gaps();
     this.log = log;
     this.archive = log.getArchive();
     this.health = health;
@@ -81,6 +84,7 @@ final class RetentionMonitor {
   /** Must be called every few seconds. */
   void takeSample() {
     raftLogs.forEach(this::retainEntryIds);
+    updateGapUsage();
     long elapsedNanos = loop.nanoTime() - sampleTime;
     double decay = Math.exp(-(double) elapsedNanos / RATE_WINDOW_NANOS);
     recentBytes = recentBytes * decay + (double) (log.getEndAddress() - sampledEndAddress);
@@ -102,6 +106,24 @@ final class RetentionMonitor {
       updateExpiredNodes();
     }
     sampledArchiveBytes = archive.getWrittenBytes();
+  }
+
+  private void updateGapUsage() {
+    long pinnedBytes = log.getPinnedBytes();
+    GapOptions.Usage usage =
+        pinnedBytes == 0
+            ? GapOptions.Usage.BELOW_TARGET
+            : gapOptions.computeUsage(pinnedBytes, log.computeDiskLimitBytes(pinnedBytes));
+    if (usage == GapOptions.Usage.ABOVE_LIMIT && usage != gapUsage) {
+      LOGGER.warn(
+          "Replicas that are catching up store no further new entries: they hold {} bytes of log that they cannot apply yet",
+          pinnedBytes);
+    }
+    gapUsage = usage;
+  }
+
+  GapOptions.Usage getGapUsage() {
+    return gapUsage;
   }
 
   /** The ids outlast the entries, so that a member's history is compared before it gets a copy. */

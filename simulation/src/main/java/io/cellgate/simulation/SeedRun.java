@@ -4,6 +4,8 @@ import static io.cellgate.simulation.cluster.ClusterConfig.ONE_REPLICA_PER_NODE;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.replication.GapOptions;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.Liveness;
@@ -13,6 +15,7 @@ import io.cellgate.simulation.cluster.SimulatedExport;
 import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.cluster.SimulatedRouter;
 import io.cellgate.simulation.fault.FaultInjector;
+import io.cellgate.simulation.fault.GapFaults;
 import io.cellgate.simulation.fault.PrimaryReverter;
 import io.cellgate.simulation.runtime.Scheduler;
 import io.cellgate.simulation.workload.Gateway;
@@ -54,16 +57,21 @@ public final class SeedRun {
 
   private final SplittableRandom random;
   private final SplittableRandom exportRandom;
+  private final SplittableRandom gapRandom;
   private final Scheduler scheduler;
   private final Simulation simulation;
   private final int sessionsPerSecond;
   private final long seed;
+
+  /** Applies only to a run that loses a site. */
+  private final boolean losesSiteDuringCatchUp;
 
   private SeedRun(
       long seed, int shardCount, int nodesPerSite, @Nullable Consumer<String> traceOutput) {
     this.seed = seed;
     random = new SplittableRandom(seed);
     exportRandom = new SplittableRandom(~seed);
+    gapRandom = new SplittableRandom(Long.rotateLeft(~seed, Integer.SIZE));
     scheduler = new Scheduler(traceOutput);
     // A generator of its own, so that a seed has the same limits in every layout.
     SplittableRandom layoutRandom = new SplittableRandom(Long.reverse(seed));
@@ -73,6 +81,15 @@ public final class SeedRun {
     ClusterConfig config =
         ClusterConfig.draw(random, chooseValue(shardCount, shardCounts, random), chosenNodesPerSite)
             .withDrawnKeyLists(new SplittableRandom(Long.reverseBytes(seed)));
+    losesSiteDuringCatchUp = gapRandom.nextBoolean();
+    if (!losesSiteDuringCatchUp) {
+      config = config.withDrawnGapOptions(gapRandom);
+    } else {
+      config =
+          config.withLimits(
+              config.replication().withGaps(new GapOptions(0, 16 << 10, Long.MAX_VALUE)),
+              config.nodeLimits());
+    }
     if (seed % 3 == 2) {
       // The simulated load is below the default threshold for delayed rounds of polls.
       config =
@@ -154,10 +171,15 @@ public final class SeedRun {
       reverter.start();
     }
     SimulatedExport export = startExport();
+    Cancellable slowGaps =
+        gapRandom.nextInt(3) == 0
+            ? Cancellable.NONE
+            : GapFaults.slowFilling(simulation.getCluster().getNetwork(), scheduler, gapRandom);
     // A few runs outlast the lease of a retained snapshot and the longest pinned history.
     scheduler.runFor(SECONDS.toNanos(random.nextInt(100) == 0 ? 70 : random.nextLong(4, 18)));
     faults.stop();
     reverter.stop();
+    slowGaps.cancel();
     // Clients keep running through the start of the recovery.
     scheduler.runFor(random.nextLong(SECONDS.toNanos(2)));
     workload.stop();
@@ -192,6 +214,7 @@ public final class SeedRun {
     scheduler.runFor(random.nextLong(SECONDS.toNanos(3)));
     String site = SimulatedCluster.SITES.get(random.nextInt(SimulatedCluster.SITES.size()));
     List<Member> lostMembers = cluster.getMembers(site);
+    Cancellable blockedGaps = losesSiteDuringCatchUp ? startEndlessCatchUp(site) : Cancellable.NONE;
     scheduler.trace("fault loses site " + site);
     switch (random.nextInt(3)) {
       case 0 -> lostMembers.forEach(Member::crash);
@@ -203,11 +226,41 @@ public final class SeedRun {
             .filter(gateway -> !gateway.process().getMachine().getSite().equals(site))
             .toList();
     simulation.writeToEveryShard(survivors);
+    blockedGaps.cancel();
     scheduler.runFor(random.nextLong(SECONDS.toNanos(7)));
     workload.stop();
     simulation.waitForSessions();
     simulation.waitUntilSolved(() -> Liveness.findInDoubtReplica(cluster, site));
     simulation.checkHistory(survivors);
+  }
+
+  /**
+   * Restarts a node outside {@code lostSite} that lacks entries. It cannot get them until
+   * cancelled.
+   */
+  private Cancellable startEndlessCatchUp(String lostSite) {
+    SimulatedCluster cluster = simulation.getCluster();
+    List<SimulatedNode> survivors =
+        cluster.getNodes().stream()
+            .filter(node -> !node.getMachine().getSite().equals(lostSite))
+            .toList();
+    SimulatedNode node = survivors.get(gapRandom.nextInt(survivors.size()));
+    scheduler.trace("fault makes " + node + " catch up");
+    Cancellable blockedGaps = GapFaults.blockFilling(cluster.getNetwork());
+    switch (gapRandom.nextInt(3)) {
+      case 0 -> node.crash();
+      case 1 -> node.losePower();
+      default -> node.wipeData();
+    }
+    scheduler.runFor(SECONDS.toNanos(gapRandom.nextLong(2, 6)));
+    node.start();
+    scheduler.runFor(SECONDS.toNanos(5));
+    if (node.getReplicas().stream()
+        .map(HostedReplica::findStatus)
+        .anyMatch(status -> status != null && status.replication().gap() != null)) {
+      cluster.getCounters().getCounter("simulation_site_losses_with_gap_total").increment();
+    }
+    return blockedGaps;
   }
 
   private Map<String, Long> collectCounters() {

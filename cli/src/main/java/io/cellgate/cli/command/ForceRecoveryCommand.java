@@ -3,6 +3,7 @@ package io.cellgate.cli.command;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.node.NodeStatus;
+import io.cellgate.replication.EntryId;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
@@ -104,7 +105,11 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
                           .collect(
                               Collectors.toMap(
                                   RecoveryPlan::shard, plan -> plan.findNewestLast(position))),
-                      generation.recoveryEpoch())));
+                      generation.recoveryEpoch(),
+                      plans.stream()
+                          .collect(
+                              Collectors.toMap(
+                                  RecoveryPlan::shard, RecoveryPlan::findCompleteLast)))));
       if (!errors.isEmpty()) {
         throw new CommandException(
             "some nodes did not answer, but the recovery can still start within a minute:"
@@ -284,13 +289,14 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
     for (RecoveryPlan plan : plans) {
       for (ClusterStatus.Replica replica : status.getReplicas(plan.shard())) {
         NodeStatus state = replica.state();
+        EntryId last = state == null ? null : plan.getLastEntry(replica);
         table.addRow(
             replica.id(),
             replica.node(),
             replica.role(),
             state == null ? null : state.replication().term(),
-            state == null ? null : state.replication().lastTerm(),
-            state == null ? null : state.replication().lastIndex(),
+            last == null ? null : last.term(),
+            last == null ? null : last.index(),
             replica.problem());
       }
     }
@@ -311,6 +317,13 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
       output.printf(
           "Shard %d would continue from the newest running log, that of %s.%n",
           plan.shard(), formatReplica(plan.findSource()));
+      for (ClusterStatus.Replica replica : plan.running()) {
+        if (plan.hasUnfillableGap(replica)) {
+          output.printf(
+              "The log of %s counts only through index %d. Its later entries follow a gap that no running replica can fill, and would be discarded.%n",
+              formatReplica(replica), plan.getLastEntry(replica).index());
+        }
+      }
     }
     output.print(
         """

@@ -85,7 +85,7 @@ record RecoveryPlan(int shard, List<Replica> running, long runningVoterCount) {
   Replica findSource() {
     return running.stream()
         .max(
-            Comparator.comparing(RecoveryPlan::getLastEntry, EntryId.LOG_ORDER)
+            Comparator.comparing(this::getLastEntry, EntryId.LOG_ORDER)
                 .thenComparingInt(source -> -findUnconfirmedReplicas(source).size()))
         .orElseThrow();
   }
@@ -144,11 +144,46 @@ record RecoveryPlan(int shard, List<Replica> running, long runningVoterCount) {
         .toList();
   }
 
-  private static HistoryComparison compareHistories(Replica source, Replica other) {
-    return getLog(source).historyComparisons().getOrDefault(other.id(), HistoryComparison.UNKNOWN);
+  /**
+   * The source lacks what follows a gap that cannot be filled, so that log is compared with it
+   * instead.
+   */
+  private HistoryComparison compareHistories(Replica source, Replica other) {
+    return hasUnfillableGap(other)
+            && EntryId.LOG_ORDER.compare(getLastAppended(other), getLastAppended(source)) > 0
+        ? getComparison(other, source)
+        : getComparison(source, other);
   }
 
-  private static EntryId getLastEntry(Replica replica) {
+  private static HistoryComparison getComparison(Replica replica, Replica other) {
+    return getLog(replica).historyComparisons().getOrDefault(other.id(), HistoryComparison.UNKNOWN);
+  }
+
+  /** Returns the last entry of {@code replica} whose whole history the running voters hold. */
+  EntryId getLastEntry(Replica replica) {
+    return hasUnfillableGap(replica) ? getLastBeforeGap(replica) : getLastAppended(replica);
+  }
+
+  /** Returns whether the log of {@code replica} has skipped entries that no running voter has. */
+  boolean hasUnfillableGap(Replica replica) {
+    ReplicationStatus.Gap gap = getLog(replica).gap();
+    return gap != null && EntryId.LOG_ORDER.compare(gap.last(), findCompleteLast()) > 0;
+  }
+
+  /** Returns the newest entry whose whole history one running voter holds. */
+  EntryId findCompleteLast() {
+    return running.stream()
+        .map(RecoveryPlan::getLastBeforeGap)
+        .max(EntryId.LOG_ORDER)
+        .orElse(EntryId.NONE);
+  }
+
+  private static EntryId getLastBeforeGap(Replica replica) {
+    ReplicationStatus.Gap gap = getLog(replica).gap();
+    return gap == null ? getLastAppended(replica) : gap.previous();
+  }
+
+  private static EntryId getLastAppended(Replica replica) {
     return new EntryId(getLog(replica).lastTerm(), getLog(replica).lastIndex(), 0);
   }
 

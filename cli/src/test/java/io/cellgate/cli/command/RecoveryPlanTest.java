@@ -155,6 +155,36 @@ class RecoveryPlanTest {
     assertThat(findPossibleVoterNodeIds(initial, "c")).isEmpty();
   }
 
+  @Test
+  void logWithAGapIsTheNewestIfARunningVoterCanFillIt() {
+    Replica skipping = createReplicaWithGap(/* skippedIndex= */ 900, Map.of("a-1", CONTAINS));
+    RecoveryPlan plan = new RecoveryPlan(0, List.of(older, skipping, empty));
+
+    assertThat(plan.findSource()).isEqualTo(skipping);
+    assertThat(plan.findNewestLast(7)).isEqualTo(new EntryId(3, 2000, 7));
+    assertThat(plan.findUnconfirmedReplicas()).isEmpty();
+  }
+
+  @Test
+  void logEndsBeforeAGapThatNoRunningVoterCanFill() {
+    Replica skipping = createReplicaWithGap(/* skippedIndex= */ 901, Map.of("a-1", CONTAINS));
+    RecoveryPlan plan = new RecoveryPlan(0, List.of(older, skipping, empty));
+
+    assertThat(plan.findSource()).isEqualTo(older);
+    assertThat(plan.findUnconfirmedReplicas()).isEmpty();
+    assertThat(new RecoveryPlan(0, List.of(skipping, empty)).findNewestLast(7))
+        .isEqualTo(new EntryId(3, 100, 7));
+  }
+
+  /** Its log has the entries through 100, and those above {@code skippedIndex} through 2000. */
+  private static Replica createReplicaWithGap(
+      long skippedIndex, Map<String, HistoryComparison> comparisons) {
+    var gap = new ReplicationStatus.Gap(new EntryId(3, 100, 1), new EntryId(3, skippedIndex, 2));
+    return createReplica(
+        "c-0",
+        new ReplicationStatus(3, -1, false, false, false, 100, 3, 2000, "", "", comparisons, gap));
+  }
+
   private static List<String> findPossibleVoterNodeIds(ClusterConfig config, String answeringSite) {
     ProcessStatus process =
         new ProcessStatus(
@@ -193,13 +223,17 @@ class RecoveryPlanTest {
       long index,
       boolean isVerified,
       Map<String, HistoryComparison> comparisons) {
-    ReplicationStatus log =
+    return createReplica(
+        id,
         new ReplicationStatus(
-            term, -1, isVerified, index == 0, false, index, term, index, "", "", comparisons);
+            term, -1, isVerified, index == 0, false, index, term, index, "", "", comparisons));
+  }
+
+  private static Replica createReplica(String id, ReplicationStatus log) {
     NodeStatus state =
         new NodeStatus(
             NodeStatus.Role.RECOVERING,
-            index,
+            log.committedIndex(),
             0,
             0,
             0,

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.ClosedPosition;
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.HistoryComparison;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.ReplicatedLog;
@@ -15,17 +16,22 @@ import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
 import io.cellgate.replication.consensus.RaftMessage.Append;
 import io.cellgate.replication.consensus.RaftMessage.DiscardBranch;
 import io.cellgate.replication.consensus.RaftMessage.ForkReport;
+import io.cellgate.replication.consensus.RaftMessage.GapRequest;
+import io.cellgate.replication.consensus.RaftMessage.GapResponse;
 import io.cellgate.replication.consensus.RaftMessage.LeaseRelease;
 import io.cellgate.replication.consensus.RaftMessage.LogRequest;
 import io.cellgate.replication.consensus.RaftMessage.LogResponse;
 import io.cellgate.replication.consensus.RaftMessage.NewerTerm;
 import io.cellgate.replication.consensus.RaftMessage.ProgressRequest;
 import io.cellgate.replication.consensus.RaftMessage.Rejection;
+import io.cellgate.replication.consensus.RaftMessage.SkipOffer;
 import io.cellgate.replication.consensus.RaftMessage.TimeoutNow;
 import io.cellgate.replication.consensus.RaftMessage.VoteKind;
 import io.cellgate.replication.consensus.RaftMessage.VoteRequest;
 import io.cellgate.replication.consensus.RaftMessage.VoteResponse;
 import io.cellgate.replication.log.EntryLog;
+import io.cellgate.replication.log.LogGap;
+import io.cellgate.replication.log.TermStarts;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,6 +60,10 @@ public final class Consensus {
   private final Election election;
   private final LogFetcher logFetcher;
   private final Map<Integer, LogSource> logSourcesByPeer = new TreeMap<>();
+  private final EntrySkipper skipper;
+  private final GapFetcher gapFetcher;
+  private final Map<Integer, GapSource> gapSourcesByPeer = new TreeMap<>();
+  private final Counters counters;
   private final LongAdder electionCount;
   private final LongAdder transferCount;
   private @Nullable Primary primary;
@@ -70,6 +80,9 @@ public final class Consensus {
     boolean newCluster = log.getTerm() == 0 && log.isInitialized();
     this.election = new Election(replica, newCluster, host.nanoTime());
     this.logFetcher = new LogFetcher(replica, host.nanoTime());
+    this.skipper = new EntrySkipper(replica, counters);
+    this.gapFetcher = new GapFetcher(replica, counters);
+    this.counters = counters;
     this.electionCount = counters.getCounter("replication_elections_won_total");
     this.transferCount = counters.getCounter("replication_primary_transfers_total");
   }
@@ -130,6 +143,19 @@ public final class Consensus {
           logFetcher.onResponse(sender, response, now);
         }
       }
+      case SkipOffer offer -> {
+        if (follower != null && offer.term() == log.getTerm() && sender == follower.primaryIndex) {
+          follower.onSkipOffer(offer, now);
+        }
+      }
+      case GapRequest request -> {
+        if (request.term() == log.getTerm() && canFillGap(sender, request.last())) {
+          gapSourcesByPeer
+              .computeIfAbsent(sender, _ -> new GapSource(replica, sender))
+              .onRequest(request, now);
+        }
+      }
+      case GapResponse response -> gapFetcher.onResponse(sender, response, now);
       case ProgressRequest request -> {
         if (primary != null) {
           primary.requestProgress(request.position(), request.needsEntry());
@@ -181,9 +207,13 @@ public final class Consensus {
     }
     logFetcher.onPrimaryMessage(now);
     if (follower == null) {
-      follower = new Follower(replica, sender);
+      stopGapSources();
+      follower = new Follower(replica, sender, skipper);
     }
     follower.onAppend(append, now);
+    if (replica.hasGap() && follower.isOfPrimaryHistory()) {
+      gapFetcher.onPrimaryMessage(sender, now);
+    }
     election.promiseLease(sender, now);
   }
 
@@ -194,6 +224,9 @@ public final class Consensus {
     } else if (request.kind() == VoteKind.PRE_VOTE) {
       election.onPreVoteRequest(candidate, request, now);
       logFetcher.onPreVote(candidate, request.last(), now);
+      if (follower == null) {
+        gapFetcher.onPreVote(candidate, request.last(), now);
+      }
     } else {
       observeTerm(request.term(), now);
       election.onVoteRequest(candidate, request);
@@ -228,6 +261,7 @@ public final class Consensus {
       }
       follower = null;
       stopLogSources();
+      stopGapSources();
       election.startTerm(term);
     }
   }
@@ -272,6 +306,7 @@ public final class Consensus {
     stepDown("its machine may have been suspended or reverted", host.nanoTime());
     follower = null;
     stopLogSources();
+    stopGapSources();
     election.startIncarnation();
     replica.startIncarnation();
   }
@@ -289,14 +324,16 @@ public final class Consensus {
     if (primary == null) {
       pollAsReplica(now);
     }
-    long logSourceDeadline = pollLogSources(now);
+    replica.announceApplicable();
+    gapFetcher.poll();
+    long logSourceDeadline = Math.min(pollLogSources(now), pollGapSources(now));
     if (primary != null) {
       if (primary.tryEndDeferral(releasedTerm == log.getTerm() - 1, now)) {
         replica.listener.onElected(log.getTerm(), primary.firstIndex);
       }
       long deadline = primary.poll(now);
       if (!giveUpRole(primary, now)) {
-        return deadline;
+        return Math.min(deadline, logSourceDeadline);
       }
     }
     return Math.min(
@@ -327,6 +364,57 @@ public final class Consensus {
     logSourcesByPeer.clear();
   }
 
+  /**
+   * Returns whether this log is of the history in which the gap of {@code peer} ends at {@code
+   * last}.
+   */
+  private boolean canFillGap(int peer, EntryId last) {
+    if (follower != null || replica.hasGap()) {
+      return false;
+    }
+    if (last.index() >= log.getBase().index()) {
+      return log.hasEntry(last);
+    }
+    TermStarts starts = log.getTermStarts();
+    // A peer asks its primary only after it has compared their histories.
+    return primary != null
+        || canServeLog(peer)
+        || (starts.coversIndex(last.index()) && !starts.excludesEntry(last, TermStarts.NONE));
+  }
+
+  /** Returns the time of their next poll. */
+  private long pollGapSources(long now) {
+    if (gapSourcesByPeer.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    long deadline = Long.MAX_VALUE;
+    for (var sources = gapSourcesByPeer.values().iterator(); sources.hasNext(); ) {
+      GapSource source = sources.next();
+      if (source.isExpired(now)) {
+        source.cancelSnapshot();
+        sources.remove();
+      } else {
+        deadline =
+            Math.min(deadline, source.poll(primary == null || !primary.isCommitStalled(now), now));
+      }
+    }
+    return deadline;
+  }
+
+  private void stopGapSources() {
+    gapSourcesByPeer.values().forEach(GapSource::cancelSnapshot);
+    gapSourcesByPeer.clear();
+  }
+
+  /** See {@link ReplicatedLog#abandonGapAbove}. */
+  public void abandonGapAbove(EntryId completeLast) {
+    if (replica.hasGap() && EntryId.LOG_ORDER.compare(log.getContiguousBase(), completeLast) > 0) {
+      LOGGER.warn("{} discards the entries after {}", getReplicaId(replica.index), log.findGap());
+      startIncarnation();
+      replica.abandonGap();
+    }
+  }
+
   private void pollAsReplica(long now) {
     election.checkAwaitedReplica(now);
     if (follower != null && now < election.getDeadline()) {
@@ -340,6 +428,9 @@ public final class Consensus {
     }
     LOGGER.info("{} is primary of term {}", getReplicaId(replica.index), log.getTerm());
     electionCount.increment();
+    if (replica.hasGap()) {
+      counters.getCounter("replication_elections_won_with_gap_total").increment();
+    }
     primary = new Primary(replica, options, victory, now);
   }
 
@@ -451,17 +542,26 @@ public final class Consensus {
     return primary == null
         && term == log.getTerm()
         && log.isTermDurable()
-        && index > replica.getCommitted().index()
+        && index > replica.getApplicable().index()
         && (follower == null || !follower.hasForkedBranch());
   }
 
   /** Returns why this replica or its shard makes no progress, or an empty string. */
   public String describeProblem() {
     if (getPrimaryIndex() < 0) {
-      return "no primary: " + election.describeReplicas();
+      LogGap gap = log.findGap();
+      return "no primary: "
+          + election.describeReplicas()
+          + (gap == null
+              ? ""
+              : "; this log lacks the entries %d to %d"
+                  .formatted(gap.previous().index() + 1, gap.last().index()));
     }
     if (primary != null && primary.isCommitStalled(host.nanoTime())) {
       return "cannot commit: too few replicas are syncing new entries";
+    }
+    if (replica.isVerified() && replica.hasGap()) {
+      return "catching up: this replica stores new entries, but lacks earlier ones";
     }
     return replica.isVerified()
         ? ""

@@ -1,6 +1,7 @@
 package io.cellgate.replication.consensus;
 
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.GapOptions;
 import io.cellgate.replication.health.BulkPacer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * {@link PeerTable}.
  */
 public interface ConsensusHost {
+  /** The index of a replica whose node has sent this process no health report. */
+  long NO_REPORT = -1;
+
   long nanoTime();
 
   /** Returns a time from which the replicas of one node align their idle timers. */
@@ -59,6 +63,18 @@ public interface ConsensusHost {
 
   /** Returns whether the link to the node of {@code replica} works in both directions. */
   boolean isReachable(int replica);
+
+  /**
+   * Returns through which commit {@code replica} last reported to store the whole history, or
+   * {@link #NO_REPORT}. It is 0 while the replica lacks entries that it once had.
+   */
+  default long getReportedIndex(int replica) {
+    return NO_REPORT;
+  }
+
+  default GapOptions.Usage getGapUsage() {
+    return GapOptions.Usage.BELOW_TARGET;
+  }
 
   /** Returns the pacer of old entries to the node of {@code replica}. */
   BulkPacer getPacer(int replica);

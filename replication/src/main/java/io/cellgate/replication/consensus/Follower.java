@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
+import io.cellgate.replication.GapOptions;
 import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
@@ -11,6 +12,7 @@ import io.cellgate.replication.consensus.RaftMessage.Append;
 import io.cellgate.replication.consensus.RaftMessage.ProgressRequest;
 import io.cellgate.replication.consensus.RaftMessage.Proof;
 import io.cellgate.replication.consensus.RaftMessage.Rejection;
+import io.cellgate.replication.consensus.RaftMessage.SkipOffer;
 import io.cellgate.replication.consensus.RaftMessage.Stamp;
 import io.cellgate.replication.log.EntryLog;
 import io.cellgate.replication.log.TermStarts;
@@ -34,6 +36,7 @@ final class Follower {
   private final LocalReplica replica;
   private final EntryLog log;
   private final HistoryCheck historyCheck;
+  private final EntrySkipper skipper;
 
   /** The log equals the primary's through this index, in memory. */
   private long matchIndex;
@@ -58,7 +61,16 @@ final class Follower {
 
   private boolean mayDiscardBranch;
 
-  Follower(LocalReplica replica, int primaryIndex) {
+  /**
+   * Whether an append has passed the comparison of histories, although the log did not match it.
+   */
+  private boolean hasComparedHistory;
+
+  /** An offer that waits until the log is durable. No entry is accepted meanwhile. */
+  private @Nullable SkipOffer pendingSkip;
+
+  Follower(LocalReplica replica, int primaryIndex, EntrySkipper skipper) {
+    this.skipper = skipper;
     this.replica = replica;
     this.log = replica.log;
     this.historyCheck = new HistoryCheck(replica);
@@ -87,8 +99,13 @@ final class Follower {
             || leaseTime >= acknowledgedLeaseTime + ACKNOWLEDGEMENT_INTERVAL_NANOS;
     recordClosedPosition(append.closed());
     EntryId previous = append.previous();
-    boolean isBacklogFull = log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES || log.isNodeBacklogFull();
+    boolean isBacklogFull =
+        log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES
+            || log.isNodeBacklogFull()
+            || pendingSkip != null
+            || (replica.hasGap() && replica.host.getGapUsage() == GapOptions.Usage.ABOVE_LIMIT);
     if (missingIndex == previous.index()) {
+      hasComparedHistory = true;
       if (!isBacklogFull) {
         sendRejection(append);
       }
@@ -107,6 +124,47 @@ final class Follower {
               .subList((int) (missingIndex - previous.index() - 1), append.entries().size()));
       recordMatch(append, append.getLastIndex());
     }
+  }
+
+  void onSkipOffer(SkipOffer offer, long now) {
+    if (forkedBranch != null) {
+      return;
+    }
+    Append heartbeat = offer.toHeartbeat();
+    forkedBranch = findFork(heartbeat, findFirstMissingIndex(heartbeat), now);
+    pendingSkip = forkedBranch == null && canSkip(offer) ? offer : null;
+    if (forkedBranch == null) {
+      skipper.extendGapIfNeeded(offer.skipped());
+    }
+  }
+
+  /** A log that the primary can still compare entry by entry must match before it skips. */
+  private boolean canSkip(SkipOffer offer) {
+    return (isLogMatched() || (offer.needsCopy() && hasComparedHistory))
+        && skipper.shouldSkip(offer);
+  }
+
+  private boolean isLogMatched() {
+    return matchIndex == log.getLast().index();
+  }
+
+  private void skipIfDurable() {
+    SkipOffer offer = pendingSkip;
+    if (offer == null || !log.canSkipEntries()) {
+      return;
+    }
+    pendingSkip = null;
+    if (canSkip(offer)) {
+      skipper.skipEntries(
+          isLogMatched() ? matchIndex : historyCheck.getProtectedCommit().index(), offer);
+      recordMatch(offer.toHeartbeat(), offer.skipped().index());
+    }
+  }
+
+  /** Returns whether this log has been compared with the primary's, as far as both reach back. */
+  boolean isOfPrimaryHistory() {
+    return forkedBranch == null
+        && (hasComparedHistory || matchIndex >= log.getContiguousBase().index());
   }
 
   /** Returns the first index of {@code append} whose entry the log lacks, or the one after all. */
@@ -230,6 +288,7 @@ final class Follower {
     if (forkedBranch != null) {
       return;
     }
+    skipIfDurable();
     long syncedIndex = Math.min(matchIndex, log.getDurable().index());
     RecoveryState recoveryState = replica.getRecoveryState();
     // With an older term on disk, a restart could follow a primary that lacks what was applied.
@@ -271,6 +330,7 @@ final class Follower {
     long index = Math.min(conditionalCommitIndex, syncedIndex);
     boolean committed =
         replica.isVerified()
+            && !replica.hasGap()
             && index > replica.getCommitted().index()
             && log.getTermAt(index) == log.getTerm();
     return committed ? index : 0;
@@ -293,6 +353,7 @@ final class Follower {
             replica.isEligible(),
             // A slow follower that reaches more voters gets the role although it is not eligible.
             // A draining one would hand it back at once, and get it again.
-            replica.isDraining() ? 0 : replica.countReachedVoters()));
+            replica.isDraining() ? 0 : replica.countReachedVoters(),
+            replica.hasGap() ? log.getContiguousBase().index() : 0));
   }
 }

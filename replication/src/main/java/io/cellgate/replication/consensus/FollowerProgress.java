@@ -14,6 +14,7 @@ import io.cellgate.replication.consensus.RaftMessage.Acknowledgement;
 import io.cellgate.replication.consensus.RaftMessage.Append;
 import io.cellgate.replication.consensus.RaftMessage.Proof;
 import io.cellgate.replication.consensus.RaftMessage.Rejection;
+import io.cellgate.replication.consensus.RaftMessage.SkipOffer;
 import io.cellgate.replication.health.BulkPacer;
 import io.cellgate.replication.log.ByteWindow;
 import io.cellgate.replication.log.EntryLog;
@@ -40,13 +41,14 @@ final class FollowerProgress {
   private static final long FULL_BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
   /** Bounds the copying in one task: about 0.2 ms for each follower. */
-  private static final long FULL_BATCH_BYTES = 256 << 10;
+  static final long FULL_BATCH_BYTES = 256 << 10;
 
   private static final long RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
   private static final long BULK_LAG_NANOS = SECONDS.toNanos(1);
   private static final int MAX_UNSENT_PROOFS = 1024;
   private static final long SNAPSHOT_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+  private static final long SKIP_OFFER_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
   final int index;
   private final LocalReplica replica;
@@ -55,6 +57,7 @@ final class FollowerProgress {
   private final ByteWindow inFlight = new ByteWindow();
   private final BulkPacer pacer;
   private final int bulkMessageBytes;
+  private final long skipDelayNanos;
   private @Nullable Acknowledgement acknowledgement;
   private long responsiveUntil = Long.MIN_VALUE;
 
@@ -94,6 +97,11 @@ final class FollowerProgress {
   private @Nullable SnapshotTransfer snapshot;
   private long nextSnapshotTime = Long.MIN_VALUE;
 
+  /** Since when the follower has been answering and far behind, or the maximum. */
+  private long lagStartTime = Long.MAX_VALUE;
+
+  private long nextSkipOfferTime = Long.MIN_VALUE;
+
   FollowerProgress(LocalReplica replica, int index, ReplicationOptions options) {
     this.replica = replica;
     this.log = replica.log;
@@ -104,6 +112,7 @@ final class FollowerProgress {
     this.lastSent = log.getLast();
     this.bulkMessageBytes = Math.min(options.messageBytes(), BulkPacer.MAX_MESSAGE_BYTES);
     this.pacer = replica.host.getPacer(index);
+    this.skipDelayNanos = options.gaps().skipDelayNanos();
   }
 
   /** Replaces the last acknowledgement: after a restart on an old disk, progress goes backward. */
@@ -118,6 +127,62 @@ final class FollowerProgress {
     nextIndex = Math.max(nextIndex, received.matchIndex() + 1);
     promoteProof();
     latestProof = new Proof(received.stamp(), log.getLast().index() + 1);
+    lagStartTime = isLagging(received) ? Math.min(lagStartTime, now) : Long.MAX_VALUE;
+    if (received.skippedIndex() > 0) {
+      // A GapSource continues the copy.
+      cancelSnapshot();
+      snapshot = null;
+    }
+  }
+
+  /** The window can hold minutes of entries that a slow follower has not stored. */
+  private boolean isLagging(Acknowledgement received) {
+    return replica.getCommitted().position() - received.last().position() > BULK_LAG_NANOS;
+  }
+
+  /** Returns whether an offer to skip entries is due, and then delays the next one. */
+  boolean takeSkipOfferTurn(long now) {
+    boolean isDue =
+        now >= nextSkipOfferTime
+            && isResponsive(now)
+            && (getSkippedIndex() > 0
+                || needsSnapshot()
+                || (lagStartTime != Long.MAX_VALUE && now - lagStartTime >= skipDelayNanos));
+    if (isDue) {
+      nextSkipOfferTime = now + SKIP_OFFER_INTERVAL_NANOS;
+    }
+    return isDue;
+  }
+
+  void offerSkip(EntryId skipped) {
+    if (skipped.index() > getSkippedIndex() && replica.host.isWritable(index)) {
+      replica.host.send(
+          index,
+          new SkipOffer(
+              log.getTerm(),
+              skipped,
+              log.findConfiguration(skipped.index()),
+              log.getTermStarts(),
+              needsSnapshot()));
+    }
+  }
+
+  /** Returns the end of the gap in the follower's log, or 0. */
+  long getSkippedIndex() {
+    return acknowledgement == null ? 0 : acknowledgement.skippedIndex();
+  }
+
+  /**
+   * Returns through which index the follower stores the whole history, or {@link
+   * ConsensusHost#NO_REPORT}. It is at most what its node has reported, which is all that the next
+   * primary knows if that node fails.
+   */
+  long getCompleteIndex(long now) {
+    long reportedIndex = replica.host.getReportedIndex(index);
+    if (acknowledgement == null || !isResponsive(now)) {
+      return reportedIndex;
+    }
+    return getSkippedIndex() > 0 ? 0 : Math.clamp(reportedIndex, 0, acknowledgement.matchIndex());
   }
 
   boolean isNewIncarnation(Acknowledgement received) {
@@ -149,7 +214,11 @@ final class FollowerProgress {
       return;
     }
     resetNextIndex(log.findLastRetainedIndex(rejection.hintTerm(), rejection.hintIndex()) + 1);
-    if (needsSnapshot() && snapshot == null && now >= nextSnapshotTime) {
+    if (needsSnapshot()
+        && snapshot == null
+        && now >= nextSnapshotTime
+        && getSkippedIndex() == 0
+        && !replica.hasGap()) {
       snapshot = replica.host.sendSnapshot(index, log.getTerm());
     }
   }
@@ -162,7 +231,7 @@ final class FollowerProgress {
   }
 
   private boolean needsSnapshot() {
-    return nextIndex <= log.getBase().index() && nextIndex <= log.getRetainedIndex();
+    return nextIndex <= log.getContiguousBase().index() && nextIndex <= log.getContiguousIndex();
   }
 
   /**
@@ -278,7 +347,7 @@ final class FollowerProgress {
     EntryId previous =
         lastSent.index() == nextIndex - 1 && !needsSnapshot()
             ? lastSent
-            : log.getId(Math.max(nextIndex - 1, log.getBase().index()));
+            : log.getId(Math.max(nextIndex - 1, log.getContiguousBase().index()));
     lastSent = entries.isEmpty() ? previous : entries.getLast().getId();
     boolean hasTermStarts =
         acknowledgement != null && acknowledgement.matchIndex() >= termStartsIndex;
@@ -349,11 +418,21 @@ final class FollowerProgress {
   }
 
   /**
-   * Returns whether the follower is verified, responsive and has synced through {@code minIndex}.
+   * Returns whether the follower is verified, responsive and has synced through {@code minIndex}
+   * with no gap.
    */
   boolean isCaughtUp(long minIndex, long now) {
+    return isVerified() && hasWholeLogThrough(minIndex, now);
+  }
+
+  boolean isVerified() {
+    return acknowledgement != null && acknowledgement.recoveryState() == RecoveryState.VERIFIED;
+  }
+
+  /** Is {@link #isCaughtUp} for a follower that need not be verified. */
+  boolean hasWholeLogThrough(long minIndex, long now) {
     return acknowledgement != null
-        && acknowledgement.recoveryState() == RecoveryState.VERIFIED
+        && acknowledgement.skippedIndex() == 0
         && acknowledgement.matchIndex() >= minIndex
         && now < responsiveUntil
         && replica.host.isConnected(index);

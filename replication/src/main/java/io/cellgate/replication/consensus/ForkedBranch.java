@@ -56,7 +56,7 @@ final class ForkedBranch {
   }
 
   private static String findCreatorId(LocalReplica replica, long index) {
-    if (index <= replica.log.getBase().index()) {
+    if (index <= replica.log.getContiguousBase().index()) {
       return "";
     }
     LogEntry entry = replica.log.getEntry(index);

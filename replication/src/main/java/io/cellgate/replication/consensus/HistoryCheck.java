@@ -58,7 +58,7 @@ final class HistoryCheck {
   }
 
   /** After a forced recovery, entries that the state machine lacks are replaced with no rebuild. */
-  private EntryId getProtectedCommit() {
+  EntryId getProtectedCommit() {
     EntryId recorded = log.getRecordedCommit();
     return recorded.index() > replica.getCommitted().index() && !isLossAccepted(recorded)
         ? recorded

@@ -11,6 +11,7 @@ import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.log.EntryLog;
+import io.cellgate.replication.log.LogGap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -293,6 +294,7 @@ public final class LocalReplica {
    */
   boolean isEligible() {
     return !draining
+        && !hasGap()
         && !(host.isSlow() && getMembership().isVoter(index))
         && committed.position() - appliedPosition <= MAX_ELIGIBLE_APPLY_LAG_NANOS;
   }
@@ -312,6 +314,31 @@ public final class LocalReplica {
     return recorded.index() > committed.index() ? recorded : committed;
   }
 
+  /** Returns the last committed entry that the state machine can reach, which precedes any gap. */
+  public EntryId getApplicable() {
+    LogGap gap = log.findGap();
+    return gap == null ? committed : gap.previous();
+  }
+
+  public boolean hasGap() {
+    return log.findGap() != null;
+  }
+
+  /** Only committed entries are skipped. Consensus treats the end of a gap as the log's base. */
+  void adoptSkippedCommit() {
+    if (log.getContiguousBase().index() > committed.index()) {
+      committed = log.getContiguousBase();
+    }
+  }
+
+  /** Ends the log before its gap. This replica then counts as an empty disk. */
+  void abandonGap() {
+    log.abandonGap();
+    committed = log.getLast();
+    recoveryState = RecoveryState.EMPTY;
+    lastProof = new PendingProof(lastProof.time(), Math.min(lastProof.index(), committed.index()));
+  }
+
   public ClosedPosition getClosedPosition() {
     return closed;
   }
@@ -321,7 +348,7 @@ public final class LocalReplica {
    * unverified replica adopts none: it may have lost the entries that refute a reverted primary's.
    */
   void offerClosedPosition(ClosedPosition offered) {
-    if (!isVerified()) {
+    if (!isVerified() || hasGap()) {
       return;
     }
     startPendingTerm();
@@ -398,9 +425,10 @@ public final class LocalReplica {
 
   /** Returns a committed entry to the state machine, which thereby shows how far it has applied. */
   public LogEntry pullEntry(long entryIndex) {
-    if (entryIndex > committed.index()) {
+    long applicableIndex = getApplicable().index();
+    if (entryIndex > applicableIndex) {
       throw new IllegalArgumentException(
-          "index %d is above the committed index %d".formatted(entryIndex, committed.index()));
+          "index %d is above the committed index %d".formatted(entryIndex, applicableIndex));
     }
     LogEntry entry = log.getEntry(entryIndex);
     appliedPosition = entry.position();
@@ -424,6 +452,7 @@ public final class LocalReplica {
     if (stored.index() > committed.index()) {
       committed = stored;
     }
+    adoptSkippedCommit();
   }
 
   /** Records that the current primary created the entry {@code entryIndex} after {@code time}. */
@@ -452,7 +481,9 @@ public final class LocalReplica {
     while (!pendingProofs.isEmpty() && pendingProofs.getFirst().index() <= commitIndex) {
       lastProof = pendingProofs.removeFirst();
       verifyingIndex = Math.min(verifyingIndex, lastProof.index());
-      listener.onFreshnessProof(lastProof.time(), lastProof.index());
+      if (!hasGap()) {
+        listener.onFreshnessProof(lastProof.time(), lastProof.index());
+      }
     }
     if (!isVerified() && log.getDurable().index() >= verifyingIndex) {
       // The disk must stop counting as empty first, or a power loss could find three empty ones.
@@ -461,8 +492,13 @@ public final class LocalReplica {
         markVerified();
       }
     }
-    if (committed.index() > announcedIndex) {
-      announcedIndex = committed.index();
+    announceApplicable();
+  }
+
+  void announceApplicable() {
+    long applicableIndex = getApplicable().index();
+    if (applicableIndex > announcedIndex) {
+      announcedIndex = applicableIndex;
       listener.onCommit();
     }
   }

@@ -57,9 +57,9 @@ final class LogSource {
     if (previousIndex >= log.getLast().index()) {
       return Long.MAX_VALUE;
     }
-    if (previousIndex < log.getRetainedIndex()) {
+    if (previousIndex < log.getContiguousIndex()) {
       requestedAfter = null;
-      if (snapshot == null || snapshot.isFinished()) {
+      if (!replica.hasGap() && (snapshot == null || snapshot.isFinished())) {
         snapshot = replica.host.sendSnapshot(peer, log.getTerm());
       }
       return Long.MAX_VALUE;

@@ -56,6 +56,7 @@ final class Primary {
   final long firstIndex;
   final SuccessorPolicy successorPolicy;
   final ForkArbiter forkArbiter;
+  final SkipPolicy skipPolicy;
   private final LocalReplica replica;
   private final EntryLog log;
   private final long idleIntervalNanos;
@@ -108,6 +109,7 @@ final class Primary {
     this.matchIndexes = new Quorum(membership);
     this.leaseTimes = new Quorum(membership);
     this.successorPolicy = new SuccessorPolicy(replica, followers, options, victory.transferred());
+    this.skipPolicy = new SkipPolicy(replica, followers);
     this.batchSchedule = updateFollowers();
     this.quorumDeadline = now + QUORUM_TIMEOUT_NANOS;
     this.commitStallTime = now + COMMIT_STALL_NANOS;
@@ -239,7 +241,10 @@ final class Primary {
       restartAwaitsEntry |= !acknowledgement.recoveryState().countsTowardMajority();
     }
     follower.onAcknowledgement(acknowledgement, now);
-    matchIndexes.set(sender, acknowledgement.recoveryState(), acknowledgement.matchIndex());
+    matchIndexes.set(
+        sender,
+        acknowledgement.recoveryState(),
+        skipPolicy.countsTowardCommit(follower, now) ? acknowledgement.matchIndex() : Quorum.NONE);
     leaseTimes.set(sender, acknowledgement.recoveryState(), acknowledgement.leaseTime());
   }
 
@@ -287,6 +292,7 @@ final class Primary {
     replica.offerClosedPosition(ownClosed);
     replica.closeBelowNextEntry(log.getLast().index());
     batchSchedule.update(log.getLast().index(), now);
+    skipPolicy.sendOffers(now);
     long deadline = Math.min(getEmptyEntryTime(), getCloseTime());
     if (deferring) {
       deadline = Math.min(deadline, deferralEnd);

@@ -5,6 +5,7 @@ import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.replication.ClosedPosition;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
+import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.log.TermStarts;
 import io.cellgate.transport.Message;
 import java.util.List;
@@ -26,7 +27,11 @@ public sealed interface RaftMessage extends Message {
     DISCARD_BRANCH,
     LEASE_RELEASE,
     LOG_REQUEST,
-    LOG_RESPONSE
+    LOG_RESPONSE,
+    GAP_ACKNOWLEDGEMENT,
+    SKIP_OFFER,
+    GAP_REQUEST,
+    GAP_RESPONSE
   }
 
   static RaftMessage readFrom(ByteReader reader) {
@@ -34,7 +39,14 @@ public sealed interface RaftMessage extends Message {
     long term = reader.readVarLong();
     return switch (type) {
       case APPEND -> Append.readFrom(term, reader);
-      case ACKNOWLEDGEMENT -> Acknowledgement.readFrom(term, reader);
+      case ACKNOWLEDGEMENT -> Acknowledgement.readFrom(term, 0, reader);
+      case GAP_ACKNOWLEDGEMENT -> Acknowledgement.readFrom(term, reader.readVarLong(), reader);
+      case SKIP_OFFER -> SkipOffer.readFrom(term, reader);
+      case GAP_REQUEST ->
+          new GapRequest(
+              term, EntryId.readFrom(reader), EntryId.readFrom(reader), reader.readBoolean());
+      case GAP_RESPONSE ->
+          new GapResponse(term, EntryId.readFrom(reader), reader.readList(LogEntry::readFrom));
       case REJECTION ->
           new Rejection(term, reader.readVarInt(), reader.readVarLong(), reader.readVarLong());
       case NEWER_TERM -> new NewerTerm(term);
@@ -154,6 +166,7 @@ public sealed interface RaftMessage extends Message {
    * @param leaseTime the latest {@link Append#sendTime} received; it starts a lease
    * @param eligible whether the follower is willing to become primary
    * @param reachedVoterCount how many voters the follower reaches, itself included
+   * @param skippedIndex the end of the gap in the follower's log, or 0 if it has none
    */
   record Acknowledgement(
       long term,
@@ -163,16 +176,35 @@ public sealed interface RaftMessage extends Message {
       Stamp stamp,
       RecoveryState recoveryState,
       boolean eligible,
-      int reachedVoterCount)
+      int reachedVoterCount,
+      long skippedIndex)
       implements RaftMessage {
+    /** Creates the acknowledgement of a log with no gap. */
+    Acknowledgement(
+        long term,
+        long matchIndex,
+        EntryId last,
+        long leaseTime,
+        Stamp stamp,
+        RecoveryState recoveryState,
+        boolean eligible,
+        int reachedVoterCount) {
+      this(term, matchIndex, last, leaseTime, stamp, recoveryState, eligible, reachedVoterCount, 0);
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
-      last.writeTo(writeHeader(writer, Type.ACKNOWLEDGEMENT, term).writeVarLong(matchIndex));
+      if (skippedIndex == 0) {
+        writeHeader(writer, Type.ACKNOWLEDGEMENT, term);
+      } else {
+        writeHeader(writer, Type.GAP_ACKNOWLEDGEMENT, term).writeVarLong(skippedIndex);
+      }
+      last.writeTo(writer.writeVarLong(matchIndex));
       stamp.writeTo(writer.writeLong(leaseTime));
       writer.writeEnum(recoveryState).writeBoolean(eligible).writeVarInt(reachedVoterCount);
     }
 
-    static Acknowledgement readFrom(long term, ByteReader reader) {
+    static Acknowledgement readFrom(long term, long skippedIndex, ByteReader reader) {
       return new Acknowledgement(
           term,
           reader.readVarLong(),
@@ -181,7 +213,8 @@ public sealed interface RaftMessage extends Message {
           Stamp.readFrom(reader),
           reader.readEnum(RecoveryState.values()),
           reader.readBoolean(),
-          reader.readVarInt());
+          reader.readVarInt(),
+          skippedIndex);
     }
   }
 
@@ -354,6 +387,79 @@ public sealed interface RaftMessage extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       last.writeTo(writeHeader(writer, Type.LOG_REQUEST, term));
+    }
+  }
+
+  /**
+   * Permits a voter to continue its log after {@code skipped}. That entry is committed, and a
+   * majority of the other voters store the whole history through it. Since cluster version 8.
+   *
+   * @param configuration the last one at or below {@code skipped}, or null if there has been none
+   * @param needsCopy whether the primary has purged the entries that the voter lacks
+   */
+  record SkipOffer(
+      long term,
+      EntryId skipped,
+      @Nullable ShardConfiguration configuration,
+      TermStarts termStarts,
+      boolean needsCopy)
+      implements RaftMessage {
+    /** Returns a heartbeat that states what this offer does about the primary's log. */
+    Append toHeartbeat() {
+      return new Append(
+          term,
+          0,
+          Long.MIN_VALUE,
+          skipped,
+          termStarts,
+          skipped.index(),
+          0,
+          ClosedPosition.NONE,
+          null,
+          List.of());
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writeHeader(writer, Type.SKIP_OFFER, term)
+          .writeNullableBytes(configuration == null ? null : configuration.encode());
+      skipped.writeTo(writer);
+      termStarts.writeTo(writer);
+      writer.writeBoolean(needsCopy);
+    }
+
+    static SkipOffer readFrom(long term, ByteReader reader) {
+      byte[] configuration = reader.readNullableBytes();
+      return new SkipOffer(
+          term,
+          EntryId.readFrom(reader),
+          configuration == null ? null : ShardConfiguration.decode(configuration),
+          TermStarts.readFrom(reader),
+          reader.readBoolean());
+    }
+  }
+
+  /**
+   * Asks for the entries of a gap, and acknowledges those through {@code previous}.
+   *
+   * @param rewinds whether to send the later ones again
+   */
+  record GapRequest(long term, EntryId previous, EntryId last, boolean rewinds)
+      implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      previous.writeTo(writeHeader(writer, Type.GAP_REQUEST, term));
+      last.writeTo(writer);
+      writer.writeBoolean(rewinds);
+    }
+  }
+
+  /** Some of the entries that a {@link GapRequest} asks for. There is at least one. */
+  record GapResponse(long term, EntryId previous, List<LogEntry> entries) implements RaftMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      previous.writeTo(writeHeader(writer, Type.GAP_RESPONSE, term));
+      writer.writeList(entries, LogEntry::writeTo);
     }
   }
 

@@ -96,6 +96,8 @@ final class SuccessorPolicy {
       successor =
           findBestFollower(
               followers.stream().filter(FollowerProgress::hasSentAllEntries).toList(), 0, now);
+    } else if (replica.hasGap()) {
+      successor = findFollowerWithoutGap(now);
     } else if (now < requestDeadline) {
       successor = findSuitableFollower(requestedReplica, now);
     } else if (replica.isDraining() || ineligibleCheckCount > 1) {
@@ -106,6 +108,22 @@ final class SuccessorPolicy {
       successor = failbackReplica < 0 ? null : findSuitableFollower(failbackReplica, now);
     }
     return successor != null && successor.hasSentAllEntries() ? successor.index : -1;
+  }
+
+  /**
+   * A primary with a gap can neither serve nor supply a copy, which the first commit may need. So
+   * any voter with its entries and no gap is better, even an unverified one.
+   */
+  private @Nullable FollowerProgress findFollowerWithoutGap(long now) {
+    FollowerProgress best = findBestFollower(followers, 0, now);
+    return best != null
+        ? best
+        : followers.stream()
+            .filter(follower ->
+                replica.getMembership().isVoter(follower.index)
+                    && follower.hasWholeLogThrough(requiredIndex, now))
+            .findFirst()
+            .orElse(null);
   }
 
   /** Returns whether a transfer no longer waits for open transactions. */

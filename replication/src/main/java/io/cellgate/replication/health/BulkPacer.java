@@ -115,7 +115,8 @@ public final class BulkPacer {
         Math.max(nextThrottledTime, now - BURST_NANOS) + throttle.computeDurationNanos(costNanos);
   }
 
-  private void recordLinkSend(long bytes, long now) {
+  /** Counts {@code bytes} only against the link. */
+  public void recordLinkSend(long bytes, long now) {
     nextSendTime =
         Math.max(nextSendTime, now - BURST_NANOS) + (long) (bytes * 1e9 / bytesPerSecond);
   }

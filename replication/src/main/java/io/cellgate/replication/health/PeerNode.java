@@ -4,6 +4,8 @@ import static io.cellgate.replication.health.HealthMonitor.INTERVAL_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a node knows of another node, and of the link between them. */
@@ -27,6 +29,10 @@ public final class PeerNode {
   private final BulkPacer pacer;
   private @Nullable HealthReport report;
   private long reportTime;
+
+  /** By shard, the highest stored index that the peer had reported before one of its restarts. */
+  private final Map<Integer, Long> indexesBeforeRestart = new HashMap<>();
+
   private long echoedSendTime;
   private long baseRoundTripNanos = MAX_BASE_ROUND_TRIP_NANOS;
   private long lastRoundTripNanos = MAX_BASE_ROUND_TRIP_NANOS;
@@ -78,6 +84,13 @@ public final class PeerNode {
     return report == null ? 0 : report.storedIndexes().getOrDefault(shard, 0L);
   }
 
+  /**
+   * Returns whether the peer has restarted with less of {@code shard}, and still lacks some of it.
+   */
+  public boolean hasLostEntries(int shard) {
+    return getStoredIndex(shard) < indexesBeforeRestart.getOrDefault(shard, 0L);
+  }
+
   /** Returns the peer's last report, or null unless it answers. */
   @Nullable HealthReport findCurrentReport() {
     return responsive ? report : null;
@@ -96,6 +109,9 @@ public final class PeerNode {
   /** {@code incarnation} and {@code loopDelayNanos} are those of this node. */
   void recordReport(HealthReport received, long incarnation, long loopDelayNanos, long now) {
     if (report != null && report.incarnation() != received.incarnation()) {
+      report
+          .storedIndexes()
+          .forEach((shard, index) -> indexesBeforeRestart.merge(shard, index, Math::max));
       // A restart says nothing about the link.
       flapping = false;
       flapWindowEnd = now;

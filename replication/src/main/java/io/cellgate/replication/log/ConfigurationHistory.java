@@ -29,6 +29,15 @@ final class ConfigurationHistory {
     updateLast();
   }
 
+  /** Replaces the configurations in {@code gap} by its last one. */
+  void recordGap(LogGap gap) {
+    configurations.subMap(gap.previous().index(), false, gap.last().index(), true).clear();
+    if (gap.configuration() != null) {
+      configurations.put(gap.last().index(), gap.configuration());
+    }
+    updateLast();
+  }
+
   /** Replaces the configurations through {@code index} by {@code stored}, if there is one. */
   void replaceThrough(long index, @Nullable ShardConfiguration stored) {
     configurations.headMap(index, true).clear();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the disk holds of one replica's log. Recovery and each later write apply the same records in
@@ -32,6 +33,8 @@ final class DurableLog {
   private long commitAddress = Long.MAX_VALUE;
   private TermStarts termStarts = TermStarts.NONE;
   private long termsAddress = Long.MAX_VALUE;
+  private @Nullable LogGap gap;
+  private long gapAddress = Long.MAX_VALUE;
 
   /** Above this index, addresses ascend with indexes. */
   private long maxCopiedIndex;
@@ -42,6 +45,11 @@ final class DurableLog {
     switch (record) {
       case LogRecord.State update -> applyState(update, address);
       case LogRecord.Entries added -> applyEntries(added, address, length);
+      case LogRecord.Gap update -> applyGap(update.gap(), address);
+      case LogRecord.Truncation truncation -> {
+        truncateFrom(truncation.last().index() + 1);
+        last = truncation.last();
+      }
       case LogRecord.Commit commit -> {
         commitIndex = commit.index();
         commitAddress = address;
@@ -59,6 +67,7 @@ final class DurableLog {
     base = record.base();
     if (record.startsLog()) {
       truncateFrom(0);
+      applyGap(null, address);
       commitIndex = 0;
       commitAddress = Long.MAX_VALUE;
       termStarts = TermStarts.NONE;
@@ -71,6 +80,27 @@ final class DurableLog {
     configurations.replaceThrough(base.index(), null);
     terms.headMap(base.index()).clear();
     terms.put(base.index(), base.term());
+  }
+
+  private void applyGap(@Nullable LogGap newGap, long address) {
+    gap = newGap;
+    gapAddress = newGap == null ? Long.MAX_VALUE : address;
+    if (newGap == null) {
+      return;
+    }
+    long firstIndex = newGap.previous().index() + 1;
+    long lastIndex = newGap.last().index();
+    int slot = extents.findSlot(firstIndex);
+    if (slot < extents.getSize() && extents.get(slot).firstIndex() <= lastIndex) {
+      extents.replaceRange(firstIndex, lastIndex, null);
+      truncationCount++;
+    }
+    configurations.recordGap(newGap);
+    terms.subMap(firstIndex, lastIndex).clear();
+    terms.put(lastIndex, newGap.last().term());
+    if (last.index() <= lastIndex) {
+      last = newGap.last();
+    }
   }
 
   private void applyEntries(LogRecord.Entries record, long address, int length) {
@@ -96,9 +126,13 @@ final class DurableLog {
     }
   }
 
-  /** Returns whether {@code entry} is above the log's last index, or the log has another term. */
+  /**
+   * Returns whether {@code entry} is above the log's end or in its gap, or the log has another
+   * term.
+   */
   boolean lacksEntry(EntryId entry) {
     return entry.index() > last.index()
+        || (gap != null && gap.containsIndex(entry.index()))
         || (entry.index() > base.index() && findTerm(entry.index()) != entry.term());
   }
 
@@ -117,17 +151,21 @@ final class DurableLog {
 
   /** Throws {@link LogCorruptedException} unless recovery has found the state and every entry. */
   void checkComplete(int shard) {
-    long index = base.index();
+    long index = skipGap(base.index());
     for (int slot = 0; slot < extents.getSize(); slot++) {
       Extent extent = extents.get(slot);
       if (extent.firstIndex() == index + 1) {
-        index = extent.lastIndex();
+        index = skipGap(extent.lastIndex());
       }
     }
     if (index != last.index() || (!isKnown() && index > 0)) {
       throw new LogCorruptedException(
           "the log of shard %d lacks its term or the entry after %d".formatted(shard, index));
     }
+  }
+
+  private long skipGap(long index) {
+    return gap != null && index == gap.previous().index() ? gap.last().index() : index;
   }
 
   /** Returns the extents that lie below {@code address}, in index order. */
@@ -152,9 +190,9 @@ final class DurableLog {
     return state;
   }
 
-  /** Returns the lowest address of the current state, commit and terms records. */
+  /** Returns the lowest address of the current state, commit, terms and gap records. */
   long getStateAddress() {
-    return Math.min(stateAddress, Math.min(commitAddress, termsAddress));
+    return Math.min(Math.min(stateAddress, gapAddress), Math.min(commitAddress, termsAddress));
   }
 
   EntryId getBase() {
@@ -163,6 +201,15 @@ final class DurableLog {
 
   EntryId getLast() {
     return last;
+  }
+
+  @Nullable LogGap findGap() {
+    return gap;
+  }
+
+  /** Returns the cost of the entries after the gap, which no flush can release yet. */
+  long getPinnedBytes() {
+    return gap == null ? 0 : extents.getLiveBytesAbove(gap.last().index());
   }
 
   long getCommitIndex() {

@@ -10,13 +10,16 @@ import io.cellgate.replication.ShardConfiguration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The event loop's view of the log, which runs ahead of the disk. Changes take effect here at once,
  * and {@link LogWriter} makes them durable in order.
  *
- * <p>{@code base.index < tailIndex <= durable.index + 1 <= last.index + 1}
+ * <p>{@code base.index < tailIndex <= durable.index + 1 <= last.index + 1}. The exception is a new
+ * {@link LogGap}: until it is durable, {@code durable} precedes it, and {@code tailIndex} follows
+ * it.
  */
 public final class EntryLog {
   private static final int APPLY_BLOCK_BYTES = 64 << 10;
@@ -50,6 +53,21 @@ public final class EntryLog {
   private HardState durableState;
   private TermStarts termStarts;
 
+  /** Its start advances only over durable entries. {@code base.index <= gap.previous.index} */
+  private @Nullable LogGap gap;
+
+  /** The entries at the start of {@link #gap} that have arrived, and are not durable yet. */
+  private final List<LogEntry> gapEntries = new ArrayList<>();
+
+  private long gapEntryBytes;
+  private @Nullable LogGap durableGap;
+
+  /** Where the disk's log ends after the last batch. That entry may have been removed here. */
+  private long writtenIndex;
+
+  /** Whether the last batch has entries after a gap that has since been abandoned. */
+  private boolean isBatchAbandoned;
+
   /** The lowest of the commit indexes that the other members are known to store. */
   private long memberCommitIndex = Long.MAX_VALUE;
 
@@ -72,6 +90,9 @@ public final class EntryLog {
     last = recovered.last();
     durable = last;
     tailIndex = last.index() + 1;
+    writtenIndex = last.index();
+    gap = recovered.gap();
+    durableGap = gap;
     durableState = recovered.state();
     state = new HardState(Math.max(durableState.term(), stored.term()), durableState.initialized());
     if (stored.index() < base.index()) {
@@ -135,6 +156,20 @@ public final class EntryLog {
     return archived == null ? base.index() : Math.min(base.index(), archived.baseIndex());
   }
 
+  /** Returns the entry after which the segments hold every entry through the last. */
+  public EntryId getContiguousBase() {
+    return gap == null ? base : gap.last();
+  }
+
+  /** Returns the index above which an {@link EntryReader} finds every entry through the last. */
+  public long getContiguousIndex() {
+    return gap == null ? getRetainedIndex() : gap.last().index();
+  }
+
+  public @Nullable LogGap findGap() {
+    return gap;
+  }
+
   public EntryId getDurable() {
     return durable;
   }
@@ -179,11 +214,12 @@ public final class EntryLog {
    */
   public void sampleEntriesAfter(long absentIndex) {
     for (long distance = 1; absentIndex + distance <= recordedCommit.index(); distance *= 2) {
-      long index = Math.max(absentIndex + distance, base.index());
+      long baseIndex = getContiguousBase().index();
+      long index = Math.max(absentIndex + distance, baseIndex);
       long endIndex = absentIndex + 2 * distance;
       if (index < endIndex && !termStarts.hasSampleBetween(absentIndex + distance, endIndex)) {
         termStarts = termStarts.addSample(getId(index), memberCommitIndex);
-        if (index > base.index() && !isInMemory(index)) {
+        if (index > baseIndex && !isInMemory(index)) {
           return;
         }
       }
@@ -196,7 +232,7 @@ public final class EntryLog {
 
   /** Returns whether the node's disk is so far behind that this log must accept no more entries. */
   public boolean isNodeBacklogFull() {
-    return cache.isBacklogFull(unsynced.getBytes());
+    return cache.isBacklogFull(unsynced.getBytes() + gapEntryBytes);
   }
 
   /** Returns the term of the entry {@code index}, from the base to the last entry. */
@@ -208,12 +244,19 @@ public final class EntryLog {
     return isInLastTerm ? last.term() : requireNonNull(terms.floorEntry(index)).getValue();
   }
 
-  /** Returns whether the log has {@code entry}, or has purged its index. It can read the disk. */
+  /**
+   * Returns whether the log has {@code entry}, or has purged or skipped its index. It can read the
+   * disk.
+   */
   public boolean mayContain(EntryId entry) {
-    return entry.index() < base.index() || hasEntry(entry);
+    return entry.index() < base.index() || isIdSkipped(entry.index()) || hasEntry(entry);
   }
 
-  /** Unlike {@link #mayContain}, is false below the base. */
+  private boolean isIdSkipped(long index) {
+    return gap != null && gap.containsIndex(index) && index < gap.last().index();
+  }
+
+  /** Unlike {@link #mayContain}, is false below the base and within a gap. */
   public boolean hasEntry(EntryId entry) {
     return hasTermAndIndex(entry) && getId(entry.index()).equals(entry);
   }
@@ -225,15 +268,19 @@ public final class EntryLog {
 
   private boolean hasTermAndIndex(EntryId entry) {
     long index = entry.index();
-    return index >= base.index() && index <= last.index() && getTermAt(index) == entry.term();
+    return index >= base.index()
+        && index <= last.index()
+        && !isIdSkipped(index)
+        && getTermAt(index) == entry.term();
   }
 
   /**
    * Returns the highest index through {@code maxIndex} whose term is at most {@code maxTerm}. A
-   * result below the base means that there is none.
+   * result below {@link #getContiguousBase} means that there is none.
    */
   public long findLastIndex(long maxTerm, long maxIndex) {
-    return findLastIndex(terms, base.index(), maxTerm, Math.min(maxIndex, last.index()));
+    return findLastIndex(
+        terms, getContiguousBase().index(), maxTerm, Math.min(maxIndex, last.index()));
   }
 
   private static long findLastIndex(
@@ -245,11 +292,11 @@ public final class EntryLog {
     return index;
   }
 
-  /** Like {@link #findLastIndex(long, long)}, but searches down to {@link #getRetainedIndex}. */
+  /** Like {@link #findLastIndex(long, long)}, but searches down to {@link #getContiguousIndex}. */
   public long findLastRetainedIndex(long maxTerm, long maxIndex) {
     long index = findLastIndex(maxTerm, maxIndex);
     ArchivedRange archived = store.findArchivedRange();
-    return archived == null || index >= base.index()
+    return archived == null || gap != null || index >= base.index()
         ? index
         : findLastIndex(archived.terms(), archived.baseIndex(), maxTerm, index);
   }
@@ -275,8 +322,14 @@ public final class EntryLog {
     if (index == last.index()) {
       return last;
     }
+    if (gap != null && index == gap.previous().index()) {
+      return gap.previous();
+    }
+    if (gap != null && index == gap.last().index()) {
+      return gap.last();
+    }
     // A single read leaves the block of a lagging state machine cached.
-    boolean onDisk = index > base.index() && !isInMemory(index);
+    boolean onDisk = index > base.index() && !isInMemory(index) && !isIdSkipped(index);
     return (onDisk ? store.read(index, index).getFirst() : getEntry(index)).getId();
   }
 
@@ -284,6 +337,9 @@ public final class EntryLog {
     if (index <= base.index() || index > last.index()) {
       throw new IllegalArgumentException(
           "index %d is outside the log (%d, %d]".formatted(index, base.index(), last.index()));
+    }
+    if (gap != null && gap.containsIndex(index)) {
+      throw new IllegalArgumentException("index " + index + " is in " + gap);
     }
     if (isInMemory(index)) {
       // A node cannot keep a block for each of its replicas.
@@ -310,8 +366,9 @@ public final class EntryLog {
     return new EntryReader(this, store, SEND_BLOCK_BYTES);
   }
 
-  long getFirstCachedIndex() {
-    return tailIndex;
+  /** Returns the last of the consecutive entries from {@code index} on that only the disk holds. */
+  long getReadLimit(long index) {
+    return gap != null && index <= gap.previous().index() ? gap.previous().index() : tailIndex - 1;
   }
 
   long getTruncationCount() {
@@ -334,7 +391,7 @@ public final class EntryLog {
   List<LogEntry> getEntries(long firstIndex, int maxBytes) {
     return isInMemory(firstIndex)
         ? selectMessage(tail, (int) (firstIndex - tailIndex), maxBytes)
-        : store.read(firstIndex, tailIndex - 1);
+        : store.read(firstIndex, getReadLimit(firstIndex));
   }
 
   static List<LogEntry> selectMessage(List<LogEntry> entries, int start, int maxBytes) {
@@ -364,6 +421,9 @@ public final class EntryLog {
 
   /** Removes the entries above {@code index}. */
   public void truncateAbove(long index) {
+    if (index < getContiguousBase().index()) {
+      throw new IllegalArgumentException("index " + index + " precedes " + getContiguousBase());
+    }
     last = getId(index);
     while (!tail.isEmpty() && tail.getLast().index() > index) {
       addTailBytes(-tail.removeLast().getMemoryBytes());
@@ -382,14 +442,104 @@ public final class EntryLog {
     }
   }
 
+  /** Returns whether the disk holds the term and exactly the entries of this log. */
+  public boolean canSkipEntries() {
+    return isTermDurable()
+        && durable.equals(last)
+        && writtenIndex == last.index()
+        && durableBase.equals(base);
+  }
+
+  /**
+   * Continues the log after the committed {@code skipped}, which is above its last entry. Requires
+   * {@link #canSkipEntries}. What followed an earlier gap is dropped.
+   *
+   * @param keptIndex unless there is a gap, the entries through this committed one precede the new
+   *     gap
+   * @param starts those of a log that has {@code skipped}
+   */
+  public void skipEntries(
+      long keptIndex,
+      EntryId skipped,
+      @Nullable ShardConfiguration configuration,
+      TermStarts starts) {
+    EntryId previous = gap == null ? getId(keptIndex) : gap.previous();
+    gap = null;
+    truncateAbove(previous.index());
+    evictEntries(previous.index(), Long.MAX_VALUE);
+    tailIndex = skipped.index() + 1;
+    last = skipped;
+    termStarts = starts.truncateAbove(skipped.index());
+    setGap(new LogGap(previous, skipped, configuration));
+  }
+
+  /** Drops the entries between the gap and {@code skipped}, which is committed and durable here. */
+  public void extendGap(EntryId skipped) {
+    evictEntries(skipped.index(), Long.MAX_VALUE);
+    setGap(new LogGap(requireNonNull(gap).previous(), skipped, findConfiguration(skipped.index())));
+  }
+
+  private void setGap(LogGap newGap) {
+    gap = newGap;
+    configurations.recordGap(newGap);
+    terms.subMap(newGap.previous().index() + 1, newGap.last().index()).clear();
+    terms.put(newGap.last().index(), newGap.last().term());
+    recordCommit(newGap.last());
+  }
+
+  /** Returns the entry that {@link #fillGap} continues, or null unless there is a durable gap. */
+  public @Nullable EntryId findFilledEntry() {
+    if (gap == null || durable.index() < gap.last().index()) {
+      return null;
+    }
+    return gapEntries.isEmpty() ? gap.previous() : gapEntries.getLast().getId();
+  }
+
+  /** Adds {@code entries} of the gap, which follow {@link #findFilledEntry}. */
+  public void fillGap(List<LogEntry> entries) {
+    gapEntries.addAll(entries);
+    addGapEntryBytes(LogEntry.sumMemoryBytes(entries));
+  }
+
+  private void removeGapEntries(int count) {
+    List<LogEntry> removed = gapEntries.subList(0, count);
+    addGapEntryBytes(-LogEntry.sumMemoryBytes(removed));
+    removed.clear();
+  }
+
+  private void addGapEntryBytes(long bytes) {
+    gapEntryBytes += bytes;
+    cache.addBytes(bytes);
+  }
+
+  /**
+   * Ends the log before its gap. It forgets acknowledged entries, so the disk then counts as empty.
+   */
+  public void abandonGap() {
+    long keptIndex = requireNonNull(gap).previous().index();
+    removeGap();
+    truncateAbove(keptIndex);
+    state = new HardState(state.term(), false);
+    isBatchAbandoned = true;
+  }
+
+  private void removeGap() {
+    gap = null;
+    removeGapEntries(gapEntries.size());
+  }
+
   /**
    * Restarts the log after {@code stored}, which the state machine holds durably, unless the log
    * contains it. Whatever is dropped is either covered by {@code stored} or can never commit.
    */
   public void skipTo(EntryId stored) {
     if (mayContain(stored)) {
+      if (gap != null && stored.index() > gap.previous().index()) {
+        shortenGap(gap, stored);
+      }
       return;
     }
+    removeGap();
     boolean skipsNoTerm = last.term() == stored.term() && last.index() < stored.index();
     TermStarts keptStarts = skipsNoTerm ? termStarts : TermStarts.NONE;
     truncateAbove(base.index());
@@ -400,6 +550,17 @@ public final class EntryLog {
     tailIndex = stored.index() + 1;
     terms.clear();
     terms.put(stored.index(), stored.term());
+    store.removeArchivedRange();
+  }
+
+  /** Replaces the log before {@code oldGap}, and as much of the gap as {@code image} covers. */
+  private void shortenGap(LogGap oldGap, EntryId image) {
+    removeGap();
+    gap = oldGap.findRemainderAfter(image);
+    advanceBase(gap == null ? oldGap.last() : image);
+    if (durable.index() < base.index()) {
+      durable = base;
+    }
     store.removeArchivedRange();
   }
 
@@ -433,32 +594,70 @@ public final class EntryLog {
   boolean hasChanges() {
     return durable.index() != last.index()
         || !durableState.equals(state)
-        || durableBase.index() != base.index();
+        || durableBase.index() != base.index()
+        || writtenIndex > last.index()
+        || !gapEntries.isEmpty()
+        || !Objects.equals(gap, durableGap);
   }
 
-  /** Returns the next changes to write, or null if everything is durable. */
+  /** Returns the next changes, which the caller must write, or null if everything is durable. */
   @Nullable WriteBatch createBatch(int maxBytes) {
-    return hasChanges()
-        ? new WriteBatch(
+    if (!hasChanges()) {
+      return null;
+    }
+    EntryId previous = gap != null && durable.index() < gap.last().index() ? gap.last() : durable;
+    List<LogEntry> filled =
+        gapEntries.isEmpty() ? List.of() : selectMessage(gapEntries, 0, maxBytes);
+    WriteBatch batch =
+        new WriteBatch(
             state,
             base,
-            durable,
-            getEntries(durable.index() + 1, maxBytes),
+            previous,
+            getEntries(previous.index() + 1, maxBytes),
             recordedCommit.index(),
-            termStarts)
-        : null;
+            termStarts,
+            filled.isEmpty()
+                ? gap
+                : requireNonNull(gap).findRemainderAfter(filled.getLast().getId()),
+            filled);
+    writtenIndex = batch.getLast().index();
+    isBatchAbandoned = false;
+    return batch;
   }
 
   void markDurable(WriteBatch batch) {
     durableState = batch.state();
     durableBase = batch.base();
+    durableGap = batch.gap();
+    markGapEntriesDurable(batch.gapEntries());
     EntryId written = batch.getLast();
-    // A truncation or snapshot during the write may have voided the batch's entries.
-    if (written.index() > durable.index() && mayContain(written)) {
+
+    // A truncation, snapshot or gap during the write may have voided the batch's entries.
+    if (written.index() > durable.index() && !isBatchAbandoned && hasEntry(written)) {
       durable = written;
       unsynced.removeThrough(written.index());
     }
     evictEntries(durable.index(), cache.getExcessUnreadBytes(tailBytes));
+  }
+
+  private void markGapEntriesDurable(List<LogEntry> written) {
+    // A snapshot during the write has removed them, and later ones start elsewhere.
+    if (written.isEmpty()
+        || gapEntries.isEmpty()
+        || gapEntries.getFirst().index() != written.getFirst().index()) {
+      return;
+    }
+    LogGap oldGap = requireNonNull(gap);
+    long term = oldGap.previous().term();
+    for (LogEntry entry : written) {
+      configurations.recordEntry(entry);
+      if (entry.term() != term) {
+        term = entry.term();
+        terms.put(entry.index(), term);
+      }
+    }
+    removeGapEntries(written.size());
+    gap = oldGap.findRemainderAfter(written.getLast().getId());
   }
 
   public boolean isCacheFull() {
@@ -473,6 +672,7 @@ public final class EntryLog {
   /** Returns the cached bytes to the node's budget. The log is not used afterwards. */
   void releaseCache() {
     addTailBytes(-tailBytes);
+    addGapEntryBytes(-gapEntryBytes);
   }
 
   private void evictEntries(long maxIndex, long maxBytes) {

@@ -67,7 +67,7 @@ public final class EntryReader {
     if (index > log.getBase().index()) {
       store.readInBackground(
           index,
-          log.getFirstCachedIndex() - 1,
+          log.getReadLimit(index),
           blockBytes,
           entries -> callback.accept(new EntryBlock(null, entries)));
     } else {
@@ -84,7 +84,7 @@ public final class EntryReader {
   /** Returns the entry {@code index}, and waits for the disk unless {@link #hasEntry}. */
   LogEntry getEntry(long index) {
     if (!isInBlock(index)) {
-      block = new EntryBlock(null, store.read(index, log.getFirstCachedIndex() - 1));
+      block = new EntryBlock(null, store.read(index, log.getReadLimit(index)));
       truncationCount = log.getTruncationCount();
     }
     return block.entries().get(block.getOffset(index));

@@ -111,6 +111,15 @@ final class ExtentIndex {
     return liveBytes;
   }
 
+  /** Returns the part of {@link #getLiveBytes} above {@code index}. */
+  long getLiveBytesAbove(long index) {
+    long bytes = liveBytes;
+    for (int slot = findSlot(storedIndex + 1); slot < size && getLastIndex(slot) <= index; slot++) {
+      bytes -= countLiveBytes(get(slot));
+    }
+    return bytes;
+  }
+
   void setStoredIndex(long newStoredIndex) {
     storedIndex = newStoredIndex;
     liveBytes = 0;

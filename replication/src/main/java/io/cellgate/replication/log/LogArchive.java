@@ -169,6 +169,10 @@ public final class LogArchive {
     this.isPeerCatchingUp = isPeerCatchingUp;
   }
 
+  long computeLimitBytes(long usedBytes) {
+    return retention.computeLimitBytes(usedBytes, disk.getFreeBytes(), disk.getTotalBytes());
+  }
+
   private long getNextSequence() {
     return firstSequence + fileSizes.size();
   }

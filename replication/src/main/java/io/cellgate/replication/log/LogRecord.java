@@ -18,6 +18,8 @@ sealed interface LogRecord {
   int COPY = 2;
   int COMMIT = 3;
   int TERMS = 4;
+  int GAP = 5;
+  int TRUNCATION = 6;
 
   /** Added to the kind of a record whose entry ids have checksums, as all have since format 4. */
   int CHECKSUMS_FLAG = 0x40;
@@ -44,6 +46,14 @@ sealed interface LogRecord {
 
   record Terms(int shard, TermStarts starts) implements LogRecord {}
 
+  /**
+   * Sets the log's gap and voids the entries in it, or states that none is left. Since version 8.
+   */
+  record Gap(int shard, @Nullable LogGap gap) implements LogRecord {}
+
+  /** Voids the entries after {@code last}, if none replaces them. Since version 8. */
+  record Truncation(int shard, EntryId last) implements LogRecord {}
+
   default void writeTo(ByteWriter writer) {
     int start = writer.getSize();
     switch (this) {
@@ -53,6 +63,13 @@ sealed interface LogRecord {
       }
       case Commit record -> writeHeader(writer, COMMIT).writeVarLong(record.index());
       case Terms record -> record.starts().writeTo(writeHeader(writer, TERMS));
+      case Gap(_, LogGap gap) -> {
+        writeHeader(writer, GAP).writeBoolean(gap != null);
+        if (gap != null) {
+          gap.writeTo(writer);
+        }
+      }
+      case Truncation record -> record.last().writeTo(writeHeader(writer, TRUNCATION));
       case Entries record ->
           writeHeader(writer, record.copied() ? COPY : APPEND)
               .writeList(record.entries(), LogEntry::writeTo);
@@ -79,6 +96,10 @@ sealed interface LogRecord {
       record = new State(shard, state, idDecoder.apply(reader), startsLog);
     } else if (kind == COMMIT) {
       record = new Commit(shard, reader.readVarLong());
+    } else if (kind == GAP) {
+      record = new Gap(shard, reader.readBoolean() ? LogGap.readFrom(reader) : null);
+    } else if (kind == TRUNCATION) {
+      record = new Truncation(shard, EntryId.readFrom(reader));
     } else if (kind == TERMS) {
       record = new Terms(shard, TermStarts.fromWrittenIds(reader.readList(idDecoder)));
     } else {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,8 @@ public final class LogStore {
       NavigableMap<Long, Long> terms,
       long commitIndex,
       TermStarts termStarts,
-      ConfigurationHistory configurations) {}
+      ConfigurationHistory configurations,
+      @Nullable LogGap gap) {}
 
   /** A started replica's log, and its batch in the frame that is being written. */
   private static final class Attachment {
@@ -106,7 +108,8 @@ public final class LogStore {
           new TreeMap<>(Map.of(0L, 0L)),
           0,
           TermStarts.NONE,
-          new ConfigurationHistory());
+          new ConfigurationHistory(),
+          null);
     }
     return new Recovered(
         durable.getState(),
@@ -115,7 +118,8 @@ public final class LogStore {
         durable.copyTerms(),
         durable.getCommitIndex(),
         durable.getTermStarts(),
-        durable.configurations.copy());
+        durable.configurations.copy(),
+        durable.findGap());
   }
 
   /** Starts storing the changes of {@code log}, which was created from this store. */
@@ -171,7 +175,13 @@ public final class LogStore {
     return writer.describeStall();
   }
 
-  long getDurableCommitIndex() {
+  /** Returns the committed index through which this replica stores the whole history. */
+  long getCompleteIndex() {
+    LogGap gap = durable.findGap();
+    return gap == null || discarding ? getDurableCommitIndex() : gap.previous().index();
+  }
+
+  private long getDurableCommitIndex() {
     return discarding ? 0 : Math.max(durable.getCommitIndex(), durable.getBase().index());
   }
 
@@ -181,11 +191,18 @@ public final class LogStore {
       return new CommittedHistory(EntryId.NONE, TermStarts.NONE);
     }
     long index = getDurableCommitIndex();
-    return new CommittedHistory(
-        index == durable.getBase().index()
-            ? durable.getBase()
-            : read(index, index).getFirst().getId(),
-        durable.getTermStarts());
+    return new CommittedHistory(readDurableId(index), durable.getTermStarts());
+  }
+
+  /** Returns the id of the base, of the end of the gap, or of an entry that the disk holds. */
+  private EntryId readDurableId(long index) {
+    LogGap gap = durable.findGap();
+    if (gap != null && index == gap.last().index()) {
+      return gap.last();
+    }
+    return index == durable.getBase().index()
+        ? durable.getBase()
+        : read(index, index).getFirst().getId();
   }
 
   boolean hasTerm() {
@@ -217,6 +234,9 @@ public final class LogStore {
       records.add(new LogRecord.State(shard, durable.getState(), durable.getBase(), false));
       addHistory(
           records, durable.getCommitIndex(), durable.getTermStarts(), /* writesBoth= */ true);
+      if (durable.findGap() != null) {
+        records.add(new LogRecord.Gap(shard, durable.findGap()));
+      }
     }
     if (attachment != null && batch != null) {
       attachment.batch = batch;
@@ -234,6 +254,17 @@ public final class LogStore {
           batch.getWrittenCommitIndex(),
           batch.getWrittenTermStarts(),
           startsLog || discardPending || stateCopyPending);
+      if (!Objects.equals(batch.gap(), durable.findGap())
+          || (stateCopyPending && batch.gap() != null)) {
+        records.add(new LogRecord.Gap(shard, batch.gap()));
+      }
+      if (!startsLog
+          && !discardPending
+          && batch.entries().isEmpty()
+          && batch.previous().index() < durable.getLast().index()) {
+        records.add(new LogRecord.Truncation(shard, batch.previous()));
+      }
+      bytes += addEntries(records, batch.gapEntries(), /* copied= */ true);
       bytes += addEntries(records, batch.entries(), /* copied= */ false);
     }
     pendingCopy = null;
@@ -316,12 +347,17 @@ public final class LogStore {
     archive.removeRange(shard);
   }
 
-  /** Returns whether {@code entry} is the base of the disk's log, or in it. It reads the disk. */
+  /**
+   * Returns whether {@code entry} is the base of the disk's log, or follows it with no gap. It
+   * reads the disk.
+   */
   boolean hasDurableEntry(EntryId entry) {
     long index = entry.index();
-    return (index > durable.getBase().index() && index <= durable.getLast().index())
-        ? read(index, index).getFirst().getId().equals(entry)
-        : durable.getBase().equals(entry);
+    LogGap gap = durable.findGap();
+    long lastIndex = (gap == null ? durable.getLast() : gap.previous()).index();
+    return index >= durable.getBase().index()
+        && index <= lastIndex
+        && readDurableId(index).equals(entry);
   }
 
   List<Extent> findExtents(long firstIndex, long maxIndex) {

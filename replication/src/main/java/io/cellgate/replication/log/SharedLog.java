@@ -183,10 +183,12 @@ public final class SharedLog {
         .toList();
   }
 
-  /** Returns the durable commit index of each shard, whether or not its replica runs. */
+  /**
+   * Returns the durable commit index of each shard, below any gap, whether or not its replica runs.
+   */
   public Map<Integer, Long> listCommitIndexes() {
     Map<Integer, Long> indexes = LinkedHashMap.newLinkedHashMap(storesByShard.size());
-    storesByShard.forEach((shard, store) -> indexes.put(shard, store.getDurableCommitIndex()));
+    storesByShard.forEach((shard, store) -> indexes.put(shard, store.getCompleteIndex()));
     return indexes;
   }
 
@@ -194,9 +196,19 @@ public final class SharedLog {
   public boolean isBacklogged() {
     long liveBytes = 0;
     for (LogStore store : storesByShard.values()) {
-      liveBytes += store.durable.extents.getLiveBytes();
+      liveBytes += store.durable.extents.getLiveBytes() - store.durable.getPinnedBytes();
     }
     return liveBytes > maxUnflushedBytes;
+  }
+
+  /** Returns the cost of the entries that follow a gap, which cannot be purged before it closes. */
+  public long getPinnedBytes() {
+    return storesByShard.values().stream().mapToLong(store -> store.durable.getPinnedBytes()).sum();
+  }
+
+  /** Returns the limit that an archive of {@code sizeBytes} would have on this disk. */
+  public long computeDiskLimitBytes(long sizeBytes) {
+    return archive.computeLimitBytes(sizeBytes);
   }
 
   public LogArchive getArchive() {

@@ -3,6 +3,7 @@ package io.cellgate.replication.log;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's part of a group commit. It replaces whatever the disk holds after {@code previous}
@@ -11,6 +12,8 @@ import java.util.List;
  * @param base the entries through this one are no longer needed
  * @param commitIndex the last entry known to be committed, which may follow {@code entries}
  * @param termStarts those of the whole log, which may follow {@code entries}
+ * @param gap the log's gap after this batch
+ * @param gapEntries those that this batch adds at the start of the previous gap
  */
 record WriteBatch(
     HardState state,
@@ -18,7 +21,9 @@ record WriteBatch(
     EntryId previous,
     List<LogEntry> entries,
     long commitIndex,
-    TermStarts termStarts) {
+    TermStarts termStarts,
+    @Nullable LogGap gap,
+    List<LogEntry> gapEntries) {
   /** Returns the last committed index that the disk holds after this batch. */
   long getWrittenCommitIndex() {
     return Math.min(commitIndex, getLast().index());

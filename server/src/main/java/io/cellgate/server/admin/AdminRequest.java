@@ -1,7 +1,9 @@
 package io.cellgate.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.cellgate.replication.EntryId;
 import io.cellgate.server.config.Faults;
 import io.cellgate.server.config.PlacementMap;
@@ -117,7 +119,15 @@ public sealed interface AdminRequest {
   /** Makes a node's replicas ask again about their transactions in doubt. A router ignores it. */
   record DiscardCommitVotes() implements AdminRequest {}
 
-  /** Applies to those shards that the node hosts. Each has the end of its newest listed log. */
-  record AcceptDataLoss(Map<Integer, EntryId> newestLastByShard, long minRecoveryEpoch)
+  /**
+   * Applies to those shards that the node hosts. Each has the end of its newest listed log.
+   *
+   * @param completeLastByShard the newest entry whose whole history a listed log holds; absent
+   *     before version 8
+   */
+  record AcceptDataLoss(
+      Map<Integer, EntryId> newestLastByShard,
+      long minRecoveryEpoch,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, EntryId> completeLastByShard)
       implements AdminRequest {}
 }

@@ -13,6 +13,7 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
 import io.cellgate.node.Node;
 import io.cellgate.node.NodeMemory;
+import io.cellgate.replication.GapOptions;
 import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.LogRetention;
@@ -357,6 +358,7 @@ public final class NodeProcess {
                         environment,
                         memory
                             .replication()
+                            .withGaps(GapOptions.DEFAULT.limitToHeap(memory.heapBytes()))
                             .withRetention(
                                 LogRetention.create(
                                     config.getSettings().logDiskPercent(),

@@ -167,11 +167,23 @@ final class ProcessController {
           runAndWait(loop, node.node()::discardCommitVotes);
         }
       }
-      case AdminRequest.AcceptDataLoss(Map<Integer, EntryId> newestLastByShard, long minEpoch) ->
-          newestLastByShard.forEach((shard, last) ->
-              executeOnReplicas(Set.of(shard), replica -> replica.acceptDataLoss(last, minEpoch)));
+      case AdminRequest.AcceptDataLoss acceptance -> acceptDataLoss(acceptance);
     }
     return new AdminReply(getStatus(), "", context.placement().getView().getDigest(), null);
+  }
+
+  private void acceptDataLoss(AdminRequest.AcceptDataLoss request) {
+    request
+        .newestLastByShard()
+        .forEach((shard, last) -> {
+          EntryId completeLast = request.completeLastByShard().getOrDefault(shard, last);
+          executeOnReplicas(
+              Set.of(shard),
+              replica -> {
+                replica.abandonGapAbove(completeLast);
+                replica.acceptDataLoss(last, request.minRecoveryEpoch());
+              });
+        });
   }
 
   /** A removed process can only read the placement, from which it learns that it must stop. */

@@ -56,6 +56,6 @@ record RebuildGuard(ProcessContext context) {
   private static boolean hasData(ReplicaSpec peer, Map<String, ProcessStatus> statuses) {
     ProcessStatus process = statuses.get(peer.nodeId());
     NodeStatus state = process == null ? null : process.server().replicas().get(peer.id());
-    return state != null && !state.replication().emptyDisk();
+    return state != null && !state.replication().emptyDisk() && state.replication().gap() == null;
   }
 }

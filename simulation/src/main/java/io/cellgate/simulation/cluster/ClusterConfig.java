@@ -3,6 +3,7 @@ package io.cellgate.simulation.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.node.NodeLimits;
+import io.cellgate.replication.GapOptions;
 import io.cellgate.replication.LogRetention;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.simulation.runtime.NetworkOptions;
@@ -113,6 +114,16 @@ public record ClusterConfig(
             chooseValue(random, 1, 4, 8192),
             chooseValue(random, 1, 3, 256),
             chooseValue(random, 1, 256, 256)));
+  }
+
+  /** Draws limits with which short lags start gaps, and a few entries extend or stop them. */
+  public ClusterConfig withDrawnGapOptions(RandomGenerator random) {
+    GapOptions gaps =
+        new GapOptions(
+            chooseMillis(random, 0, 0, 1000),
+            chooseValue(random, 0L, 16L << 10, 1L << 30),
+            chooseValue(random, 32L << 10, 1L << 30, 1L << 30));
+    return withLimits(replication.withGaps(gaps), nodeLimits);
   }
 
   public ClusterConfig withKeyLists(NodeLimits.KeyLists keyLists) {

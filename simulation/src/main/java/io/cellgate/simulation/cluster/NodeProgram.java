@@ -79,12 +79,15 @@ final class NodeProgram {
   private void startReplica(HostedReplica replica) {
     ReplicaSpec spec = replica.getSpec();
     try {
-      replica.recordStart(
-          process,
+      Replica running =
           node.startReplica(
               spec,
               replica.getEngineFiles().open(process),
-              endpoint -> createLogFactory(spec, endpoint)));
+              endpoint -> createLogFactory(spec, endpoint));
+      replica.recordStart(process, running);
+      if (running.getStatus().replication().gap() != null) {
+        host.cluster.getCounters().getCounter("simulation_starts_with_gap_total").increment();
+      }
     } catch (EngineCorruptedException | LogCorruptedException error) {
       // A crash during a rebuild or a removal can leave an old log with a new engine.
       boolean isExpected =

@@ -198,6 +198,11 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
+  public void abandonGapAbove(EntryId completeLast) {
+    log.abandonGapAbove(completeLast);
+  }
+
+  @Override
   public LogTail getTail() {
     return log.getTail();
   }

@@ -96,6 +96,9 @@ final class SimulatedConnection implements Connection {
       scheduler.trace(localMachine.getId() + " > " + remoteMachine.getId() + " " + message);
     }
     Message body = message instanceof ChannelFrame frame ? frame.body() : message;
+    if (network.isDropped(body)) {
+      return;
+    }
     boolean opensOrCloses =
         message instanceof ChannelFrame frame && frame.kind() != ChannelFrame.Kind.DATA;
     int channelId = message instanceof ChannelFrame frame ? frame.channelId() : 0;

@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ public final class SimulatedNetwork {
   private final List<Delay> delays = new ArrayList<>();
   private final Map<Machine, Bottleneck> bottlenecks = new HashMap<>();
   private final List<SendListener> sendListeners = new ArrayList<>();
+  private final List<Predicate<Message>> lossFilters = new ArrayList<>();
   private BiPredicate<Service, Message> duplicationFilter = (_, _) -> false;
 
   /** Observes each message just after it was queued. It may kill or stall the sender. */
@@ -114,6 +116,18 @@ public final class SimulatedNetwork {
   /** Delivers each message that {@code filter} accepts a second time, after later messages. */
   public void setDuplicationFilter(BiPredicate<Service, Message> filter) {
     duplicationFilter = filter;
+  }
+
+  /**
+   * Loses each message that {@code filter} accepts, until cancelled. Only consensus permits that.
+   */
+  public Cancellable dropMessages(Predicate<Message> filter) {
+    lossFilters.add(filter);
+    return () -> lossFilters.remove(filter);
+  }
+
+  boolean isDropped(Message message) {
+    return !lossFilters.isEmpty() && lossFilters.stream().anyMatch(filter -> filter.test(message));
   }
 
   public Cancellable addSendListener(SendListener listener) {

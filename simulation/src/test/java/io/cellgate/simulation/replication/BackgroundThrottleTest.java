@@ -115,9 +115,8 @@ final class BackgroundThrottleTest {
     startRequests(follower);
     // The first entries pass while the link's rate rises.
     long lastIndex = shard.writes.getLast().index();
-    shard.waitUntil("entries", () -> follower.log.getLastAppended().index() >= lastIndex - 40_000);
-    assertThat(
-            shard.waitUntil("catch-up", () -> follower.log.getLastAppended().index() >= lastIndex))
+    shard.waitUntil("entries", () -> follower.getLastBeforeGap().index() >= lastIndex - 40_000);
+    assertThat(shard.waitUntil("catch-up", () -> follower.getLastBeforeGap().index() >= lastIndex))
         .isBetween(minMillis, maxMillis);
   }
 }

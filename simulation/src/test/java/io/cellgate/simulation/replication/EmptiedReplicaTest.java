@@ -98,9 +98,6 @@ final class EmptiedReplicaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R71: a site loss during a rebuild leaves only two verified voters",
-      withExceptions = AssertionError.class)
   void siteLossDuringARebuildStopsWritesForAtMost30Seconds() {
     shard.startWrites();
     shard.runFor(10_000);

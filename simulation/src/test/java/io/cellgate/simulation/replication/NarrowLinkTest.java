@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.simulation.runtime.Bottleneck;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,6 +41,33 @@ final class NarrowLinkTest {
         .isEqualTo(bySnapshot ? 1 : 0);
     assertThat(NANOSECONDS.toMillis(link.getMaxQueueNanos())).isLessThan(500);
     assertThat(millis).isLessThan(2 * 8000L * megabytes / megabitsPerSecond);
+  }
+
+  @Test
+  void stalledCommitDoesNotLetAGapFloodTheLink() {
+    SimulatedShard shard = new SimulatedShard(1, 40, ReplicationOptions.DEFAULT);
+    shard.createCluster().startWrites();
+    SimulatedReplica follower = shard.getReplica(4);
+    follower.kill();
+    for (int count = 0; count < (16 << 20) / ENTRY_BYTES; count++) {
+      shard.write(shard.getReplica(0), ENTRY_BYTES);
+      shard.runFor(5);
+    }
+    shard.runFor(3000);
+    Bottleneck link = shard.network.limitInboundRate(follower.machine, 500_000);
+    follower.start();
+    shard.waitUntil("the gap", follower::hasGap);
+    shard.runFor(3000);
+    shard.getReplicas(2, 3).forEach(SimulatedReplica::kill);
+    long term = follower.log.getTerm();
+    shard.getReplica(1).machine.getProcess().pause();
+    shard.runFor(800);
+    shard.getReplica(1).machine.getProcess().resume();
+    shard.runFor(10_000);
+
+    assertThat(follower.hasGap()).isTrue();
+    assertThat(NANOSECONDS.toMillis(link.getMaxQueueNanos())).isLessThan(1000);
+    assertThat(follower.log.getTerm()).isEqualTo(term);
   }
 
   private static ReplicationOptions createOptionsWithoutOldLog() {

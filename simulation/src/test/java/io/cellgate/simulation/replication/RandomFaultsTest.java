@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.GapOptions;
+import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.peer.PeerLinks;
+import io.cellgate.simulation.fault.GapFaults;
 import io.cellgate.simulation.replication.SimulatedReplica.Backup;
 import io.cellgate.simulation.runtime.Machine;
 import io.cellgate.simulation.runtime.SimulatedDisk;
@@ -57,6 +60,14 @@ final class RandomFaultsTest {
     runSeeds(20, run -> run.enableCleanStops().enableMoves().execute());
   }
 
+  @Test
+  void keepsInvariantsAndRecoversWhileLogsHaveGaps() {
+    runSeeds(100, run -> run.enableLastingGaps().execute());
+    runSeeds(30, run -> run.enableLastingGaps().enableMoves().execute());
+    runSeeds(20, run -> run.enableLastingGaps().enableCleanStops().execute());
+    runSeeds(20, run -> run.enableLastingGaps().enableReverts(new LongAdder()).execute());
+  }
+
   private static void runSeeds(int defaultSeedCount, Consumer<Run> action) {
     long firstSeed = Long.getLong("firstSeed", 0);
     List<AssertionError> failures =
@@ -94,10 +105,25 @@ final class RandomFaultsTest {
     private boolean movesReplicas;
     private boolean stopsCleanly;
     private PrimaryReverts reverts;
+    private Cancellable slowGaps = Cancellable.NONE;
 
     Run(long seed) {
       random = new SplittableRandom(~seed);
       shard = new SimulatedShard(seed, random.nextInt(2, 100), SimulatedShard.SMALL_OPTIONS);
+    }
+
+    Run enableLastingGaps() {
+      shard.options =
+          shard.options.withGaps(
+              new GapOptions(
+                  0,
+                  random.nextBoolean() ? 0 : 1 << 30,
+                  random.nextInt(4) == 0 ? 64 << 10 : 1 << 30));
+      if (random.nextBoolean()) {
+        shard.options = shard.options.withRetention(ReplicationOptions.DEFAULT.retention());
+      }
+      slowGaps = GapFaults.slowFilling(shard.network, shard.scheduler, random);
+      return this;
     }
 
     Run enableMoves() {
@@ -146,6 +172,7 @@ final class RandomFaultsTest {
         shard.scheduler.runFor(drawDuration() / 2);
       }
       proposing = false;
+      slowGaps.cancel();
       shard.runFor(15_000);
       shard.waitUntilHealthy();
       if (movesReplicas) {

@@ -91,6 +91,8 @@ final class ReplicaCopyTest {
     shard.waitUntilHealthy();
 
     assertThat(receiver.getCounter(RECEIVED_BYTES)).isLessThan(IMAGE_BYTES + STATE_BYTES);
+    // The turn ends once the received files are deleted.
+    shard.runFor(20);
     assertThat(others.getGrantCount()).isEqualTo(4);
   }
 

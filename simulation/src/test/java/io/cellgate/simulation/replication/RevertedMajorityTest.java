@@ -222,6 +222,8 @@ final class RevertedMajorityTest {
 
     shard.conflictExpected = true;
     holder.start();
+    // Before a gap it would apply its own commits, which the invariants no longer know.
+    holder.stateMachine.setApplySuspended(true);
     EntryId last = holder.log.getLastAppended();
     shard.runFor(70_000);
 

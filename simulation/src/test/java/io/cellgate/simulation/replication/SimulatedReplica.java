@@ -4,6 +4,7 @@ import io.cellgate.core.file.MemoryFiles;
 import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.HistoryConflictException;
 import io.cellgate.replication.LogCorruptedException;
 import io.cellgate.replication.NodeReplication;
@@ -92,6 +93,14 @@ final class SimulatedReplica {
 
   boolean isVerified() {
     return isAlive() && log.isVerified();
+  }
+
+  boolean hasGap() {
+    return isAlive() && log.getStatus().gap() != null;
+  }
+
+  EntryId getLastBeforeGap() {
+    return hasGap() ? log.getStatus().gap().previous() : log.getLastAppended();
   }
 
   void start() {

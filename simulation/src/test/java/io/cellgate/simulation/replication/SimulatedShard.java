@@ -45,7 +45,9 @@ final class SimulatedShard {
   final SplittableRandom random;
   final SimulatedNetwork network;
   final Topology topology;
-  final ReplicationOptions options;
+
+  /** Applies to the processes that start later. */
+  ReplicationOptions options;
 
   /** Every entry that {@link #write} has appended. */
   final List<EntryId> writes = new ArrayList<>();
@@ -182,6 +184,12 @@ final class SimulatedShard {
 
   void acceptDataLoss(long epochOffset) {
     List<SimulatedReplica> running = replicas.stream().filter(SimulatedReplica::isAlive).toList();
+    EntryId completeLast =
+        running.stream()
+            .map(SimulatedReplica::getLastBeforeGap)
+            .max(EntryId.LOG_ORDER)
+            .orElseThrow();
+    running.forEach(replica -> replica.log.abandonGapAbove(completeLast));
     EntryId newestLast =
         running.stream()
             .map(replica -> replica.log.getLastAppended())

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long commits wait for a state transfer. */
 final class StateTransferLimitsTest {
@@ -16,9 +15,6 @@ final class StateTransferLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N58: after a site loss, commits wait for the whole state transfer of a large shard",
-      withExceptions = AssertionError.class)
   void siteLossDuringALongTransferStopsWritesForAtMost30Seconds() {
     assertThat(measureOutageMillis(shard, SECONDS.toNanos(4))).isLessThan(30_000);
   }

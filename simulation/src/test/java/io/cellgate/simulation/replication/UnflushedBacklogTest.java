@@ -3,22 +3,27 @@ package io.cellgate.simulation.replication;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.replication.GapOptions;
 import io.cellgate.replication.LogRetention;
 import io.cellgate.replication.ReplicationOptions;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower returns that lacks 10 MiB of entries, and flushes none of them. */
 final class UnflushedBacklogTest {
   private static final LogRetention RETENTION = new LogRetention(25, 5, HOURS.toNanos(1), 100_000);
 
-  private final SimulatedShard shard =
-      new SimulatedShard(1, 2, ReplicationOptions.DEFAULT.withRetention(RETENTION)).createCluster();
-  private final SimulatedReplica follower = shard.getReplica(4);
+  private SimulatedShard shard;
+  private SimulatedReplica follower;
   private long lastIndex;
 
-  @BeforeEach
-  void startCatchUp() {
+  private void startCatchUp(boolean skipsEntries) {
+    GapOptions gaps = skipsEntries ? GapOptions.DEFAULT : new GapOptions(Long.MAX_VALUE, 0, 0);
+    shard =
+        new SimulatedShard(1, 2, ReplicationOptions.DEFAULT.withRetention(RETENTION).withGaps(gaps))
+            .createCluster();
+    follower = shard.getReplica(4);
     follower.kill();
     for (int count = 0; count < 320; count++) {
       shard.write(shard.getReplica(0), 32 << 10);
@@ -32,11 +37,13 @@ final class UnflushedBacklogTest {
   }
 
   private long waitUntilAppended(long index) {
-    return shard.waitUntil("entry " + index, () -> follower.log.getLastAppended().index() >= index);
+    return shard.waitUntil("entry " + index, () -> follower.getLastBeforeGap().index() >= index);
   }
 
-  @Test
-  void catchUpSlowsDownButFinishes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void catchUpSlowsDownButFinishes(boolean skipsEntries) {
+    startCatchUp(skipsEntries);
     assertThat(waitUntilAppended(lastIndex))
         .as("milliseconds for 8 MiB at 1 MiB/s")
         .isBetween(7500L, 8500L);
@@ -44,6 +51,7 @@ final class UnflushedBacklogTest {
 
   @Test
   void catchUpThatCommitsWaitForIsNotRateLimited() {
+    startCatchUp(/* skipsEntries= */ false);
     shard.getReplicas(2, 3).forEach(SimulatedReplica::kill);
     shard.startWrites();
     assertThat(waitUntilAppended(lastIndex)).isLessThan(2000);

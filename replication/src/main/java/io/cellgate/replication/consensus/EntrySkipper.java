@@ -1,0 +1,81 @@
+package io.cellgate.replication.consensus;
+
+import io.cellgate.core.runtime.Counters;
+import io.cellgate.replication.EntryId;
+import io.cellgate.replication.GapOptions;
+import io.cellgate.replication.consensus.RaftMessage.SkipOffer;
+import io.cellgate.replication.log.EntryLog;
+import io.cellgate.replication.log.LogGap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which {@link SkipOffer}s this replica takes. Entries that it drops are sent a second
+ * time, so it drops none if the catch-up would then never end.
+ */
+final class EntrySkipper {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EntrySkipper.class);
+
+  private final LocalReplica replica;
+  private final EntryLog log;
+  private final Counters counters;
+
+  /** The gap as the last offer that this process took has left it. */
+  private @Nullable LogGap lastGap;
+
+  EntrySkipper(LocalReplica replica, Counters counters) {
+    this.counters = counters;
+    this.replica = replica;
+    this.log = replica.log;
+  }
+
+  /**
+   * Returns whether to continue the log after the entry of {@code offer}, which it has not reached.
+   */
+  boolean shouldSkip(SkipOffer offer) {
+    long skippedCount = offer.skipped().index() - log.getLast().index();
+    LogGap gap = log.findGap();
+    if (gap == null && replica.host.getGapUsage() == GapOptions.Usage.ABOVE_LIMIT) {
+      return false;
+    }
+    long droppedCount =
+        gap == null || offer.needsCopy() ? 0 : log.getLast().index() - gap.last().index();
+    return skippedCount > droppedCount;
+  }
+
+  /** See {@link EntryLog#skipEntries}. */
+  void skipEntries(long keptIndex, SkipOffer offer) {
+    log.skipEntries(keptIndex, offer.skipped(), offer.configuration(), offer.termStarts());
+    LOGGER.info(
+        "{} stores the entries after index {} while it catches up",
+        replica.peers.getSpec(replica.index).id(),
+        offer.skipped().index());
+    recordSkip("replication_log_skips_total");
+  }
+
+  /** Frees the log through {@code skipped} if the node holds too much of it after gaps. */
+  void extendGapIfNeeded(EntryId skipped) {
+    LogGap gap = log.findGap();
+    if (gap == null
+        || replica.host.getGapUsage() == GapOptions.Usage.BELOW_TARGET
+        || skipped.index() <= gap.last().index()
+        || skipped.index() > log.getDurable().index()) {
+      return;
+    }
+    boolean converges =
+        lastGap == null
+            || lastGap.previous().equals(gap.previous())
+            || skipped.index() - gap.previous().index() < lastGap.getEntryCount();
+    if (converges && log.hasEntry(skipped)) {
+      log.extendGap(skipped);
+      recordSkip("replication_log_gap_extensions_total");
+    }
+  }
+
+  private void recordSkip(String counterName) {
+    lastGap = log.findGap();
+    replica.adoptSkippedCommit();
+    counters.getCounter(counterName).increment();
+  }
+}
