@@ -63,7 +63,7 @@ public final class Consensus {
   private final EntrySkipper skipper;
   private final GapFetcher gapFetcher;
   private final Map<Integer, GapSource> gapSourcesByPeer = new TreeMap<>();
-  private final Counters counters;
+  private final LongAdder gapElectionCount;
   private final LongAdder electionCount;
   private final LongAdder transferCount;
   private @Nullable Primary primary;
@@ -82,7 +82,7 @@ public final class Consensus {
     this.logFetcher = new LogFetcher(replica, host.nanoTime());
     this.skipper = new EntrySkipper(replica, counters);
     this.gapFetcher = new GapFetcher(replica, counters);
-    this.counters = counters;
+    this.gapElectionCount = counters.getCounter("replication_elections_won_with_gap_total");
     this.electionCount = counters.getCounter("replication_elections_won_total");
     this.transferCount = counters.getCounter("replication_primary_transfers_total");
   }
@@ -429,7 +429,7 @@ public final class Consensus {
     LOGGER.info("{} is primary of term {}", getReplicaId(replica.index), log.getTerm());
     electionCount.increment();
     if (replica.hasGap()) {
-      counters.getCounter("replication_elections_won_with_gap_total").increment();
+      gapElectionCount.increment();
     }
     primary = new Primary(replica, options, victory, now);
   }

@@ -6,6 +6,7 @@ import io.cellgate.replication.GapOptions;
 import io.cellgate.replication.consensus.RaftMessage.SkipOffer;
 import io.cellgate.replication.log.EntryLog;
 import io.cellgate.replication.log.LogGap;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,13 +20,15 @@ final class EntrySkipper {
 
   private final LocalReplica replica;
   private final EntryLog log;
-  private final Counters counters;
+  private final LongAdder skipCount;
+  private final LongAdder extensionCount;
 
   /** The gap as the last offer that this process took has left it. */
   private @Nullable LogGap lastGap;
 
   EntrySkipper(LocalReplica replica, Counters counters) {
-    this.counters = counters;
+    this.skipCount = counters.getCounter("replication_log_skips_total");
+    this.extensionCount = counters.getCounter("replication_log_gap_extensions_total");
     this.replica = replica;
     this.log = replica.log;
   }
@@ -51,7 +54,7 @@ final class EntrySkipper {
         "{} stores the entries after index {} while it catches up",
         replica.peers.getSpec(replica.index).id(),
         offer.skipped().index());
-    recordSkip("replication_log_skips_total");
+    recordSkip(skipCount);
   }
 
   /** Frees the log through {@code skipped} if the node holds too much of it after gaps. */
@@ -69,13 +72,13 @@ final class EntrySkipper {
             || skipped.index() - gap.previous().index() < lastGap.getEntryCount();
     if (converges && log.hasEntry(skipped)) {
       log.extendGap(skipped);
-      recordSkip("replication_log_gap_extensions_total");
+      recordSkip(extensionCount);
     }
   }
 
-  private void recordSkip(String counterName) {
+  private void recordSkip(LongAdder counter) {
     lastGap = log.findGap();
     replica.adoptSkippedCommit();
-    counters.getCounter(counterName).increment();
+    counter.increment();
   }
 }
