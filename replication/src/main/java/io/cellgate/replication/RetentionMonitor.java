@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -113,13 +114,23 @@ final class RetentionMonitor {
     GapOptions.Usage usage =
         pinnedBytes == 0
             ? GapOptions.Usage.BELOW_TARGET
-            : gapOptions.computeUsage(pinnedBytes, log.computeDiskLimitBytes(pinnedBytes));
+            : gapOptions.computeUsage(
+                pinnedBytes, log.computeDiskLimitBytes(pinnedBytes, sumUncopiedBytes()));
     if (usage == GapOptions.Usage.ABOVE_LIMIT && usage != gapUsage) {
       LOGGER.warn(
           "Replicas that are catching up store no further new entries: they hold {} bytes of log that they cannot apply yet",
           pinnedBytes);
     }
     gapUsage = usage;
+  }
+
+  /** Only a copy frees the log after its gap, so that log must not take the copy's space. */
+  private long sumUncopiedBytes() {
+    return raftLogs.stream()
+        .map(raftLog -> raftLog.getCopyService().findStatus())
+        .filter(Objects::nonNull)
+        .mapToLong(copy -> copy.totalBytes() - copy.copiedBytes())
+        .sum();
   }
 
   GapOptions.Usage getGapUsage() {

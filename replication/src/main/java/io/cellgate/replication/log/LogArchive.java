@@ -169,8 +169,9 @@ public final class LogArchive {
     this.isPeerCatchingUp = isPeerCatchingUp;
   }
 
-  long computeLimitBytes(long usedBytes) {
-    return retention.computeLimitBytes(usedBytes, disk.getFreeBytes(), disk.getTotalBytes());
+  long computeLimitBytes(long usedBytes, long reservedBytes) {
+    return retention.computeLimitBytes(
+        usedBytes, disk.getFreeBytes() - reservedBytes, disk.getTotalBytes());
   }
 
   private long getNextSequence() {

@@ -206,9 +206,11 @@ public final class SharedLog {
     return storesByShard.values().stream().mapToLong(store -> store.durable.getPinnedBytes()).sum();
   }
 
-  /** Returns the limit that an archive of {@code sizeBytes} would have on this disk. */
-  public long computeDiskLimitBytes(long sizeBytes) {
-    return archive.computeLimitBytes(sizeBytes);
+  /**
+   * Returns the limit that an archive of {@code sizeBytes} would have beside {@code reservedBytes}.
+   */
+  public long computeDiskLimitBytes(long sizeBytes, long reservedBytes) {
+    return archive.computeLimitBytes(sizeBytes, reservedBytes);
   }
 
   public LogArchive getArchive() {

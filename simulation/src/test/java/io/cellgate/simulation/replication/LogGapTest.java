@@ -323,6 +323,24 @@ final class LogGapTest {
     }
   }
 
+  @Test
+  void logAfterAGapLeavesTheSpaceThatTheCopyNeeds() {
+    createShard(/* archivesLog= */ false, NO_DELAY);
+    shard.snapshotChunkBytes = 100_000;
+    startGaps(SimulatedReplica::wipe, 4);
+    SimulatedReplica replica = shard.getReplica(4);
+    replica.disk.setCapacityBytes(2_200_000);
+    blockedFilling.cancel();
+    shard.waitUntil(
+        "the copy", () -> replica.getCounter("replication_snapshot_received_bytes_total") > 0);
+    replica.stateMachine.setChunkDelay(HOURS.toNanos(1));
+    killSite("a");
+    shard.runFor(15_000);
+
+    assertThat(replica.hasGap()).isTrue();
+    assertThat(replica.disk.getSizeBytes()).isLessThan(120_000);
+  }
+
   private static final class NoCommitException extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
