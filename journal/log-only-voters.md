@@ -41,6 +41,7 @@ A learner never skips, and nothing skips before cluster version 8.
 | A model tester of operations | `force-recovery` listed the end of a log that it then cut before its gap. And it never finished with two disjoint gaps, since only a log without a gap fills another. The request now names the newest complete history |
 | The same tester | Whenever commits stalled for 500 ms, a gap's entries ignored the link's rate. At 500 KB/s they delayed the appends, and primaries stepped down 8 times in 55 s. They now always keep to that rate |
 | A model tester of scale | During a site loss the log after a gap took the disk space of the copy, which then never ended. The limit now leaves what the running copies lack. That fix has only a simulator test, and queued copies reserve nothing |
+| The same tester | With under 5% of the disk free, a replica skipped 461 times and caught up in 165 s instead of 20. It now skips nothing without spare space; only a simulator test shows that |
 
 Wrong guesses: that a copy need not be urgent once commits no longer wait for it, although the log after the gap then cannot shrink; and that a replica which needs a copy may drop its unflushed commits, which a schema job's `CopyBarrier` has counted.
 

@@ -23,7 +23,7 @@ public record GapOptions(long skipDelayNanos, long targetBytes, long maxBytes) {
 
   Usage computeUsage(long pinnedBytes, long diskLimitBytes) {
     long limitBytes = Math.min(maxBytes, diskLimitBytes);
-    if (pinnedBytes > limitBytes) {
+    if (pinnedBytes >= limitBytes) {
       return Usage.ABOVE_LIMIT;
     }
     return pinnedBytes > Math.min(targetBytes, limitBytes / 2)

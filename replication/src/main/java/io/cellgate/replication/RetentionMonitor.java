@@ -112,11 +112,9 @@ final class RetentionMonitor {
   private void updateGapUsage() {
     long pinnedBytes = log.getPinnedBytes();
     GapOptions.Usage usage =
-        pinnedBytes == 0
-            ? GapOptions.Usage.BELOW_TARGET
-            : gapOptions.computeUsage(
-                pinnedBytes, log.computeDiskLimitBytes(pinnedBytes, sumUncopiedBytes()));
-    if (usage == GapOptions.Usage.ABOVE_LIMIT && usage != gapUsage) {
+        gapOptions.computeUsage(
+            pinnedBytes, log.computeDiskLimitBytes(pinnedBytes, sumUncopiedBytes()));
+    if (usage == GapOptions.Usage.ABOVE_LIMIT && usage != gapUsage && pinnedBytes > 0) {
       LOGGER.warn(
           "Replicas that are catching up store no further new entries: they hold {} bytes of log that they cannot apply yet",
           pinnedBytes);

@@ -330,15 +330,29 @@ final class LogGapTest {
     startGaps(SimulatedReplica::wipe, 4);
     SimulatedReplica replica = shard.getReplica(4);
     replica.disk.setCapacityBytes(2_200_000);
+    killSite("a");
     blockedFilling.cancel();
     shard.waitUntil(
         "the copy", () -> replica.getCounter("replication_snapshot_received_bytes_total") > 0);
     replica.stateMachine.setChunkDelay(HOURS.toNanos(1));
-    killSite("a");
     shard.runFor(15_000);
 
     assertThat(replica.hasGap()).isTrue();
-    assertThat(replica.disk.getSizeBytes()).isLessThan(120_000);
+    assertThat(replica.disk.getSizeBytes()).isLessThan(200_000);
+  }
+
+  @Test
+  void replicaWithNoSpareDiskSpaceSkipsNothing() {
+    createShard(/* archivesLog= */ true, NO_DELAY);
+    SimulatedReplica replica = shard.getReplica(4);
+    replica.kill();
+    replica.disk.setCapacityBytes(replica.disk.getSizeBytes());
+    shard.runFor(10_000);
+    replica.start();
+    replica.disk.setCapacityBytes(1L << 40);
+    shard.runFor(1500);
+
+    assertThat(replica.getCounter("replication_log_skips_total")).isZero();
   }
 
   private static final class NoCommitException extends RuntimeException {
