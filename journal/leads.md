@@ -20,7 +20,7 @@ None is left.
 - Seen: on saturated cores, replica reads took 9 to 14 s just after a site's restart, for three testers. `ReplicaCall` has no timeout of its own while a request is outstanding, but no read hung: with all nodes stopped, or running for 2% of the time, each of 11 reads got 9001 within 4.8 s.
 - Seen: after R137's fix, 3 of 140 paced statements got 1213 on a busy machine. R58's pacing has no share per account.
 - Seen: R50 also refuses statements that lock no row of the view.
-- Seen in the simulator: in seed 206334 an autocommit write still failed 30 s after the faults, with no gap in any log. Its cause was not traced.
+- Seed 206334 fails through `PrimaryReverter`. It keeps the routers from a reverted node until that has applied the index that it forgot, 532 or more. That tail was uncommitted, the log reached only 511, and the node became primary again.
 - Seen: R98's reproduction still showed its bug twice on saturated cores, and passed once. Compaction is suspected.
 
 ## Fixes that no second tester has run on real processes

@@ -89,24 +89,24 @@ sealed interface LogRecord {
     Function<ByteReader, EntryId> idDecoder =
         hasChecksums ? EntryId::readFrom : EntryId::readWithoutChecksum;
     int shard = reader.readVarInt();
-    LogRecord record;
-    if (kind == STATE) {
-      HardState state = HardState.readFrom(reader);
-      boolean startsLog = reader.readBoolean();
-      record = new State(shard, state, idDecoder.apply(reader), startsLog);
-    } else if (kind == COMMIT) {
-      record = new Commit(shard, reader.readVarLong());
-    } else if (kind == GAP) {
-      record = new Gap(shard, reader.readBoolean() ? LogGap.readFrom(reader) : null);
-    } else if (kind == TRUNCATION) {
-      record = new Truncation(shard, EntryId.readFrom(reader));
-    } else if (kind == TERMS) {
-      record = new Terms(shard, TermStarts.fromWrittenIds(reader.readList(idDecoder)));
-    } else {
-      List<LogEntry> entries =
-          reader.readList(hasChecksums ? LogEntry::readFrom : LogEntry::readWithoutChecksum);
-      record = new Entries(shard, entries, kind == COPY);
-    }
+    LogRecord record =
+        switch (kind) {
+          case STATE -> {
+            HardState state = HardState.readFrom(reader);
+            boolean startsLog = reader.readBoolean();
+            yield new State(shard, state, idDecoder.apply(reader), startsLog);
+          }
+          case COMMIT -> new Commit(shard, reader.readVarLong());
+          case GAP -> new Gap(shard, reader.readBoolean() ? LogGap.readFrom(reader) : null);
+          case TRUNCATION -> new Truncation(shard, EntryId.readFrom(reader));
+          case TERMS -> new Terms(shard, TermStarts.fromWrittenIds(reader.readList(idDecoder)));
+          default ->
+              new Entries(
+                  shard,
+                  reader.readList(
+                      hasChecksums ? LogEntry::readFrom : LogEntry::readWithoutChecksum),
+                  kind == COPY);
+        };
     reader.skip(Integer.BYTES);
     return record;
   }
