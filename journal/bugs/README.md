@@ -4,7 +4,7 @@ Model testers found these in 8202c94 and in its fixes. N is a bug with a reprodu
 broken promises and suspect tests. F is a later find of a tester, X one that was made while fixing another, and M or P one from [the merge](../merge.md) or later.
 R is a bug that model testers found in 7db1afcd or in its fixes, and K one that its journal or manual recorded. [leads.md](../leads.md) has those testers' leads.
 
-Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced, and 40 break no promise.
+Of 616 files, 506 are fixed, 41 partly fixed, 23 are open, 8 were not reproduced, and 38 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -42,7 +42,7 @@ Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced
 | [N32](N32-serializable-read-only-lost-locks.md) | A SERIALIZABLE READ ONLY transaction commits after losing its locks | fixed | `ReadOnlyCommitTest` |
 | [N33](N33-show-cut-ignores-read-mode.md) | SHOW CUT ignores the read mode | fixed | `ShowCutIT` |
 | [N34](N34-surplus-locks-and-impossible-conditions.md) | sql_select_limit keeps surplus locks, and WHERE 1 = 0 takes the snapshot | fixed | `QueryFootprintTest` |
-| [N35](N35-account-takes-command-memory.md) | An account without rights takes a router's command memory | partly fixed | `ClientMemoryTest`, `AccountMemoryTest` |
+| [N35](N35-account-takes-command-memory.md) | An account without rights takes a router's command memory | partly fixed | `ClientMemoryTest`, `AccountMemoryTest`, `SharedBudgetTest` |
 | [N36](N36-unread-rows-have-no-budget.md) | Rows that clients have not read end the router | fixed | `RouterLimitsIT`, `ClientMemoryTest` |
 | [N37](N37-accounts-exceed-their-rights.md) | An account without rights takes long snapshots, and a demoted one reads primaries | fixed | `DumpSnapshotTest`, `SessionRulesTest` |
 | [N38](N38-idle-connections-fail-health-checks.md) | 64 idle sockets fail /health and /ready | fixed | `HttpEndpointTest` |
@@ -66,7 +66,7 @@ Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced
 | [N55](N55-router-at-descriptor-limit.md) | At its descriptor limit a router exits, or logins hang (C14) | fixed | `RouterLimitsIT` |
 | [N56](N56-wide-backlog-starves-recovery.md) | Wide transactions of a shard with no quorum starve the recovery of others | fixed | `RecoveryBacklogScenarioTest` |
 | [N57](N57-long-lists.md) | A row IN without an index, and a long CASE, cost rows times terms | fixed | `EvaluationCostTest` |
-| [N58](N58-site-loss-waits-for-state-transfer.md) | A site loss stops writes until a state transfer ends | open | `StateTransferLimitsTest` |
+| [N58](N58-site-loss-waits-for-state-transfer.md) | A site loss stops writes until a state transfer ends | partly fixed | `StateTransferLimitsTest`, `LogGapTest` |
 | [N59](N59-lost-dns-zone-blocks-healthy-names.md) | A lost site's DNS zone blocks the look-ups of healthy hosts | fixed | `HostResolverTest` |
 | [N60](N60-one-link-hides-primary.md) | One failed link makes all routers refuse a healthy shard's writes | fixed | `RouterLinkScenarioTest`, `ShardHealthTest` |
 | [N61](N61-partial-partition-blocks-writes.md) | With two sites cut from each other, shards take no write from one side | fixed | `PartialPartitionTest` |
@@ -106,11 +106,11 @@ Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced
 | [C7](C7-concurrent-large-writes.md) | 40 concurrent writes of 16 MB disturb a shard's other clients | fixed | `BulkWriteScenarioTest` |
 | [C9](C9-slow-disk-blocks-the-loop.md) | One slow disk makes the reads of its site time out | not reproduced | `SlowHostScenarioTest` |
 | [C10](C10-site-loss-on-slow-disks.md) | Reads time out after a site loss on slow disks | not reproduced | `SlowHostScenarioTest` |
-| [C11](C11-slow-host-stays-primary.md) | A slow host stays primary | breaks no promise | `SlowHostScenarioTest` |
+| [C11](C11-slow-host-stays-primary.md) | A slow host stays primary | partly fixed | `SlowHostScenarioTest`, `CpuStarvationScenarioTest` |
 | [C13](C13-rebuild-over-slow-link.md) | A rebuild over 20 Mbit/s keeps disconnecting its peers | not reproduced |  |
 | [C16](C16-outcomes-accumulate.md) | With over 65,536 transactions in doubt, commit outcomes accumulate | fixed | `ResolveReportsTest` |
 | [C17](C17-statements-poll-shards-without-primary.md) | Statements poll each shard without a primary | breaks no promise |  |
-| [C18](C18-primaries-lost-under-cpu-starvation.md) | Primaries are lost with no fault under CPU starvation | breaks no promise |  |
+| [C18](C18-primaries-lost-under-cpu-starvation.md) | Primaries are lost with no fault under CPU starvation | open | `CpuStarvationScenarioTest` |
 | [C19](C19-large-commit-holds-the-loop.md) | A large commit holds the event loop of all shards of a node | fixed | `ShardStateTest` |
 | [C20](C20-translated-errno.md) | With translated system messages, EIO is not recognized | fixed | `MediaErrorIT` |
 | [C21](C21-abandoned-index-build.md) | A unique index whose rebuild fails refuses new keys until an operator acts | fixed | `CatalogRepairTest` |
@@ -163,7 +163,7 @@ Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced
 | [F17](F17-resume-reports-deleted-export.md) | `export --resume` reports an export as complete although its files are gone | fixed | `ExportContinuationIT` |
 | [F18](F18-export-leaves-its-site.md) | `export --site` does not return to its site | fixed | `ExportContinuationIT` |
 | [F19](F19-small-value-differences.md) | Small differences from MySQL in variables, times and metadata | fixed | `ValuesIT` |
-| [F20](F20-forward-clock-step-refuses-reads.md) | A forward step of all wall clocks refuses replica reads for 0.5 s | open | `RevertedMachineTest`, `WallClockStepScenarioTest` |
+| [F20](F20-forward-clock-step-refuses-reads.md) | A forward step of all wall clocks refuses replica reads for 0.5 s | fixed | `RevertedMachineTest`, `WallClockStepScenarioTest` |
 | [F22](F22-abandoned-index-shares-name.md) | The cleanup of an abandoned build drops the live key of the same name | fixed | `IndexBuildTest` |
 | [F23](F23-added-timestamps-differ.md) | One ALTER TABLE fills two CURRENT_TIMESTAMP columns with different times | fixed | `IndexBuildTest` |
 | [F24](F24-paged-update-waits-for-other-rows.md) | At READ COMMITTED, an UPDATE of several pages waits for rows that do not match | open | `StatementCutIT` |
@@ -250,12 +250,12 @@ Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced
 | [F128](F128-large-sorts-get-9001.md) | Concurrent sorts of large rows get 9001 on a healthy cluster | open | `LargeRowsTest` |
 | [F129](F129-writes-after-failed-snapshot.md) | Writes commit after a failed START TRANSACTION WITH CONSISTENT SNAPSHOT | fixed | `QueuedStatementsTest`, `RollbackErrorTest` |
 | [F130](F130-failed-insert-releases-locked-ids.md) | A failed INSERT releases ids that it still locks | partly fixed | `IdCounterTest` |
-| [F131](F131-router-start-with-ddl-in-doubt.md) | A router that starts while DDL is in doubt serves no shard | open | `DdlInDoubtScenarioTest` |
+| [F131](F131-router-start-with-ddl-in-doubt.md) | A router that starts while DDL is in doubt serves no shard | fixed | `DdlInDoubtScenarioTest` |
 | [F132](F132-one-row-join-rounds-quotients.md) | A grouped join of one row rounds quotients | fixed | `ValuesIT` |
 | [F133](F133-deadlock-with-waiting-holders.md) | A deadlock stays undetected if many shared holders also wait | fixed | `WaitingHoldersScenarioTest`, `WideWaitScenarioTest` |
 | [F134](F134-typeorm-failed-savepoint.md) | After a caught 1213, nested TypeORM transactions commit alone | fixed | `SavepointAfterRollbackTest`, `ConnectionMemoryTest` |
 | [F135](F135-write-follows-rollback.md) | A write that is not awaited commits after the ROLLBACK | fixed | `QueuedStatementsTest` |
-| [F136](F136-account-takes-all-connections.md) | One account can take all connections of a router | partly fixed | `AccountMemoryTest` |
+| [F136](F136-account-takes-all-connections.md) | One account can take all connections of a router | partly fixed | `AccountMemoryTest`, `PendingLoginsTest` |
 | [F137](F137-failed-forced-recovery-empties-replicas.md) | force-recovery empties replicas and then reports only a timeout | partly fixed | `ForcedRecoveryHistoryIT`, `UndetectableFaultTest` |
 | [F138](F138-cast-of-coalesced-date.md) | CAST of a coalesced DATE appends the digits of a time | fixed | `ValuesIT` |
 | [F139](F139-small-sql-differences.md) | Three small differences from MySQL | fixed | `ValuesIT` |
@@ -287,7 +287,7 @@ Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced
 | [X-export](X-export-resume-leaves-unlisted-file.md) | A resumed export of format version 1 keeps a file with repeated rows | fixed | `ExportFaultIT` |
 | [X-export](X-export-resume-without-work-directory.md) | Without .work, a complete export is reported as "not empty" | fixed | `ExportContinuationIT` |
 | [X-identity](X-identity-clone-of-running-machine.md) | A copy of a running machine is not refused | open | `UndetectableFaultTest` |
-| [X-identity](X-identity-concurrent-replacements.md) | Concurrent `replace-node` commands split a node's peers | breaks no promise | `NodeIdentityIT` |
+| [X-identity](X-identity-concurrent-replacements.md) | Concurrent `replace-node` commands split a node's peers | fixed | `NodeIdentityIT` |
 | [X-identity](X-identity-stale-pid-in-lock.md) | A starting process is taken for its predecessor | fixed | `DataDirectoryTest` |
 | [X-identity](X-identity-undrain-reports-success.md) | `undrain` succeeds although a process stays drained | fixed | `DrainIT` |
 | [X-node](X-node-nested-merge-cursors.md) | A scan nests one cursor for each looked-up commit | fixed | `CommittedPreparesTest` |
@@ -304,7 +304,7 @@ Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced
 | [X-nodes](X-nodes-uncharged-allocations.md) | Some allocations of a node are charged late or never | fixed | `AllocationScenarioTest`, `ProbeMemoryTest` |
 | [X-nodes](X-nodes-uncharged-page-work.md) | Three kinds of work are charged to no page | fixed | `PageCostTest` |
 | [X-reads](X-reads-in-doubt-row-gives-lock-timeout.md) | A plain SELECT on primaries gets 1205 for a row in doubt | fixed | `InDoubtReadTest` |
-| [X-recovery](X-recovery-deleted-open-table-files.md) | Deleted table files fail checkpoints, but start no rebuild | breaks no promise |  |
+| [X-recovery](X-recovery-deleted-open-table-files.md) | Deleted table files fail checkpoints, but start no rebuild | fixed | `EngineErrorsTest` |
 | [X-recovery](X-recovery-descriptor-shortage-deletes-snapshots.md) | A shortage of descriptors at start deletes retained snapshots | fixed | `EngineErrorsTest` |
 | [X-recovery](X-recovery-failed-stat-deletes-generation.md) | A failed stat of ACTIVE deletes the real generation | fixed | `EngineErrorsTest` |
 | [X-recovery](X-recovery-reopened-replica-is-unverified.md) | A replica that reopens after EIO is unverified, so with a site down its shard has no primary | fixed | `MediaErrorElectionIT` |
@@ -408,7 +408,7 @@ Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced
 | [R35](R35-locked-parent-gets-children.md) | A locked parent still gets children | fixed | `LockScopeScenarioTest` |
 | [R36](R36-ordered-view-beside-in.md) | A view's ORDER BY is lost beside an IN subquery | fixed | `PlanIndependenceTest` |
 | [R37](R37-random-order-not-uniform.md) | ORDER BY RAND() LIMIT n is no uniform sample of a join or derived table | fixed | `VolatileFunctionTest` |
-| [R38](R38-expression-index-truncates.md) | An expression index truncates long values | partly fixed | `LongKeyExpressionTest` |
+| [R38](R38-expression-index-truncates.md) | An expression index truncates long values | fixed | `LongKeyExpressionTest` |
 | [R39](R39-read-cut-shows-current-counter.md) | Under `read_cut`, `AUTO_INCREMENT` is the current counter | fixed | `ReadCutTest` |
 | [R40](R40-killed-holder-commits-late.md) | A killed holder commits under the next holder | fixed | `NamedLockTest`, `NamedLockIT` |
 | [R41](R41-committed-insert-gets-9002.md) | An INSERT commits and then gets 9002 | fixed | `RouterWriteTest` |
@@ -437,11 +437,11 @@ Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced
 | [R64](R64-many-waiters-get-no-lock.md) | With 150 waiters, `GET_LOCK` gives the lock to nobody | fixed | `NamedLockTest` |
 | [R65](R65-lock-wait-outlasts-client.md) | A wait in `GET_LOCK` outlasts its client and its timeout | fixed | `NamedLockTest` |
 | [R66](R66-left-join-then-cross-join.md) | A condition on the right side of a LEFT JOIN runs as a cross join | fixed | `JoinGrowthTest` |
-| [R67](R67-null-safe-and-or-joins.md) | A join on <=> or OR compares every pair of rows | partly fixed | `JoinGrowthTest`, `reports.txt` |
+| [R67](R67-null-safe-and-or-joins.md) | A join on <=> or OR compares every pair of rows | fixed | `JoinGrowthTest`, `reports.txt` |
 | [R68](R68-stalled-upload-hangs-backup.md) | One stalled S3 upload blocks `backup` for good | fixed | `S3StoreTest` |
 | [R69](R69-noexec-breaks-backup.md) | Backups and Parquet exports crash if the temporary directory has `noexec` | fixed | `StandbyIT` |
 | [R69](R69-noexec-keeps-dead-clients.md) | With a `noexec` temporary directory, a dead client keeps its locks | fixed | `NativeTransportIT` |
-| [R71](R71-site-loss-during-rebuild.md) | A site loss while an emptied node rebuilds stops its shards until the site returns | open | `EmptiedReplicaTest` |
+| [R71](R71-site-loss-during-rebuild.md) | A site loss while an emptied node rebuilds stops its shards until the site returns | fixed | `EmptiedReplicaTest`, `LogGapTest` |
 | [R72](R72-follower-never-catches-up.md) | A follower that falls behind never catches up while its link's delay varies | fixed | `VaryingDelayTest` |
 | [R73](R73-stopped-trackers-stop-all-routers.md) | Stopping two of each site's three routers stops the third | fixed | `StoppedTrackerScenarioTest` |
 | [R74](R74-router-needs-router-of-another-site.md) | A router in a site with one node host serves nothing while the other sites have no router | fixed | `StoppedTrackerScenarioTest` |
@@ -504,7 +504,7 @@ Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced
 | [R129](R129-lost-copy-misses-variants.md) | The repeated copy of a lost key change stores invalid rows, and skips some key changes | fixed | `CatalogRepairTest` |
 | [R130](R130-lease-check-ignores-hidden-suspension.md) | The log's lease check ignores a hidden suspension | breaks no promise | `HiddenSuspensionTest`, `SuspendedHostScenarioTest` |
 | [R131](R131-resumed-job-swaps-indexes.md) | An ALTER TABLE that is resumed across the upgrade exchanges two indexes | fixed | `SchemaJobTest` |
-| [R132](R132-ordered-view-locks-whole-queue.md) | A locking LIMIT on an ordered view with an IN subquery locks every row | partly fixed | `LockingIT` |
+| [R132](R132-ordered-view-locks-whole-queue.md) | A locking LIMIT on an ordered view with an IN subquery locks every row | fixed | `LockingIT`, `reports.txt` |
 | [R133](R133-join-key-fails-for-unmatched-row.md) | A join on <=> or OR fails for a row that never reaches the operand | fixed | `reports.txt` |
 | [R134](R134-alias-hides-outer-column-in-aggregate.md) | An aggregate in ORDER BY gets error 1111 if an alias has the name of an outer column | fixed | `reports.txt` |
 | [R135](R135-old-password-lists-and-kills-sessions.md) | A connection with the old password lists and kills the account's connections | fixed | `AccountRulesTest` |
@@ -515,7 +515,7 @@ Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced
 | [R140](R140-unique-key-job-recomputes-values.md) | Adding a generated column with a unique key gets 3170 for a row far below the limit | fixed | `ProgramBoundsTest` |
 | [R141](R141-backup-option-fails-with-damaged-head.md) | With a damaged stream head, `restore` advises `--backup ID`, and that fails too | fixed | `ChangeReaderTest` |
 | [R142](R142-small-regressions.md) | Four small regressions of the fixes | partly fixed | `time_zones.txt`, `ConstraintTest` |
-| [fatal](fatal-request-is-repeated.md) | A request that stops a node is sent to one node after another | partly fixed | `FatalRequestScenarioTest`, `NodeFailureCounterTest` |
+| [fatal](fatal-request-is-repeated.md) | A request that stops a node is sent to one node after another | partly fixed | `FatalRequestScenarioTest`, `FatalSchemaJobScenarioTest`, `NodeFailureCounterTest` |
 | [R143](R143-begin-hides-rollback-after-savepoint.md) | BEGIN succeeds after ROLLBACK TO a savepoint that was lost | fixed | `SavepointAfterRollbackTest` |
 | [R144](R144-recovered-rows-violate-added-column.md) | After a forced recovery, a column that was added and then restricted gives wrong answers | fixed | `CatalogRepairTest` |
 | [R145](R145-read-misses-repeated-replace.md) | A default read returns a child that a repeated REPLACE has deleted | fixed | `DefaultReadIT` |
@@ -525,15 +525,15 @@ Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced
 | [K14](K14-released-cut-returns.md) | A holder that missed a release copies the cut again | fixed | `NamedCutScenarioTest` |
 | [K15](K15-removed-host-connects.md) | A removed host can still connect, and any host can relay placement changes | partly fixed | `NettyNetworkTest`, `OutdatedPlacementIT` |
 | [K20](K20-hot-row-queues-grow.md) | The lock queues of hot rows grow until their clients time out | fixed | `HotRowOverloadScenarioTest` |
-| [K23](K23-catalog-fills-router-heap.md) | A router's catalog has no memory budget | partly fixed | `RouterLimitsIT` |
+| [K23](K23-catalog-fills-router-heap.md) | A router's catalog has no memory budget | partly fixed | `RouterLimitsIT`, `SessionLimitsTest` |
 | [K27](K27-one-statement-holds-router-loop.md) | One statement holds a router's event loop for about a second | open | `LongPlanningTest` |
 | [K32](K32-create-finalizes-upgrade.md) | `cluster create` on an empty host finalizes an upgrade | fixed | `RollingUpgradeIT` |
 | [K33](K33-old-release-opens-finalized-directory.md) | The old release opens a finalized directory whose `version.json` is unusable | fixed | `VersionFileTest` |
-| [K36](K36-overloaded-nodes-refuse-exports.md) | An export cannot retain its cut on overloaded nodes | partly fixed | `ReadQueueTest` |
-| [K44](K44-recovered-row-fails-its-conversion.md) | A recovered row that does not fit a converted column cannot be read or updated | open | `CatalogRepairTest` |
+| [K36](K36-overloaded-nodes-refuse-exports.md) | An export cannot retain its cut on overloaded nodes | partly fixed | `ReadQueueTest`, `RetentionRepliesTest`, `RetentionTimeoutTest`, `NamedCutIdsTest`, `NamedCutScenarioTest` |
+| [K44](K44-recovered-row-fails-its-conversion.md) | A recovered row that does not fit a converted column cannot be read or updated | partly fixed | `CatalogRepairTest` |
 | [K46](K46-manual-contradicts-itself.md) | The manual contradicts itself, and has dropped promises | fixed |  |
 | [K60](K60-dictionary-test-repeated.md) | DictionaryReadIT repeated an observation whose snapshot had moved | fixed | `DictionaryReadIT` |
-| [K61](K61-tests-raise-slow-host-margin.md) | The integration tests raise the margin for slow hosts | open |  |
+| [K61](K61-tests-raise-slow-host-margin.md) | The integration tests raise the margin for slow hosts | open | `CpuStarvationScenarioTest` |
 | [K62](K62-revocation-test-inverted.md) | RevocationIT required a dropped account's read to succeed | fixed | `RevocationIT` |
 | [K63](K63-stalled-disk-test-repeated.md) | ColdDataIT repeats its stalled-disk case if the term changes | fixed | `FailoverTest`, `ColdDataIT` |
 | [K64](K64-tests-changed-under-load.md) | Three integration tests were changed after failures under load | breaks no promise | `OperatorStatusIT`, `ResizeIT`, `SchemaVerificationIT` |
@@ -554,7 +554,7 @@ Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced
 | [R148](R148-prune-beside-two-backups.md) | A prune beside two overlapping backups deletes segments that the later one needs | fixed | `ArchiveTest` |
 | [R149](R149-latest-state-compares-two-clocks.md) | The latest state depends on the clocks of two machines | fixed | `ArchiveTest` |
 | [R150](R150-standby-serves-half-loaded-table.md) | A standby serves a table that a dump is loading | fixed | `StandbyIT` |
-| [R151](R151-old-disk-fetches-nothing.md) | A replica with an old disk fetches no log without a primary | partly fixed | `EmptiedReplicaTest` |
+| [R151](R151-old-disk-fetches-nothing.md) | A replica with an old disk fetches no log without a primary | fixed | `EmptiedReplicaTest` |
 | [R152](R152-json-table-drops-offset.md) | JSON_TABLE drops an offset or zone after a time without seconds | fixed | `time_zones.txt` |
 | [R153](R153-lock-timeout-lets-snapshot-move.md) | After error 1205, a plain SELECT can move a REPEATABLE READ snapshot | fixed | `LockingScenarioTest` |
 | [R154](R154-fetch-plans-statement-again.md) | A cursor's fetch plans its statement again | fixed | `AccountRulesTest` |
@@ -578,7 +578,7 @@ Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced
 | [R172](R172-detection-misses-close-copies.md) | The detection of a split transaction misses disk copies that are seconds apart | fixed | `RestoredShardScenarioTest` |
 | [R173](R173-stop-record-delays-restart.md) | After a clean stop during a site loss, a replica does not count without its witnesses | partly fixed | `CleanRebootTest` |
 | [R174](R174-foreign-keys-use-uncommitted-parts.md) | Foreign keys of other connections use the uncommitted parts of a dump's load | fixed | `TableLoadForeignKeyTest` |
-| [R175](R175-name-resolves-to-failed-attempt.md) | Readers of one named cut disagree if an attempt of `cuts create` fails | open | `NamedCutRetryIT` |
+| [R175](R175-name-resolves-to-failed-attempt.md) | Readers of one named cut disagree if an attempt of `cuts create` fails | fixed | `NamedCutRetryIT`, `NamedCutScenarioTest` |
 | [R176](R176-stopped-node-accepts-lost-range.md) | A node that was down from a cold copy to its restore accepts a lost id range | fixed | `RestoredCounterIT` |
 | [R177](R177-released-lock-leaves-running-job.md) | A released named lock leaves its holder's schema job running | fixed | `ResumedJobFenceTest` |
 | [R178](R178-fixed-pool-is-refused.md) | A fixed pool on one row gets 1213 without end | fixed | `HotRowOverloadScenarioTest` |
@@ -586,7 +586,44 @@ Of 579 files, 469 are fixed, 41 partly fixed, 22 are open, 7 were not reproduced
 | [R180](R180-clock-jump-after-observed-restart.md) | `restore --to-time` includes later writes if the cluster's clock jumps after an observed restart | fixed | `LogDecoderTest` |
 | [X-session](X-session-leads-of-named-locks-and-drivers.md) | Leads on named locks, tokens and drivers | not reproduced |  |
 | [X](X-sql-date-beside-text.md) | A DATE column equals text with a time of day only in MySQL | breaks no promise | `mysql-defects.txt` |
-| [R181](R181-restart-undoes-forced-recovery.md) | A restart just after a forced recovery needs another one | open | `EmptiedReplicaTest` |
+| [R181](R181-restart-undoes-forced-recovery.md) | A restart just after a forced recovery needs another one | fixed | `ForcedRecoveryIT`, `EmptiedReplicaTest`, `RandomOperationsIT` |
+| [K21](K21-oversized-cut-blocks-move.md) | A named cut that exceeds its disk budget on a new replica blocks the move | partly fixed | `NamedCutScenarioTest` |
+| [K22](K22-restored-node-waits-for-a-primary.md) | A restored node's retired replica blocks its successor | open | `OutdatedPlacementIT` |
+| [K25](K25-quota-ends-node.md) | A node exits when it exceeds a disk quota | open | `EngineErrorsTest` |
+| [K28](K28-revert-beside-lost-disks.md) | A revert beside old or empty disks stops the shard | open | `RevertedPrimaryTest` |
+| [K34](K34-row-ids-collide.md) | The row ids of DROP PRIMARY KEY can collide | open | `RowCopyTest` |
+| [K35](K35-key-change-waits-for-all-replicas.md) | A key change cannot complete while a replica is down | breaks no promise | `KeyChangeScenarioTest` |
+| [K37](K37-no-follower-holds-both-cuts.md) | An incremental export fails if no follower of a shard holds both cuts | fixed | `NamedCutScenarioTest`, `IncrementalExportIT` |
+| [K40](K40-computed-timestamp-becomes-datetime.md) | CREATE TABLE ... SELECT stores a computed TIMESTAMP as a local DATETIME | fixed | `time_zones.txt` |
+| [K41](K41-copy-repeats-below-the-reserve.md) | A copy under writes never ends if its peers are below their reserve | fixed | `LogRetentionTest` |
+| [K45](K45-upgrade-releases-copied-cuts.md) | The upgrade from b02c3719 can release an unfinished export's cut | open |  |
+| [K81](K81-stalled-command-outlasts-its-lock.md) | A command that stalls after its last check acts on an expired lock | fixed | `GenerationChangeIT`, `ConcurrentResizeIT`, `ResizeLockTest` |
+| [K89](K89-export-keeps-old-address.md) | A running export does not learn the address of a replaced node | fixed | `NodeIdentityIT` |
+| [K90](K90-abandoned-nodes-return.md) | Running replicas became unverified when abandoned nodes returned | not reproduced | `ClusterGenerationIT` |
+| [K91](K91-catalog-repair-exceeds-prepare-budget.md) | The catalog repair after a forced recovery can get 1197 | open | `LargeRepairScenarioTest` |
+| [K93](K93-empty-node-revives-retired-replica.md) | An empty node without a majority can start a retired replica | breaks no promise | `OutdatedPlacementIT` |
+| [R182](R182-catalog-limit-varies.md) | The limit on the catalog's size changes from one statement to the next | fixed | `RouterLimitsIT` |
+| [R183](R183-bench-without-descriptors.md) | `bench` ends without a report or a cause if it cannot open a socket | fixed | `BenchIT` |
+| [R184](R184-follow-cannot-resume.md) | A restarted `backup --follow` fails at every start | fixed | `LogDecoderTest` |
+| [R185](R185-upsert-subquery-and-small-differences.md) | An upsert's subquery reads an ambiguous column, and three small differences | fixed | `joined_writes.txt`, `key_parts.txt`, `time_zones.txt`, `mysql-plans.txt`, `ConnectionIT` |
+| [R186](R186-json-parameter-branch-is-raw-text.md) | A JSON parameter in COALESCE, IF or CASE is compared as the client's text | fixed | `values.txt` |
+| [R187](R187-job-and-view-errors.md) | Misleading errors of a foreign key's job and of a hidden view | fixed | `SchemaJobTest`, `ScopedGrantTest` |
+| [R188](R188-write-stores-truncated-group-concat.md) | A write stores a truncated GROUP_CONCAT | fixed | `joined_writes.txt`, `OpenDifferenceIT` |
+| [R189](R189-truncated-s3-response-is-empty.md) | An S3 response that ends within its headers counts as an empty listing | fixed | `S3StoreTest` |
+| [R190](R190-prune-deletes-second-writers-segment.md) | A prune deletes a needed segment after two `backup --follow` have overlapped | fixed | `ArchiveTest` |
+| [R191](R191-follower-stamps-old-version.md) | A `backup --follow` that runs through `finalize-upgrade` marks new formats as version 7 | fixed | `VersionHandshakeTest` |
+| [R192](R192-load-commits-a-cascade.md) | A dump's load commits a cascade into another table with its next part | fixed | `TableLoadTest` |
+| [R193](R193-auto-increment-differs-at-a-cut.md) | Readers of one named cut see different `AUTO_INCREMENT` values | fixed | `ReadCutTest` |
+| [R194](R194-standby-cannot-end-during-upgrade.md) | `restore --end` refuses a standby whose upgrade is not finalized | fixed | `RestoreWriterTest` |
+| [R195](R195-second-job-frees-named-lock.md) | A holder's second schema job frees a named lock while its first still runs | fixed | `ResumedJobFenceTest` |
+| [R196](R196-safe-updates-accepts-wildcard.md) | `sql_safe_updates` lets `LIKE '%...'` delete a whole table | fixed | `session_settings.txt` |
+| [R197](R197-cut-records-grow.md) | Each record of a named cut rewrites those of all earlier cuts | fixed | `CutRecordsTest` |
+| [R198](R198-user-variable-quotient.md) | A quotient of a `DECIMAL` user variable has fewer digits than MySQL's | fixed | `session_settings.txt`, `NamedLockTest` |
+| [R199](R199-closed-connections-refuse-read.md) | A read gets 9001 after two of its connections close, although no node stopped | fixed | `ClosedConnectionsScenarioTest` |
+| [R200](R200-repair-stays-on-new-slow-node.md) | A repair chooses a stalled node that has no replicas, and never another | fixed | `MovePlannerTest` |
+| [R201](R201-quarantined-log-blocks-rebuild.md) | The quarantined log blocks a rebuild on a full disk | fixed | `QuarantineReclaimerTest` |
+| [R203](R203-suspended-peers-refute-revert.md) | Two suspended peers refute the alarm of a reverted machine | open | `UndetectableFaultTest` |
+| [R204](R204-parameter-beside-json-in-arithmetic.md) | In arithmetic, a parameter beside a JSON operand is parsed as a document | fixed | `values.txt` |
 
 ## Entries in another's file
 
