@@ -104,12 +104,12 @@ A model that had not written the change compared each with its predecessor, by r
 | `EngineFlush` uses a new id for each call | A replica refuses the id of a released cut (K36) | As strict |
 | `CatalogRepairTest` | One case expects NULL instead of 1264 | Follows R144's design |
 | `HotRowOverloadScenarioTest` | A longer queue, with R178 | Weaker: it allows 100 waiters instead of 30, and 300 steps to drain instead of 100. That is the cost of R178, whose two new cases demand that fixed pools are not refused |
-| `MalformedMessageIT`, `StartPositionScenarioTest`, `EmptiedReplicaTest`, and the 27 expected failures of K68 | Corrected setup, more cases, or a narrower exception | Not read |
+| `MalformedMessageIT`, `StartPositionScenarioTest`, `EmptiedReplicaTest`, and the 27 expected failures of K68 | Corrected setup, more cases, or a narrower exception | `MalformedMessageIT` was weaker: two cases sent a position that is now refused before their report. They now send a large valid one. `StartPositionScenarioTest` is as strict; the others were not read |
 | `DdlInDoubtScenarioTest.catalogLoadsWhileDdlOnAnotherTableIsInDoubt`, an expected failure | Replaced by `priorCatalogLoadsWhileDdlOnAnotherTableIsInDoubt`, which demands the cached catalog and a refused refresh | It demanded that a refresh return a catalog that may lack acknowledged DDL (F131). Stricter on safety, but it would pass if `CatalogRefresher` never called `loadPriorCatalog` |
 | `StoredResultTest.fullMemoryBudgetRefusesOnlyLargeResultAndEndsCommand` | Its setup fills the budget with 80 owners instead of 10, for the second reserve of N35 | As strict |
-| `EmptiedReplicaTest.forcedRecoveryOutlastsARestartBeforeEmptiedReplicasAreVerified`, the expected failure of R181 | It restarted at the first primary, which was when `force-recovery` returned. Its replacement restarts at the command's new end, and adds a power loss. `ForcedRecoveryIT.recoveryOutlastsARestartJustAfterTheCommand` restarts after the real command | Not read |
-| `RandomOperationsIT` | The wait for verified voters before its restart is removed (R181). One of the next four runs then started a node whose removal had ended since the last status, and which rightly refused. The test now reads the stored placement before a start, as `cluster start` does | Not read |
-| `UnflushedBacklogTest`, `BackgroundThrottleTest.catchUpYieldsToItsReceiversRequests` | With N58, they measure a replay by the last entry before the log's gap. `catchUpThatCommitsWaitForIsNotRateLimited` disables gaps, since commits otherwise no longer wait. The limits are unchanged | Not read |
-| `ReplicaCopyTest.copyKeepsItsTurnWhileItsSourceRestarts` | With N58, the replica is healthy before its files are deleted, so the test waits 20 ms for the next turn | Not read |
-| K4's expected failure in `RevertedMajorityTest` | The holder applies nothing, since it would now apply its own branch before a gap | Not read |
-| Every simulator seed | With N58, it also draws limits for gaps and delays their filling. Half of the site losses follow a catch-up that cannot end | Not read |
+| `EmptiedReplicaTest.forcedRecoveryOutlastsARestartBeforeEmptiedReplicasAreVerified`, the expected failure of R181 | It restarted at the first primary, which was when `force-recovery` returned. Its replacement restarts at the command's new end, and adds a power loss. `ForcedRecoveryIT.recoveryOutlastsARestartJustAfterTheCommand` restarts after the real command | Narrower: it passes without the fix, which only the integration test guards |
+| `RandomOperationsIT` | The wait for verified voters before its restart is removed (R181). One of the next four runs then started a node whose removal had ended since the last status, and which rightly refused. The test now reads the stored placement before a start, as `cluster start` does | Stricter |
+| `UnflushedBacklogTest`, `BackgroundThrottleTest.catchUpYieldsToItsReceiversRequests` | With N58, they measure a replay by the last entry before the log's gap. `catchUpThatCommitsWaitForIsNotRateLimited` disables gaps, since commits otherwise no longer wait. The limits are unchanged | As strict, but the case without gaps no longer runs with the defaults |
+| `ReplicaCopyTest.copyKeepsItsTurnWhileItsSourceRestarts` | With N58, the replica is healthy before its files are deleted, so the test waits 20 ms for the next turn | As strict, but for 20 ms |
+| K4's expected failure in `RevertedMajorityTest` | The holder applies nothing, since it would now apply its own branch before a gap | It also changed four passing cases, which now apply again |
+| Every simulator seed | With N58, it also draws limits for gaps and delays their filling. Half of the site losses follow a catch-up that cannot end | No check changed. Half of all seeds have no limit on the log after a gap |

@@ -4,7 +4,11 @@ Model testers left these without a reproduction. They are from reading, unless a
 
 ## Could lose data or give a wrong answer
 
-None is left.
+- `AcceptDataLoss` is sent after the command's lock is released, and `abandonGapAbove` does not check for a primary. A stalled `force-recovery` could make the replicas with gaps of a healthy shard discard acknowledged entries. They then count as empty.
+- `RecoveryPlan` compares a gap's end only by log order, so an uncommitted entry of a later term and a lower index counts as its source.
+- Seen once: a forced recovery got epoch 1 instead of its generation's, apparently because its candidate won before its own acceptance arrived. One attempt to cause F140 with it failed.
+- Seen: `USE` accepts a database whose acknowledged `DROP` is in doubt. Its tables stay blocked.
+- Seen before `finalize-upgrade`: a unique expression key that is added under writes can accept a value with excess trailing spaces, as in 7db1afcd.
 
 ## Could hang or refuse
 
@@ -22,10 +26,17 @@ None is left.
 - Seen: R50 also refuses statements that lock no row of the view.
 - Seed 206334 fails through `PrimaryReverter`. It keeps the routers from a reverted node until that has applied the index that it forgot, 532 or more. That tail was uncommitted, the log reached only 511, and the node became primary again.
 - Seen: R98's reproduction still showed its bug twice on saturated cores, and passed once. Compaction is suspected.
+- Seen with gaps, before the last two changes of their disk limit: below 5% free space they closed in 60 and 165 s instead of 20 s, and a node with a heap of 128 MB had 801 MB of log. One site loss stopped writes for 26 s, which six more did not repeat.
+- Gaps were not run above 1 GiB, with millions of small entries, or on 256 shards with an emptied node. Queued copies reserve no disk space.
+- Seen: while a site is down and one survivor has a gap, writes work, but no named cut, export or full backup can start.
+- Seen: on links of 100 to 200 KB/s with entries of 1 MB, a primary that needs a lagging voter steps down repeatedly, also in a forced recovery.
+- Seen: `cluster moves` names no obstacle while a learner stalls. `SKIP LOCKED` on an ordered join view that is sorted again by two tables is 1235 since R132's fix.
+- F20's wait asks all replicas again for 1 s, without the retry budget.
 
 ## Fixes that no second tester has run on real processes
 
-Most were read. R9, R10, R11, R13, R44, R72, R76, R77, R79, R81, R94 to R96, R99, R106 to R109, R117 to R120, R125, R128, R129, R135, R137 to R139, R141, R143, R148 to R150, R153, R166, R171 to R174, R176 to R180, K4, K7, K13, K15 and F125.
+Most were read. R44, R81, R94 to R96, R99, R106 to R109, R117 to R120, R125, R128, R129, R138, R139, R141, R148 to R150, R153, R172, R176, R180, R182, R183, R191, R197, R199, R211, N7, N35, K4, K7, K15, K36, K41, K44, K81 and F125.
+Nor have the second fixes of R185, R186, R189, R196 and F136, or the two last changes of the disk limit for gaps.
 No load has made R14 fail on 7db1afcd in more than 2 of 409 statements, and no real machine was suspended for W1.
 
 Most new fault tests ran one to three times, not ten, and several new tests never ran without their fix.

@@ -13,3 +13,5 @@ The queue did stall once for about 6 s. In that time nodes dropped 1,700 probes 
 Any change gives the seed another schedule, so it cannot test the fix. Another seed can still build a backlog that outlasts the limit of `Liveness`.
 
 Seeds 11041 and 19292 exceeded that limit on a branch that was not merged then. Both pass on 4145a5c1, where they have other schedules, so that shows nothing about the backlog.
+
+Seeds 329201, 333556 and 338292 exceed it on fef2f8b9. In each, sessions that started in the first 16 s are still ending in the last second, so the queue moves. Two of them had no gap in any log.

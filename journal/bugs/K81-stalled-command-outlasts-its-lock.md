@@ -1,6 +1,6 @@
 # K81: A command that stalls after its last check acts on an expired lock
 
-Verdict: fixed. Test: `GenerationChangeIT.stalledChangeActivatesNothingOnceAnotherHasTheLock`, `ConcurrentResizeIT.stalledRemovalIsRefusedOnceAnotherCommandHasTheLock`, `ResizeLockTest`
+Verdict: partly fixed. Test: `GenerationChangeIT.stalledChangeActivatesNothingOnceAnotherHasTheLock`, `ConcurrentResizeIT.stalledRemovalIsRefusedOnceAnotherCommandHasTheLock`, `ResizeLockTest`
 
 Found by a model, by reading. `force-recovery`, `add-node` and `remove-node` renew their lock of 30 s, check the cluster, and then send their change. After a longer stall between the last two steps, another command could be halfway through its own.
 Two generations could then split the members, or two removals take a site's last routers.

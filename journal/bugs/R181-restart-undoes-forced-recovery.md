@@ -13,3 +13,5 @@ It lists the replicas that it waits for, and fails if a shard has no primary for
 **Not chosen.** Storing the acceptance: three replicas that are still empty could then elect one of themselves long after the operator saw the logs.
 
 **Cost.** The command lasts as long as the copy to an emptied voter, with no timeout. A restart while it runs can still need the command again.
+
+At dc999687, `RandomOperationsIT` and `ForcedRecoveryIT.recoveryOutlastsARestartJustAfterTheCommand` passed 10 of 10 runs on a busy machine. The simulator's test repeats the command's condition, so only that integration test guards the command.

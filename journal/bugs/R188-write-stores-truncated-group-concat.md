@@ -1,6 +1,6 @@
 # R188: A write stores a truncated GROUP_CONCAT
 
-Verdict: fixed, with an open regression. Test: `joined_writes.txt`; expected to fail: `OpenDifferenceIT.writeThatDiscardsATruncatedGroupAgrees`
+Verdict: partly fixed: the fix has an open regression. Test: `joined_writes.txt`; expected to fail: `OpenDifferenceIT.writeThatDiscardsATruncatedGroupAgrees`
 
 Found by a model tester of clients; 7db1afcd has it too. `UPDATE summary SET ids = (SELECT GROUP_CONCAT(id) ...)` stored 1,024 bytes, 146 of 300 ids and part of the next. MySQL gives 1260 and changes nothing.
 

@@ -4,7 +4,7 @@ Model testers found these in 8202c94 and in its fixes. N is a bug with a reprodu
 broken promises and suspect tests. F is a later find of a tester, X one that was made while fixing another, and M or P one from [the merge](../merge.md) or later.
 R is a bug that model testers found in 7db1afcd or in its fixes, and K one that its journal or manual recorded. [leads.md](../leads.md) has those testers' leads.
 
-Of 616 files, 506 are fixed, 41 partly fixed, 23 are open, 8 were not reproduced, and 38 break no promise.
+Of 617 files, 505 are fixed, 43 partly fixed, 23 are open, 8 were not reproduced, and 38 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -597,7 +597,7 @@ Of 616 files, 506 are fixed, 41 partly fixed, 23 are open, 8 were not reproduced
 | [K40](K40-computed-timestamp-becomes-datetime.md) | CREATE TABLE ... SELECT stores a computed TIMESTAMP as a local DATETIME | fixed | `time_zones.txt` |
 | [K41](K41-copy-repeats-below-the-reserve.md) | A copy under writes never ends if its peers are below their reserve | fixed | `LogRetentionTest` |
 | [K45](K45-upgrade-releases-copied-cuts.md) | The upgrade from b02c3719 can release an unfinished export's cut | open |  |
-| [K81](K81-stalled-command-outlasts-its-lock.md) | A command that stalls after its last check acts on an expired lock | fixed | `GenerationChangeIT`, `ConcurrentResizeIT`, `ResizeLockTest` |
+| [K81](K81-stalled-command-outlasts-its-lock.md) | A command that stalls after its last check acts on an expired lock | partly fixed | `GenerationChangeIT`, `ConcurrentResizeIT`, `ResizeLockTest` |
 | [K89](K89-export-keeps-old-address.md) | A running export does not learn the address of a replaced node | fixed | `NodeIdentityIT` |
 | [K90](K90-abandoned-nodes-return.md) | Running replicas became unverified when abandoned nodes returned | not reproduced | `ClusterGenerationIT` |
 | [K91](K91-catalog-repair-exceeds-prepare-budget.md) | The catalog repair after a forced recovery can get 1197 | open | `LargeRepairScenarioTest` |
@@ -608,7 +608,7 @@ Of 616 files, 506 are fixed, 41 partly fixed, 23 are open, 8 were not reproduced
 | [R185](R185-upsert-subquery-and-small-differences.md) | An upsert's subquery reads an ambiguous column, and three small differences | fixed | `joined_writes.txt`, `key_parts.txt`, `time_zones.txt`, `mysql-plans.txt`, `ConnectionIT` |
 | [R186](R186-json-parameter-branch-is-raw-text.md) | A JSON parameter in COALESCE, IF or CASE is compared as the client's text | fixed | `values.txt` |
 | [R187](R187-job-and-view-errors.md) | Misleading errors of a foreign key's job and of a hidden view | fixed | `SchemaJobTest`, `ScopedGrantTest` |
-| [R188](R188-write-stores-truncated-group-concat.md) | A write stores a truncated GROUP_CONCAT | fixed | `joined_writes.txt`, `OpenDifferenceIT` |
+| [R188](R188-write-stores-truncated-group-concat.md) | A write stores a truncated GROUP_CONCAT | partly fixed | `joined_writes.txt`, `OpenDifferenceIT` |
 | [R189](R189-truncated-s3-response-is-empty.md) | An S3 response that ends within its headers counts as an empty listing | fixed | `S3StoreTest` |
 | [R190](R190-prune-deletes-second-writers-segment.md) | A prune deletes a needed segment after two `backup --follow` have overlapped | fixed | `ArchiveTest` |
 | [R191](R191-follower-stamps-old-version.md) | A `backup --follow` that runs through `finalize-upgrade` marks new formats as version 7 | fixed | `VersionHandshakeTest` |
@@ -624,6 +624,7 @@ Of 616 files, 506 are fixed, 41 partly fixed, 23 are open, 8 were not reproduced
 | [R201](R201-quarantined-log-blocks-rebuild.md) | The quarantined log blocks a rebuild on a full disk | fixed | `QuarantineReclaimerTest` |
 | [R203](R203-suspended-peers-refute-revert.md) | Two suspended peers refute the alarm of a reverted machine | open | `UndetectableFaultTest` |
 | [R204](R204-parameter-beside-json-in-arithmetic.md) | In arithmetic, a parameter beside a JSON operand is parsed as a document | fixed | `values.txt` |
+| [R211](R211-forced-recovery-times-out-during-copy.md) | `force-recovery` fails after 60 s if the first commit needs a longer copy | fixed | `RecoveryPlanTest` |
 
 ## Entries in another's file
 
@@ -642,18 +643,14 @@ Seen once, or by reading. None has been reproduced as a bug of its own. The lead
 - Two slow routers can still delay another site's large requests to a node (F83). Many silent nodes could each hold a router's budget of replies for 2 s.
 - With 51,000 transactions in doubt, two primaries used a core each and changed term. A quorum loss under 4,000 writers left only 3,068.
 - Writes of 50 kB waited 6 s beside larger ones on their shard.
-- One slow scan got 9001 after its first rows in a one-way partition. By reading, so does one whose shard's followers all started unverified after its cut (F158).
-- A running export appeared not to learn the address of a replaced node; `--resume` worked. Concurrent index builds each have their own bound on transactions (F157).
-- When abandoned nodes returned, running replicas became unverified, and `force-recovery` then refused, in one run.
+- By reading, a slow scan gets 9001 after its first rows if its shard's followers all started unverified after its cut (F158).
+- Concurrent index builds each have their own bound on transactions (F157).
 - By reading, a jump of positions raises the start floor of F141 too, which could briefly cause 1213 or 9001.
 - One build of the startup cache failed with status 137 on a busy machine.
-- A revert together with an old or empty disk on one of three holders can stop the shard, or elect a log that lacks the write (L1; [chained-checksums.md](../chained-checksums.md)).
 - Growing a cluster was once followed by a stall of 3 s ([placement.md](../placement.md)). TPC-H query 9 once took 40 s instead of under 1 s.
 - On a machine with a load average of 130, a cluster without faults judged hosts slow and moved primaries. The integration tests therefore raise `cellgate.slowHostMarginMillis`, except `SlowHostIT`.
 - A host that loses packets kept its primaries for longer than 4.5 s in one simulator seed of ten.
 - `verify --rate 100` on 256 shards reported longest write outages of 11.8 and 14.3 s in site losses, on a busy machine. They were not traced.
-- By reading, a node that is restored from a backup older than its present replica of a shard starts that replica only once that shard and shard 0 have primaries.
-- By reading, a `force-recovery` that stalls for 30 s between its check and its request can split the cluster generation.
 - Rows that a node loads from disk are in no memory budget, and a guard from another shard can read the disk on the event loop. Planning the largest join holds a router's event loop for about 1 s.
 
 **Checks since the merge.** Seeds 1 to 10,000 pass on 0dae52ac, and `verify --rate 100` passes on 93799e58 with 256 shards and three site losses. Before chained checksums, the second host

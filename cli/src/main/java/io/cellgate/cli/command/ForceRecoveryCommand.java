@@ -151,6 +151,11 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
         || plan.findUnconfirmedReplicas().equals(plan.findConflictingReplicas())) {
       return Optional.empty();
     }
+    if (RecoveryMonitor.hasElectedPrimary(status, plan.shard())) {
+      return Optional.of(
+          "shard %d has elected a primary, whose first commit waits for a copy; wait for it, and restart no node meanwhile"
+              .formatted(plan.shard()));
+    }
     return Optional.of(
         "the newest log, of %s, is not known to have the commits of %s; connect their nodes, or stop or empty those whose data may be discarded"
             .formatted(

@@ -55,11 +55,20 @@ record RecoveryMonitor(ClusterAdmin admin, List<Integer> shards) {
           ClusterStatus status = admin.getStatus();
           latest.set(status);
           return shards.stream()
-              .filter(shard -> status.findPrimary(shard) == null)
+              .filter(shard -> !hasElectedPrimary(status, shard))
               .map(shard -> "shard " + shard + " has no primary; see 'cluster status'")
               .toList();
         });
     return requireNonNull(latest.get());
+  }
+
+  /** A primary has its role only after its first commit, which can wait for a voter's copy. */
+  static boolean hasElectedPrimary(ClusterStatus status, int shard) {
+    return status.findPrimary(shard) != null
+        || status.getReplicas(shard).stream()
+            .map(ClusterStatus.Replica::state)
+            .anyMatch(state ->
+                state != null && state.copy() != null && state.replication().primaryIndex() >= 0);
   }
 
   /** Describes the replicas for which a shard without a verified quorum waits. */
@@ -71,7 +80,12 @@ record RecoveryMonitor(ClusterAdmin admin, List<Integer> shards) {
 
   private static List<String> findProblems(PlacementMap.Shard configuration, ClusterStatus status) {
     int shard = configuration.voters().getFirst().shard();
-    long epoch = RecoveryEpoch.fromTerm(getLog(requireNonNull(status.findPrimary(shard))).term());
+    ClusterStatus.Replica primary = status.findPrimary(shard);
+    if (primary == null) {
+      return List.of(
+          "shard " + shard + ": the first commit waits for a copy; see 'cluster status'");
+    }
+    long epoch = RecoveryEpoch.fromTerm(getLog(primary).term());
     // A replica that was verified before the recovery can still have the discarded history.
     Set<String> recoveredIds =
         status.getReplicas(shard).stream()

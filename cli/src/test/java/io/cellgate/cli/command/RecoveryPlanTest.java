@@ -13,6 +13,7 @@ import io.cellgate.replication.EntryId;
 import io.cellgate.replication.HistoryComparison;
 import io.cellgate.replication.ReplicationStatus;
 import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.replication.copy.CopyStatus;
 import io.cellgate.replication.log.TermStarts;
 import io.cellgate.server.admin.AdminReply;
 import io.cellgate.server.admin.ClusterStatus;
@@ -45,6 +46,19 @@ class RecoveryPlanTest {
 
   private final Replica older = createReplica("a-1", 3, 900, true, Map.of());
   private final Replica empty = createReplica("b-0", 0, 0, false, Map.of());
+
+  /** A candidate offers copies too. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0})
+  void copyFromAPrimaryShowsItsElectionBeforeItsFirstCommit(int primaryIndex) {
+    var log = new ReplicationStatus(4, primaryIndex, false, true, false, 0, 0, 0, "", "", Map.of());
+    var copy = new CopyStatus(CopyStatus.Phase.COPYING, "", 0, 1, 0, -1);
+    var status =
+        new ClusterStatus(
+            "", List.of(), List.of(), List.of(older, createReplica("b-0", log, copy)));
+
+    assertThat(RecoveryMonitor.hasElectedPrimary(status, 0)).isEqualTo(primaryIndex == 0);
+  }
 
   @Test
   void logIsUnconfirmedUntilTheSourceReportsItsCommits() {
@@ -230,6 +244,10 @@ class RecoveryPlanTest {
   }
 
   private static Replica createReplica(String id, ReplicationStatus log) {
+    return createReplica(id, log, null);
+  }
+
+  private static Replica createReplica(String id, ReplicationStatus log, CopyStatus copy) {
     NodeStatus state =
         new NodeStatus(
             NodeStatus.Role.RECOVERING,
@@ -247,7 +265,7 @@ class RecoveryPlanTest {
             List.of(),
             List.of(),
             log,
-            null);
+            copy);
     return new Replica(id, id, "a", 0, Role.RECOVERING, false, 0, null, 0, "", state);
   }
 }

@@ -173,7 +173,8 @@ class MalformedMessageIT {
   }
 
   private void assertRouterRefusesReport(byte[] report) throws Exception {
-    sendReportsUntilRefused(/* clockPosition= */ Long.MAX_VALUE, report);
+    // The position is valid, so only the report can be the cause.
+    sendReportsUntilRefused(/* clockPosition= */ Long.MAX_VALUE / 2, report);
     Notes.createTable(() -> cluster.connect("a"));
   }
 

@@ -222,8 +222,8 @@ final class RevertedMajorityTest {
 
     shard.conflictExpected = true;
     holder.start();
-    // Before a gap it would apply its own commits, which the invariants no longer know.
-    holder.stateMachine.setApplySuspended(true);
+    // A holder that sees no fork applies its own commits, which the invariants no longer know.
+    holder.stateMachine.setApplySuspended(entryCount == 1);
     EntryId last = holder.log.getLastAppended();
     shard.runFor(70_000);
 
