@@ -213,12 +213,11 @@ public final class NodeReplication {
               closedPositions,
               environment.counters());
       clockMonitor.checkClocks();
-      RaftLog raftLog = new RaftLog(this, replicaEnvironment, listener, snapshots, stored);
+      ClockAlarm pendingAlarm = pendingAlarmsByShard.get(spec.shard());
+      RaftLog raftLog =
+          new RaftLog(this, replicaEnvironment, listener, snapshots, stored, pendingAlarm);
       raftLogsByShard.put(spec.shard(), raftLog);
-      ClockAlarm pendingAlarm = pendingAlarmsByShard.remove(spec.shard());
-      if (pendingAlarm != null) {
-        raftLog.resumeWithAlarm(pendingAlarm);
-      }
+      pendingAlarmsByShard.remove(spec.shard());
       raftLog.start();
       return raftLog;
     };

@@ -84,12 +84,14 @@ public final class RaftLog implements ReplicatedLog {
   private boolean stopped;
   private long latestPollTime = Long.MAX_VALUE;
 
+  /** {@code pendingAlarm} was raised while the replica was verified, but not running. */
   RaftLog(
       NodeReplication node,
       ReplicationEnvironment environment,
       Listener listener,
       SnapshotStore snapshots,
-      EntryId stored) {
+      EntryId stored,
+      @Nullable ClockAlarm pendingAlarm) {
     this.environment = environment;
     this.options = node.options;
     this.loop = environment.loop();
@@ -140,8 +142,12 @@ public final class RaftLog implements ReplicatedLog {
               copyHost,
               links,
               revertGuard,
-              rollbackRecord.isVerified(shard),
+              // An alarm has cleared the record, which applies again once peers refute the alarm.
+              rollbackRecord.isVerified(shard) || pendingAlarm != null,
               loop.nanoTime());
+    }
+    if (pendingAlarm != null) {
+      revertGuard.resumeWithAlarm(pendingAlarm, /* isVerifiedByRefutation= */ stopRecord == null);
     }
   }
 
@@ -172,11 +178,6 @@ public final class RaftLog implements ReplicatedLog {
   void onAlarm(ClockAlarm alarm) {
     revertGuard.onAlarm(alarm, loop.nanoTime());
     requestPoll();
-  }
-
-  /** See {@link RevertGuard#resumeWithAlarm}. */
-  void resumeWithAlarm(ClockAlarm alarm) {
-    revertGuard.resumeWithAlarm(alarm, /* isVerifiedByRefutation= */ rejoinAttempt == null);
   }
 
   /** Returns what this replica stores if it stops now and sends nothing more, or null. */

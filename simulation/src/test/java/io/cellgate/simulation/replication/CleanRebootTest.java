@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.replication.EntryId;
 import io.cellgate.simulation.replication.SimulatedReplica.Backup;
+import io.cellgate.simulation.replication.SimulatedReplica.MachineSnapshot;
 import io.cellgate.simulation.runtime.Machine;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -106,6 +107,40 @@ final class CleanRebootTest {
     shard.getReplicas(2, 3).forEach(SimulatedReplica::start);
 
     waitUntilWriteCommits();
+  }
+
+  /** The restarted witness confirms no stop record, so only the rollback record can verify. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 30_000_000_000L})
+  void survivorRejoinsWithoutARebootAfterAWallClockStep(long stepNanos) {
+    isolateReplicas(0, 1);
+    stopped.stopCleanly();
+    shard.getReplica(2).restart();
+    stopped.machine.stepWallClock(stepNanos);
+
+    stopped.start();
+
+    waitUntilWriteCommits();
+  }
+
+  @Test
+  void machineThatIsRevertedToItsCleanStopDoesNotCount() {
+    Cancellable partition = isolateReplicas(0, 1);
+    stopped.stopCleanly();
+    MachineSnapshot snapshot = stopped.createMachineSnapshot();
+    stopped.start();
+    shard.waitUntil("the verification", stopped::isVerified);
+    partition.cancel();
+    Cancellable witnessPartition = isolateReplicas(2, 3);
+    waitUntilWriteCommits();
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::powerOff);
+    stopped.machine.rewindClock(stopped.revertTo(snapshot), /* keepsWallClock= */ true);
+    witnessPartition.cancel();
+
+    stopped.start();
+
+    shard.assertNoProgress();
+    assertThat(stopped.isVerified()).isFalse();
   }
 
   @ParameterizedTest
