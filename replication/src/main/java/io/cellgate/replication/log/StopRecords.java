@@ -23,15 +23,21 @@ public final class StopRecords {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_FILE_BYTES = 4 << 20;
 
-  /** In the order of writing. */
-  private final List<Disk> disks;
+  /** Its file is written first and at each removal, so it is never the older one. */
+  private final Disk rollbackRecordDisk;
+
+  private final Disk logDisk;
 
   private final Map<Integer, StopRecord> recordsByShard = new TreeMap<>();
 
   /** Reads what the last clean stop left. */
   public StopRecords(Disk rollbackRecordDisk, Disk logDisk) {
-    disks = List.of(rollbackRecordDisk, logDisk);
-    disks.reversed().forEach(this::readFile);
+    this.rollbackRecordDisk = rollbackRecordDisk;
+    this.logDisk = logDisk;
+    readFile(rollbackRecordDisk);
+    if (recordsByShard.isEmpty()) {
+      readFile(logDisk);
+    }
   }
 
   private void readFile(Disk disk) {
@@ -60,15 +66,27 @@ public final class StopRecords {
     recordsByShard.put(record.shard(), record);
   }
 
-  /** A record that stays on a disk is harmless, since its witnesses no longer confirm it. */
+  /**
+   * Only the last removal waits for the log's disk. A record that a reboot finds there is harmless,
+   * since its witnesses no longer confirm it.
+   */
   public void removeRecord(int shard) {
-    if (recordsByShard.remove(shard) != null && recordsByShard.isEmpty()) {
+    if (recordsByShard.remove(shard) == null) {
+      return;
+    }
+    if (recordsByShard.isEmpty()) {
       writeFiles();
+    } else {
+      writeFiles(List.of(rollbackRecordDisk));
     }
   }
 
   /** Blocks until the records are durable, or have failed. */
   public void writeFiles() {
+    writeFiles(List.of(rollbackRecordDisk, logDisk));
+  }
+
+  private void writeFiles(List<Disk> disks) {
     ByteWriter body =
         new ByteWriter().writeList(List.copyOf(recordsByShard.values()), StopRecord::writeTo);
     try {
