@@ -16,7 +16,6 @@ Model testers left these without a reproduction. They are from reading, unless a
 - Seen: a burst of 400 to 800 cheap reads of all shards loses 2 to 40% to 9002 after 1 s. 7db1afcd served them in 1.3 to 3 s.
 - F60: a dump with `--skip-extended-insert --no-autocommit` commits once for each row.
 - Seen: `RENAME TABLE` and `TRUNCATE` by another connection succeed on a table that a dump is loading. The load's `COMMIT` then gets 1213 or 9004, and the table is empty.
-- Seen: a killed standby does not resume while the newest full backup was taken with its stream stopped. `Restore` chooses the range before it reads the target's progress.
 - `backup --follow` starts a new stream only after a `StreamLostException`. Any other error that depends on the stored cursor repeats at each start, as R184 did.
 - R175: a `cuts create` that is killed while it publishes can leave the name on only some shards. `SET read_cut` then works or gets 9006 by chance, until the cut is released.
 - After a forced recovery during an upgrade, moves need `finalize-upgrade`.

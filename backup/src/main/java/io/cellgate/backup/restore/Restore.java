@@ -60,6 +60,29 @@ public final class Restore {
   }
 
   /**
+   * Returns a backup of the stream that the standby {@code target} has followed, if the latest
+   * state is that of a full backup without a stream. Otherwise returns null.
+   */
+  public static @Nullable String findStandbyBackupId(Archive archive, TargetCluster target)
+      throws InterruptedException {
+    ArchiveContents contents = archive.readContents();
+    if (contents.getLatestRange().head() != null) {
+      return null;
+    }
+    byte[] published = new RestoreWriter(target, target.getShardCount()).readProgress();
+    if (published == null) {
+      return null;
+    }
+    String streamId = Progress.decode(published).streamId();
+    return contents.getRanges().stream()
+        .map(RestorableRange::backup)
+        .filter(backup -> backup.streamId().equals(streamId))
+        .map(BackupManifest::id)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
    * Ends an interrupted restore without its archive. The cluster keeps the transactions that are
    * visible, or is emptied if none are.
    */

@@ -69,9 +69,7 @@ final class RestoreWriter {
    * there must be an earlier restore. Otherwise the shards have equal progress.
    */
   List<ShardState> beginRestore(boolean onlyEnds) throws InterruptedException {
-    // The first request also tells this process the cluster version.
-    var _ = target.readCatalog();
-    if (!ClusterVersion.PROCESS.isActive(ClusterVersion.NEWEST)) {
+    if (!isTargetFinalized()) {
       if (!onlyEnds) {
         throw new BackupException(UNFINALIZED_MESSAGE);
       }
@@ -87,6 +85,21 @@ final class RestoreWriter {
                 pages -> findBeginError(decodeStates(pages), onlyEnds)));
     catalog.setTargetCatalog(target.readCatalog(), states.getFirst().progress() != null);
     return states;
+  }
+
+  /** Returns the progress that an earlier restore has published, and does not exclude that one. */
+  byte @Nullable [] readProgress() throws InterruptedException {
+    if (!isTargetFinalized()) {
+      return null;
+    }
+    ShardRequest request = RestorePrograms.createBeginRequest(0, step, /* onlyEnds= */ true);
+    return decodeStates(target.executeAndRollBack(List.of(request))).getFirst().progress();
+  }
+
+  private boolean isTargetFinalized() throws InterruptedException {
+    // The first request also tells this process the cluster version.
+    var _ = target.readCatalog();
+    return ClusterVersion.PROCESS.isActive(ClusterVersion.NEWEST);
   }
 
   private static List<ShardState> decodeStates(List<Page> pages) {

@@ -152,6 +152,11 @@ public final class TargetCluster implements AutoCloseable {
                 callback::onFailure)));
   }
 
+  /** Like {@link #commitRequests}, but always rolls back. */
+  List<Page> executeAndRollBack(List<ShardRequest> requests) throws InterruptedException {
+    return runTransaction((transaction, callback) -> transaction.execute(requests, callback));
+  }
+
   /** Like {@link #commitRequests}, with one round trip for each of {@code batches}. */
   void commitBatches(List<List<ShardRequest>> batches) throws InterruptedException {
     this.<List<Page>>runTransaction(

@@ -82,7 +82,11 @@ final class RestoreCommand extends ClusterSubcommand {
         location,
         archive -> {
           try (TargetCluster target = new TargetCluster(config, timeout)) {
-            Restore restore = new Restore(archive, target, point, backupId, output);
+            String startId =
+                follow && backupId == null
+                    ? Restore.findStandbyBackupId(archive, target)
+                    : backupId;
+            Restore restore = new Restore(archive, target, point, startId, output);
             if (follow) {
               StopSignal.runUntilSignal(output, restore::restoreUntilStopped);
             } else {

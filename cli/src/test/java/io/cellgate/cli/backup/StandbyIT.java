@@ -101,6 +101,51 @@ class StandbyIT {
     }
   }
 
+  @Test
+  void resumesWhileTheNewestBackupIsLaterThanTheStream() throws Exception {
+    LocalCluster.Options options =
+        LocalCluster.Options.DEFAULT.withLinkRoundTrip(Duration.ofMillis(2)).withShardCount(1);
+    String output = "--output=" + getArchive();
+    try (TestCluster source = TestCluster.start(options);
+        TestCluster target = TestCluster.start(options);
+        Connection writer = source.connect("a")) {
+      Queries.execute(writer, "CREATE TABLE orders (id INT PRIMARY KEY)");
+      try (RunningCommand backup =
+          new RunningCommand(source, directory, "backup", "--follow", output)) {
+        backup.waitForOutput("Archived through");
+        try (RunningCommand restore = startRestore(target)) {
+          restore.waitForOutput("Following at");
+        }
+        backup.terminateProcess().requireSuccess();
+      }
+      Queries.execute(writer, "INSERT INTO orders VALUES (1)");
+      source.runCommand("backup", output).requireSuccess();
+      // A cluster that is no standby is still refused, and gets no marker that would block DDL.
+      assertThat(
+              source.runCommand("restore", "--follow", "--input=" + getArchive()).requireFailure())
+          .contains("--follow needs an archive");
+      Queries.execute(writer, "CREATE TABLE buyers (id INT PRIMARY KEY)");
+
+      try (RunningCommand restore = startRestore(target)) {
+        restore.waitForOutput("Following at");
+        assertThat(restore.terminateProcess().requireFailure()).contains("has a later state");
+      }
+      try (RunningCommand restore = startRestore(target)) {
+        restore.waitForOutput("Following at");
+        try (RunningCommand backup =
+            new RunningCommand(source, directory, "backup", "--follow", output)) {
+          backup.waitForOutput("Archived through");
+          backup.terminateProcess().requireSuccess();
+        }
+        restore.terminateProcess().requireSuccess();
+      }
+      try (Connection reader = target.connect("a")) {
+        Queries.execute(reader, "SET read_mode = 'strong'");
+        assertThat(Queries.queryRows(reader, "SELECT id FROM orders")).containsExactly("1");
+      }
+    }
+  }
+
   private static void assertReadersKeepNoLocks(Connection reader) throws SQLException {
     Queries.execute(reader, "BEGIN", "SELECT * FROM orders");
     assertThat(Queries.executeForCode(reader, "SELECT * FROM orders FOR SHARE"))
