@@ -11,9 +11,12 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileOwnerAttributeView;
+import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -142,9 +145,23 @@ public final class TopologyFile {
     try (FileChannel channel =
             FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         FileLock _ = channel.lock()) {
+      UserPrincipal owner =
+          Files.getOwner(Files.exists(config.getFile()) ? config.getFile() : lockFile);
+      restoreOwner(lockFile, owner);
       write(change.apply(readCurrent(config).withPlacementMap(config.getPlacementMap())));
+      restoreOwner(config.getFile(), owner);
     } catch (IOException e) {
       throw new CommandException("cannot lock " + lockFile + ": " + e, e);
+    }
+  }
+
+  /** The topology's {@code owner} could not open a {@code file} that root has created. */
+  private static void restoreOwner(Path file, UserPrincipal owner) {
+    try {
+      Files.getFileAttributeView(file, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS)
+          .setOwner(owner);
+    } catch (IOException _) {
+      // Only root can change an owner, and not on every file system.
     }
   }
 

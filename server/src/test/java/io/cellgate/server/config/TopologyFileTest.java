@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -188,5 +189,19 @@ class TopologyFileTest {
     ClusterConfig stored = TopologyFile.read(outdated.getFile());
     assertThat(stored.getNode("node-a-0")).isEqualTo(replacement);
     assertThat(stored.getState("node-b-0")).isEqualTo(PlacementMap.State.LEAVING);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void updateByRootLeavesTheFileAndItsLockToTheOwner() throws IOException {
+    int ownerUid = 65534;
+    TopologyFile.write(config);
+    Files.setAttribute(config.getFile(), "unix:uid", ownerUid);
+
+    TopologyFile.updateFile(config, UnaryOperator.identity());
+
+    Path lockFile = config.getFile().resolveSibling("." + config.getFile().getFileName() + ".lock");
+    assertThat(Files.getAttribute(lockFile, "unix:uid")).isEqualTo(ownerUid);
+    assertThat(Files.getAttribute(config.getFile(), "unix:uid")).isEqualTo(ownerUid);
   }
 }
