@@ -134,7 +134,7 @@ final class LockAcquisition implements Cancellable {
   }
 
   private NamedLockStore getStoreUntilDeadline() {
-    return store.limitLockWaits(Math.max(MIN_KEY_WAIT_NANOS, deadlineNanoTime - loop.nanoTime()));
+    return store.limitWaits(Math.max(MIN_KEY_WAIT_NANOS, deadlineNanoTime - loop.nanoTime()));
   }
 
   /** The lock counts as held while its key or its fence is, as by a commit that is undecided. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mysql.cj.jdbc.JdbcConnection;
 import io.cellgate.core.KnownBugException;
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.position.PositionToken;
 import io.cellgate.sql.catalog.NamedLockStore;
 import java.sql.Connection;
@@ -333,6 +334,18 @@ class NamedLockTest extends SessionFixture {
     assertThat(Sql.queryRow(connection, "SELECT GET_LOCK('job', 20)")).isEqualTo("1");
     assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo("61");
     commit.join();
+  }
+
+  @Test
+  void timeoutEndsTheRetriesWhileTheShardHasNoPrimary() throws SQLException {
+    cluster.failureSource = () -> ClusterError.NO_PRIMARY;
+
+    assertThat(startStatement(connection, "DO GET_LOCK('job', 1)"))
+        .succeedsWithin(Duration.ofSeconds(30))
+        .isEqualTo(9003);
+
+    cluster.failureSource = null;
+    assertThat(Sql.queryRow(connection, "SELECT GET_LOCK('job', 20)")).isEqualTo("1");
   }
 
   /** Each such batch blocks the holder's renewal and release for a round trip. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The transactions of one DDL statement: it retries them, and closes them on cancellation. */
 final class DdlOperation {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
-  private static final long RETRY_TIMEOUT_NANOS = SECONDS.toNanos(40);
+  static final long RETRY_TIMEOUT_NANOS = SECONDS.toNanos(40);
   private static final String LOST_PRIMARIES_MESSAGE =
       "Refused: a shard " + NodeFailureCounter.CAUSE;
 
@@ -33,6 +33,7 @@ final class DdlOperation {
   private final Set<Transaction> openTransactions = new LinkedHashSet<>();
   private final Set<Runnable> permitWaiters = new LinkedHashSet<>();
   private final DdlExecutor.Fence fence;
+  private final long retryTimeoutNanos;
   private boolean cancelled;
 
   DdlOperation(Cluster cluster, EventLoop loop) {
@@ -40,6 +41,11 @@ final class DdlOperation {
   }
 
   DdlOperation(Cluster cluster, EventLoop loop, DdlExecutor.Fence fence) {
+    this(cluster, loop, fence, RETRY_TIMEOUT_NANOS);
+  }
+
+  DdlOperation(Cluster cluster, EventLoop loop, DdlExecutor.Fence fence, long retryTimeoutNanos) {
+    this.retryTimeoutNanos = retryTimeoutNanos;
     this.fence = fence;
     this.cluster = cluster;
     this.loop = loop;
@@ -60,7 +66,7 @@ final class DdlOperation {
 
   /**
    * Runs {@code body} in a new transaction, and again while it fails with one of {@code
-   * retryableErrors}, for longer than a failover takes.
+   * retryableErrors}, by default for longer than a failover takes.
    */
   <T> void runTransaction(
       long minPosition,
@@ -105,7 +111,7 @@ final class DdlOperation {
   }
 
   private final class Attempts<T> {
-    private final long deadlineNanos = loop.nanoTime() + RETRY_TIMEOUT_NANOS;
+    private final long deadlineNanos = loop.nanoTime() + retryTimeoutNanos;
     private final Supplier<Transaction> beginTransaction;
     private final List<ClusterError> retryableErrors;
     private final BiConsumer<Transaction, Callback<T>> body;

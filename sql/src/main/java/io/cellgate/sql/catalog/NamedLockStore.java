@@ -41,13 +41,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param minPosition what the calling connection has observed, which each call is ordered after
  * @param lockWaitTimeoutNanos after which a call fails with 1205 while a transaction holds its key
+ * @param retryTimeoutNanos after which a call fails with a transient error, such as 9003
  */
 public record NamedLockStore(
     Cluster cluster,
     EventLoop loop,
     CatalogCache catalogs,
     long minPosition,
-    long lockWaitTimeoutNanos) {
+    long lockWaitTimeoutNanos,
+    long retryTimeoutNanos) {
   public static final Duration LEASE = Duration.ofSeconds(30);
 
   private static final List<ClusterError> RETRYABLE_ERRORS =
@@ -56,13 +58,24 @@ public record NamedLockStore(
           .toList();
 
   public NamedLockStore(Cluster cluster, EventLoop loop, CatalogCache catalogs, long minPosition) {
-    this(cluster, loop, catalogs, minPosition, Sessions.LOCK_WAIT_TIMEOUT_NANOS);
+    this(
+        cluster,
+        loop,
+        catalogs,
+        minPosition,
+        Sessions.LOCK_WAIT_TIMEOUT_NANOS,
+        DdlOperation.RETRY_TIMEOUT_NANOS);
   }
 
-  /** Returns a store whose calls wait at most {@code timeoutNanos} for a key. */
-  public NamedLockStore limitLockWaits(long timeoutNanos) {
+  /** Returns a store whose calls wait at most {@code timeoutNanos} for a key or a primary. */
+  public NamedLockStore limitWaits(long timeoutNanos) {
     return new NamedLockStore(
-        cluster, loop, catalogs, minPosition, Math.min(lockWaitTimeoutNanos, timeoutNanos));
+        cluster,
+        loop,
+        catalogs,
+        minPosition,
+        Math.min(lockWaitTimeoutNanos, timeoutNanos),
+        Math.min(retryTimeoutNanos, timeoutNanos));
   }
 
   /** One acquisition of a lock. Both ids are random, since connection ids are used again. */
@@ -303,7 +316,8 @@ public record NamedLockStore(
 
   /** {@code body} is idempotent, and is repeated through a failover. */
   private <T> Cancellable runTransaction(Consumer<Attempt<T>> body, Callback<T> callback) {
-    DdlOperation operation = new DdlOperation(cluster, loop);
+    DdlOperation operation =
+        new DdlOperation(cluster, loop, DdlExecutor.Fence.NONE, retryTimeoutNanos);
     operation.runTransaction(
         minPosition,
         lockWaitTimeoutNanos,
