@@ -1,6 +1,6 @@
 # F131: A router that starts while DDL is in doubt serves no shard
 
-Verdict: fixed. Test: `DdlInDoubtScenarioTest`
+Verdict: fixed. Tests: `DdlInDoubtScenarioTest`, `CatalogRefresherTest`
 
 Found by a model tester of the core, on 9fd846e0. It showed in 3 of 3 runs, and in 0 of 2 without the DDL. In a repetition with two shards, root's query got 9001 and another account's login 1053,
 each after 6 s. The router served again once the quorum was back.

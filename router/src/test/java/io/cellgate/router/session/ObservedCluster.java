@@ -160,6 +160,12 @@ final class ObservedCluster implements Cluster {
     return new ObservedCluster(loop, cluster);
   }
 
+  /** Sets {@link #hasDdlInDoubt}, and lets shards serve the catalog that preceded the DDL. */
+  void leaveDdlInDoubt() {
+    hasDdlInDoubt = true;
+    cluster.hasUndecidedWrites = true;
+  }
+
   List<Kind> takeOpenedKinds() {
     List<Kind> kinds = openings.stream().map(Opening::kind).toList();
     openings.clear();

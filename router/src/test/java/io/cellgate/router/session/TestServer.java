@@ -101,6 +101,10 @@ final class TestServer implements AutoCloseable {
     return routers.getFirst().getState();
   }
 
+  ServerState getLastState() {
+    return routers.getLast().getState();
+  }
+
   int getFirstPort() {
     return firstPort;
   }

@@ -45,6 +45,9 @@ public final class MemoryCluster implements Cluster {
   /** The largest output of one program call. */
   public long maxOutputBytes;
 
+  /** While true, a view gives its snapshot as the state before an undecided write of any key. */
+  public volatile boolean hasUndecidedWrites;
+
   public Consumer<Runnable> jobPermitHandler = Runnable::run;
 
   public MemoryCluster(int shardCount, ShardProgram.Decoder decoder) {

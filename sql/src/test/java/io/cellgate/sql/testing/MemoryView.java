@@ -5,6 +5,7 @@ import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.LockingReader;
+import io.cellgate.core.shard.PriorState;
 import io.cellgate.core.shard.ShardView;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -67,6 +68,11 @@ final class MemoryView implements ShardView, LockingReader {
 
   void applyWrites(long position) {
     writes.forEach((key, value) -> shard.write(key, value, position));
+  }
+
+  @Override
+  public @Nullable PriorState findPriorState(byte[] key) {
+    return cluster.hasUndecidedWrites ? new PriorState(this, snapshot) : null;
   }
 
   @Override
