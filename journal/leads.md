@@ -17,7 +17,6 @@ Model testers left these without a reproduction. They are from reading, unless a
 - F60: a dump with `--skip-extended-insert --no-autocommit` commits once for each row.
 - Seen: `RENAME TABLE` and `TRUNCATE` by another connection succeed on a table that a dump is loading. The load's `COMMIT` then gets 1213 or 9004, and the table is empty.
 - `backup --follow` starts a new stream only after a `StreamLostException`. Any other error that depends on the stored cursor repeats at each start, as R184 did.
-- R175: a `cuts create` that is killed while it publishes can leave the name on only some shards. `SET read_cut` then works or gets 9006 by chance, until the cut is released.
 - After a forced recovery during an upgrade, moves need `finalize-upgrade`.
 - Seen: a rolling upgrade under load had four outages of 33 to 93 s while three clusters shared three cores. A shorter run alone had none.
 - Seen: on saturated cores, replica reads took 9 to 14 s just after a site's restart, for three testers. `ReplicaCall` has no timeout of its own while a request is outstanding, but no read hung: with all nodes stopped, or running for 2% of the time, each of 11 reads got 9001 within 4.8 s.

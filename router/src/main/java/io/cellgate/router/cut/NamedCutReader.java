@@ -61,8 +61,7 @@ public final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
       ClusterClient client, String name, long startNanoTime, Callback<NamedCut> callback) {
     int shard = client.getLoop().getRandom().nextInt(client.getShardCount());
     collectLists(
-        client,
-        shard,
+        client.getLinks(shard).getMembers(),
         listsById -> {
           CutDirectory directory = createDirectory(client, shard, listsById);
           Optional<RetainedSnapshotStatus> found = directory.findCut(name);
@@ -79,9 +78,37 @@ public final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
             callback.onFailure(CutDirectory.createNoMajorityError(name));
           } else if (found.isPresent()) {
             callback.onSuccess(new NamedCutReader(client, found.get()));
+          } else if (directory.hasPendingCut(name)) {
+            findPublishedCut(client, name, directory, callback);
           } else {
             callback.onFailure(directory.createMissingError(name));
           }
+        });
+  }
+
+  /**
+   * Resolves a cut that is pending in {@code directory}, if any shard has published it. A {@code
+   * cuts create} that is killed while it publishes leaves the name on only some shards.
+   */
+  private static void findPublishedCut(
+      ClusterClient client, String name, CutDirectory directory, Callback<NamedCut> callback) {
+    List<Reply.SnapshotList> lists = new ArrayList<>(directory.lists());
+    List<ShardLinks.Member> members =
+        IntStream.range(0, client.getShardCount())
+            .boxed()
+            .flatMap(shard -> client.getLinks(shard).getMembers().stream())
+            .toList();
+    collectLists(
+        members,
+        listsById -> {
+          lists.addAll(listsById.values());
+          // Only a cut that the majority in directory holds is known to own the name now.
+          new CutDirectory(lists)
+              .findCut(name)
+              .filter(found -> directory.getLiveCuts().anyMatch(cut -> cut.id() == found.id()))
+              .ifPresentOrElse(
+                  found -> callback.onSuccess(new NamedCutReader(client, found)),
+                  () -> callback.onFailure(directory.createMissingError(name)));
         });
   }
 
@@ -178,7 +205,8 @@ public final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
 
   private static void listCuts(ClusterClient client, int shard, Consumer<CutDirectory> callback) {
     collectLists(
-        client, shard, listsById -> callback.accept(createDirectory(client, shard, listsById)));
+        client.getLinks(shard).getMembers(),
+        listsById -> callback.accept(createDirectory(client, shard, listsById)));
   }
 
   private static CutDirectory createDirectory(
@@ -188,8 +216,7 @@ public final class NamedCutReader implements NamedCut, SnapshotRead.Holders {
   }
 
   private static void collectLists(
-      ClusterClient client, int shard, Consumer<Map<String, Reply.SnapshotList>> callback) {
-    List<ShardLinks.Member> members = client.getLinks(shard).getMembers();
+      List<ShardLinks.Member> members, Consumer<Map<String, Reply.SnapshotList>> callback) {
     ReplyCollector.collect(
         members.size(),
         (index, onReply) ->

@@ -4,7 +4,10 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.runtime.Callback;
+import io.cellgate.core.shard.NamedCut;
 import io.cellgate.simulation.cluster.HostedReplica;
+import io.cellgate.simulation.workload.Gateway;
 import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.PendingCutName;
 import io.cellgate.transport.protocol.ReadOptions;
@@ -16,6 +19,7 @@ import io.cellgate.transport.protocol.SnapshotKind;
 import io.cellgate.transport.protocol.SnapshotRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -156,6 +160,40 @@ final class NamedCutScenarioTest extends Scenario {
         .allSatisfy(holder ->
             assertThat(listOwners(holder)).containsExactlyInAnyOrder("monday", "tuesday"));
     releaseCut(cluster.getReplicas(0));
+  }
+
+  /** The router asks a random shard first. */
+  @Test
+  void nameResolvesOnEveryLookupOnceOneShardHasPublishedIt() {
+    long id = cutId + 1;
+    for (int shard = 0; shard < getRouter("a").findGateway().cluster().getShardCount(); shard++) {
+      retainCut(id, PendingCutName.addSuffix("tuesday"), cluster.getReplicas(shard));
+    }
+    runForMillis(1000);
+    assertThat(lookUpCut("tuesday"))
+        .allSatisfy(
+            result -> assertThat(result.exceptionNow()).hasMessageContaining("has not finished"));
+
+    callDirectly(holders.getFirst(), new SnapshotRequest.PublishSnapshot(id));
+
+    assertThat(lookUpCut("tuesday"))
+        .allSatisfy(result -> assertThat(result.join().getPosition()).isEqualTo(cutId));
+    releaseCut(cluster.getReplicas());
+  }
+
+  /** Returns the results of 20 concurrent lookups. */
+  private List<CompletableFuture<NamedCut>> lookUpCut(String name) {
+    Gateway gateway = getRouter("a").findGateway();
+    List<CompletableFuture<NamedCut>> results = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      CompletableFuture<NamedCut> result = new CompletableFuture<>();
+      results.add(result);
+      Callback<NamedCut> callback = Callback.of(result::complete, result::completeExceptionally);
+      gateway.process().execute(() -> gateway.cluster().findNamedCut(name, callback));
+    }
+    runForMillis(1000);
+    assertThat(results).allMatch(CompletableFuture::isDone);
+    return results;
   }
 
   /** Sites a and b have the two cuts on different replicas, and site c has only the primary. */

@@ -84,8 +84,12 @@ public record CutDirectory(Collection<Reply.SnapshotList> lists, long minRecover
         .map(EndedCut::reason);
   }
 
+  public boolean hasPendingCut(String name) {
+    return getLiveCuts().anyMatch(cut -> cut.hasName(PendingCutName.addSuffix(name)));
+  }
+
   public DatabaseException createMissingError(String name) {
-    if (getLiveCuts().anyMatch(cut -> cut.hasName(PendingCutName.addSuffix(name)))) {
+    if (hasPendingCut(name)) {
       return ClusterError.SNAPSHOT_UNAVAILABLE.toException(
           "Cut '%s' is unavailable: its 'cellgate cuts create' has not finished".formatted(name));
     }
