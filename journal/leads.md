@@ -33,7 +33,7 @@ Model testers left these without a reproduction. They are from reading, unless a
 
 ## Fixes that no second tester has run on real processes
 
-Most were read. R44, R81, R94 to R96, R99, R106 to R109, R117 to R120, R125, R128, R129, R138, R139, R141, R148 to R150, R153, R172, R176, R180, R182, R183, R191, R197, R199, R211, N7, N35, K4, K7, K15, K36, K41, K44, K81 and F125.
+Most were read. R44, R81, R94 to R96, R99, R106 to R109, R117 to R120, R125, R128, R129, R138, R139, R141, R148 to R150, R153, R172, R176, R180, R182, R183, R191, R197, R199, R205 to R211, N7, N35, K4, K7, K15, K36, K41, K44, K81 and F125.
 Nor have the second fixes of R185, R186, R189, R196 and F136, or the two last changes of the disk limit for gaps.
 No load has made R14 fail on 7db1afcd in more than 2 of 409 statements, and no real machine was suspended for W1.
 

@@ -4,7 +4,7 @@ Model testers found these in 8202c94 and in its fixes. N is a bug with a reprodu
 broken promises and suspect tests. F is a later find of a tester, X one that was made while fixing another, and M or P one from [the merge](../merge.md) or later.
 R is a bug that model testers found in 7db1afcd or in its fixes, and K one that its journal or manual recorded. [leads.md](../leads.md) has those testers' leads.
 
-Of 617 files, 505 are fixed, 43 partly fixed, 23 are open, 8 were not reproduced, and 38 break no promise.
+Of 623 files, 511 are fixed, 43 partly fixed, 23 are open, 8 were not reproduced, and 38 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -250,7 +250,7 @@ Of 617 files, 505 are fixed, 43 partly fixed, 23 are open, 8 were not reproduced
 | [F128](F128-large-sorts-get-9001.md) | Concurrent sorts of large rows get 9001 on a healthy cluster | open | `LargeRowsTest` |
 | [F129](F129-writes-after-failed-snapshot.md) | Writes commit after a failed START TRANSACTION WITH CONSISTENT SNAPSHOT | fixed | `QueuedStatementsTest`, `RollbackErrorTest` |
 | [F130](F130-failed-insert-releases-locked-ids.md) | A failed INSERT releases ids that it still locks | partly fixed | `IdCounterTest` |
-| [F131](F131-router-start-with-ddl-in-doubt.md) | A router that starts while DDL is in doubt serves no shard | fixed | `DdlInDoubtScenarioTest` |
+| [F131](F131-router-start-with-ddl-in-doubt.md) | A router that starts while DDL is in doubt serves no shard | fixed | `DdlInDoubtScenarioTest`, `CatalogRefresherTest` |
 | [F132](F132-one-row-join-rounds-quotients.md) | A grouped join of one row rounds quotients | fixed | `ValuesIT` |
 | [F133](F133-deadlock-with-waiting-holders.md) | A deadlock stays undetected if many shared holders also wait | fixed | `WaitingHoldersScenarioTest`, `WideWaitScenarioTest` |
 | [F134](F134-typeorm-failed-savepoint.md) | After a caught 1213, nested TypeORM transactions commit alone | fixed | `SavepointAfterRollbackTest`, `ConnectionMemoryTest` |
@@ -625,6 +625,12 @@ Of 617 files, 505 are fixed, 43 partly fixed, 23 are open, 8 were not reproduced
 | [R203](R203-suspended-peers-refute-revert.md) | Two suspended peers refute the alarm of a reverted machine | open | `UndetectableFaultTest` |
 | [R204](R204-parameter-beside-json-in-arithmetic.md) | In arithmetic, a parameter beside a JSON operand is parsed as a document | fixed | `values.txt` |
 | [R211](R211-forced-recovery-times-out-during-copy.md) | `force-recovery` fails after 60 s if the first commit needs a longer copy | fixed | `RecoveryPlanTest` |
+| [R205](R205-alarm-before-start-ignores-stop-record.md) | After a clean stop during a site loss, a wall clock step keeps a replica unverified | fixed | `CleanRebootTest` |
+| [R206](R206-crash-restores-removed-stop-records.md) | A crash restores the stop records of replicas that have rejoined | fixed | `StopRecordsTest` |
+| [R207](R207-standby-does-not-resume-behind-full-backup.md) | A killed standby does not resume while the newest backup has no stream | fixed | `StandbyIT` |
+| [R208](R208-root-takes-topology-lock.md) | One command as root takes the topology file and its lock from their owner | fixed | `TopologyFileTest` |
+| [R209](R209-get-lock-ignores-timeout-without-quorum.md) | GET_LOCK waits 40 s without a quorum, whatever its timeout | fixed | `NamedLockTest` |
+| [R210](R210-partly-published-cut-resolves-by-chance.md) | The name of a partly published cut resolves by chance | fixed | `NamedCutScenarioTest` |
 
 ## Entries in another's file
 
