@@ -125,3 +125,9 @@ A rule that a replica flushes before it discards its old log was dropped. Its se
 
 **Not modelled:** delayed messages and outdated reports, so rules 2 and 4 see a wipe at once; old disks, reverts and the quorum of all five; leases and closed positions; the end of log retention; and all timing.
 A replica that is emptied while it is down still counts for rule 2 in a real system. That is the largest gap.
+
+## Seeds on the merged code
+
+Of seeds 300,001 to 400,000 on fef2f8b9, 99,995 pass. In 342979 and 347476, peers refute the alarm of a reverted machine ([R203](bugs/R203-suspended-peers-refute-revert.md)), as a build that prints each refutation shows.
+329201, 333556 and 338292 are lock backlogs ([K19](bugs/K19-deadlock-lasts-40-seconds.md)). Earlier commits with gaps met R203 in five of about 70,000 seeds.
+Whether gaps make the fault generator reach R203 more often was not measured.
