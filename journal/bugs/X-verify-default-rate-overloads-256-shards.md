@@ -48,4 +48,12 @@ in one run, with every autocommit write served. Neither six shared cores nor the
 | 3 minutes with faults, with the fixes of B18 and K20 | 14 to 70% | 21.9 s | The first of each failed |
 | The same, also with those of K36, R167 and R170; simulator tests shared two of the cores | 2 to 58% | 16.3 s | The same |
 
-So the rate exceeds those cores' capacity. [K36](K36-overloaded-nodes-refuse-exports.md) has the failed export. The default rate was not run on 32 idle cores.
+So the rate exceeds those cores' capacity. [K36](K36-overloaded-nodes-refuse-exports.md) has the failed export.
+
+## On 32 idle cores
+
+`cluster up --shards 256`, then `verify --duration 3m --seed 9101` at the default rate, on bbde3cdb, once. It still fails, with `LOW_AVAILABILITY` for primary reads (69% served), autocommit writes (62%) and write transactions (56%).
+Replica, strong and snapshot reads were served at 84 to 92%. It reported no other anomaly, and its longest write outage was 9.7 s.
+
+The most frequent errors, excused ones included, were "every connection was busy" in the client (20,281), refused connections (10,128), 1205 (3,373), 9002 (3,120) and 9001 (2,307).
+For 21 s after a pause of the whole cluster had ended, exports kept finding `node-a-0` unresponsive for 2 s at a time. Neither that nor the lock waits were traced.
