@@ -56,4 +56,4 @@ So the rate exceeds those cores' capacity. [K36](K36-overloaded-nodes-refuse-exp
 Replica, strong and snapshot reads were served at 84 to 92%. It reported no other anomaly, and its longest write outage was 9.7 s.
 
 The most frequent errors, excused ones included, were "every connection was busy" in the client (20,281), refused connections (10,128), 1205 (3,373), 9002 (3,120) and 9001 (2,307).
-For 21 s after a pause of the whole cluster had ended, exports kept finding `node-a-0` unresponsive for 2 s at a time. Neither that nor the lock waits were traced.
+For about 14 s after a pause of the whole cluster had ended, exports kept finding `node-a-0` unresponsive for 2 s at a time. Neither that nor the lock waits were traced.
