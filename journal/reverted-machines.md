@@ -16,7 +16,8 @@ Leases and proofs expire on a proof time: monotonic time plus all position jumps
 timeouts stay on the monotonic clock. The alarm's tolerance is 1 s, because a refutation is uncertain by two round trips plus drift.
 
 A revert can move no clock at all. A peer therefore echoes the last clock reading that it got, and the rollback-detection record
-bounds the readings that earlier processes gave. Only this evidence is a proof, so no clock refutes it.
+bounds the readings that earlier processes gave. That evidence is a proof, so no clock refutes it. So is a step of
+the wall clock that a peer's clock confirms ([R203](bugs/R203-suspended-peers-refute-revert.md)).
 
 With suspensions among the simulator's faults and the router's cache still on the monotonic clock, 1 seed of 1,250 failed with
 a stale read from that cache. `RevertedMachineTest` leaves one kind of evidence per test. The simulator cannot copy a heap, so it

@@ -1,8 +1,8 @@
 # R203: Two suspended peers refute the alarm of a reverted machine
 
-Verdict: open. Test: `UndetectableFaultTest.revertBesideTwoSuspendedPeersLosesNoWrite`, expected to fail.
+Verdict: partly fixed. Tests: `RevertedMachineTest.suspendedPeersDoNotRefuteAWallClockStepThatAPeerHasConfirmed` and `peersThatKnowOfTheirEarlierSuspensionRefuteNothing`. `UndetectableFaultTest.revertBesideTwoSuspendedPeersLosesNoWrite` is expected to fail.
 
-The two partial fixes below are **not merged**. [refutation-veto.patch](../alternatives/refutation-veto.patch) has them with their tests. With it, 49,996 of seeds 300,001 to 350,000 pass: 347476 and the three lock backlogs of K19 remain. It still needs the full CI, a run beside 7db1afcd and a tester.
+With the two partial fixes below, 49,996 of seeds 300,001 to 350,000 pass: 347476 and the three lock backlogs of K19 remain.
 
 Found by simulator seed 8661. `node-c-0` and `node-a-0` were reverted by 4.5 s, and the first was then suspended for 1.8 s. Three lagging nodes were suspended for 5.4 s meanwhile.
 They elected a primary that lacked committed entries, and `node-a-1`, which had them, stopped with a conflict.

@@ -14,8 +14,17 @@ public final class ClockAlarm {
     LOCAL_CLOCK,
     /** A peer's clock has gained. Every peer shows that once for the same suspension. */
     PEER_CLOCK,
+    /**
+     * This machine's wall clock has stepped forward, and a peer's clock has gained meanwhile. That
+     * is a proof: a peer whose clock kept pace with this one has missed the time too.
+     */
+    WALL_AND_PEER_CLOCK,
     /** A peer remembers what this process does not. That is a proof, whatever the clocks say. */
-    PEER_MEMORY
+    PEER_MEMORY;
+
+    boolean isProof() {
+      return this == WALL_AND_PEER_CLOCK || this == PEER_MEMORY;
+    }
   }
 
   final long time;
@@ -26,7 +35,7 @@ public final class ClockAlarm {
   ClockAlarm(Evidence evidence, long time, Map<String, ClockSample> references) {
     this.evidence = evidence;
     this.time = time;
-    this.references = evidence == Evidence.PEER_MEMORY ? Map.of() : references;
+    this.references = evidence.isProof() ? Map.of() : references;
   }
 
   /** Returns whether this alarm adds nothing for a replica whose earlier alarm has not ended. */

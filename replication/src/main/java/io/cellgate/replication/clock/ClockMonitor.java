@@ -32,6 +32,9 @@ public final class ClockMonitor {
   private static final class Peer {
     @Nullable ClockSample latest;
 
+    /** The {@link Response#lastProofTime} that came with {@link #latest}. */
+    long lastProofTime = Response.NO_PROOF;
+
     /** The last reading that the peer gave this process, rather than an earlier one. */
     Reading lastReading = Reading.NONE;
 
@@ -55,6 +58,11 @@ public final class ClockMonitor {
 
   /** The recent steps of the clocks, less what drift explains. A suspension can show in parts. */
   private long unexplainedNanos;
+
+  /** The time of the wall clock's last large forward step, until a peer's clock confirms it. */
+  private long unconfirmedStepTime = Long.MIN_VALUE;
+
+  private long lastProofTime = Response.NO_PROOF;
 
   /**
    * Starts monitoring from the present state of {@code clock}.
@@ -80,6 +88,7 @@ public final class ClockMonitor {
         previous == null ? checkTime : previous.time() + ClockCheckpoint.MAX_INTERVAL_NANOS;
     if (previous != null) {
       unexplainedNanos = Math.abs(wallOffsetNanos - previous.wallOffsetNanos());
+      recordWallStep(wallOffsetNanos - previous.wallOffsetNanos());
     }
   }
 
@@ -99,12 +108,33 @@ public final class ClockMonitor {
     unexplainedNanos = Math.max(0, unexplainedNanos - (now - checkTime) / DRIFT_DIVISOR);
     checkTime = now;
     missedNanos = newMissedNanos;
+    recordWallStep(newWallOffsetNanos - wallOffsetNanos);
     wallOffsetNanos = newWallOffsetNanos;
     if (stepNanos >= TOLERANCE_NANOS) {
       raiseAlarm(
           Evidence.LOCAL_CLOCK,
           "the wall clock or the position clock stepped by " + stepNanos + " ns");
     }
+  }
+
+  private void recordWallStep(long forwardNanos) {
+    if (forwardNanos >= TOLERANCE_NANOS) {
+      unconfirmedStepTime = checkTime;
+    }
+  }
+
+  /**
+   * A gain alone can be a fault of the peer's clock, or repeat the evidence of a suspension that
+   * has been handled. So only the first one whose interval has a wall clock step is a proof.
+   */
+  private void reportGain(String peerId, long gainNanos, long intervalStart) {
+    checkClocks();
+    Evidence evidence = Evidence.PEER_CLOCK;
+    if (unconfirmedStepTime >= intervalStart) {
+      unconfirmedStepTime = Long.MIN_VALUE;
+      evidence = Evidence.WALL_AND_PEER_CLOCK;
+    }
+    raiseAlarm(evidence, "the clock of " + peerId + " gained " + gainNanos + " ns");
   }
 
   /** Raises an alarm that no clock can refute: a peer holds what this process has forgotten. */
@@ -115,6 +145,9 @@ public final class ClockMonitor {
   private void raiseAlarm(Evidence evidence, String description) {
     LOGGER.info("This machine may have been suspended or reverted: {}", description);
     unexplainedNanos = 0;
+    if (evidence.isProof()) {
+      lastProofTime = loop.nanoTime();
+    }
     onAlarm.accept(new ClockAlarm(evidence, loop.nanoTime(), getSamples()));
   }
 
@@ -155,7 +188,7 @@ public final class ClockMonitor {
       peer.lastGivenTime = known.time();
     }
     peer.lastGivenTime = Math.max(peer.lastGivenTime, now);
-    return new Response(request.sendTime(), new Reading(clockId, now));
+    return new Response(request.sendTime(), new Reading(clockId, now), lastProofTime);
   }
 
   public void recordResponse(String peerId, Response response) {
@@ -169,18 +202,25 @@ public final class ClockMonitor {
     if (latest != null && sample.isComparableTo(latest)) {
       long gainNanos = sample.getMinGain(latest);
       if (gainNanos >= TOLERANCE_NANOS + (sample.end() - latest.start()) / DRIFT_DIVISOR) {
-        raiseAlarm(Evidence.PEER_CLOCK, "the clock of " + peerId + " gained " + gainNanos + " ns");
+        reportGain(peerId, gainNanos, latest.start());
       }
     }
     peer.latest = sample;
+    peer.lastProofTime = response.lastProofTime();
     peer.lastReading = sample.reading();
   }
 
-  /** Returns whether {@link #isRefutedBy} can still become true. */
+  /**
+   * Returns whether {@link #isRefutedBy} can still become true. A peer that has missed time since
+   * its reference would seem to keep pace with a machine that has missed as much.
+   */
   public boolean canBeRefutedBy(ClockAlarm alarm, String peerId) {
     ClockSample reference = alarm.findReference(peerId);
-    ClockSample latest = getPeer(peerId).latest;
-    return reference != null && latest != null && latest.isComparableTo(reference);
+    Peer peer = getPeer(peerId);
+    return reference != null
+        && peer.latest != null
+        && peer.latest.isComparableTo(reference)
+        && peer.lastProofTime <= reference.reading().time();
   }
 
   /** Returns whether the clock of {@code peerId} kept pace with this one across {@code alarm}. */
@@ -190,7 +230,7 @@ public final class ClockMonitor {
     return reference != null
         && latest != null
         && latest.start() >= alarm.time
-        && latest.isComparableTo(reference)
+        && canBeRefutedBy(alarm, peerId)
         && latest.getMaxGain(reference) < TOLERANCE_NANOS
         && latest.getMinGain(reference) > -TOLERANCE_NANOS;
   }

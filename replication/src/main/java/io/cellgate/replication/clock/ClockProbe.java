@@ -2,6 +2,7 @@ package io.cellgate.replication.clock;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.transport.Message;
 
 /** The messages with which two processes compare their monotonic clocks. */
@@ -9,7 +10,10 @@ public sealed interface ClockProbe extends Message {
   static ClockProbe readFrom(ByteReader reader) {
     return reader.readBoolean()
         ? new Request(reader.readLong(), Reading.readFrom(reader))
-        : new Response(reader.readLong(), Reading.readFrom(reader));
+        : new Response(
+            reader.readLong(),
+            Reading.readFrom(reader),
+            reader.getRemaining() > 0 ? reader.readLong() : Response.NO_PROOF);
   }
 
   /** A time on the monotonic clock {@code clockId}. A process's readings of it ascend. */
@@ -33,11 +37,21 @@ public sealed interface ClockProbe extends Message {
     }
   }
 
-  /** Answers the request whose {@code sendTime} was {@code requestTime}. */
-  record Response(long requestTime, Reading reading) implements ClockProbe {
+  /**
+   * Answers the request whose {@code sendTime} was {@code requestTime}.
+   *
+   * @param lastProofTime when the sender last had proof that the clock of {@code reading} had
+   *     missed time, on that clock. Needs cluster version 8.
+   */
+  record Response(long requestTime, Reading reading, long lastProofTime) implements ClockProbe {
+    static final long NO_PROOF = Long.MIN_VALUE;
+
     @Override
     public void writeTo(ByteWriter writer) {
       reading.writeTo(writer.writeBoolean(false).writeLong(requestTime));
+      if (ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+        writer.writeLong(lastProofTime);
+      }
     }
   }
 }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.replication.EntryId;
 import io.cellgate.simulation.replication.SimulatedReplica.MachineSnapshot;
+import io.cellgate.simulation.runtime.Machine;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,6 +74,99 @@ final class RevertedMachineTest {
   @Test
   void peerThatHeardALaterMessageRevealsARevertThatMovedNoClock() {
     assertRevertedReplicaDoesNotVote(Evidence.PEER_MEMORY);
+  }
+
+  /** Replicas 3 and 4 have missed the same time as the reverted one, and replica 1 has not. */
+  @Test
+  void suspendedPeersDoNotRefuteAWallClockStepThatAPeerHasConfirmed() {
+    SimulatedReplica reverted = shard.getReplica(2);
+    shard.runFor(3000);
+    List<Cancellable> suspensions =
+        shard.getReplicas(3, 4).stream()
+            .map(replica -> replica.machine.suspend(/* keepsWallClock= */ true))
+            .toList();
+    MachineSnapshot snapshot = reverted.createMachineSnapshot();
+    EntryId entry = shard.write(shard.getReplica(0), 100);
+    shard.waitUntil("the commit", () -> shard.invariants.isCommitted(entry));
+    shard.runFor(5000);
+    shard.getReplica(0).kill();
+    // The new process remembers no message of the reverted machine, which would be a proof too.
+    shard.getReplica(1).kill();
+    reverted.machine.rewindClock(reverted.revertTo(snapshot), /* keepsWallClock= */ true);
+    shard.getReplicas(1, 2).forEach(SimulatedReplica::start);
+    shard.runFor(300);
+    shard.getReplica(1).kill();
+    suspensions.forEach(Cancellable::cancel);
+
+    shard.assertNoProgress();
+    assertThat(reverted.isVerified()).isFalse();
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::start);
+    shard.waitUntilHealthy();
+  }
+
+  /** The reverted machine's last samples of replicas 3 and 4 precede their suspension. */
+  @Test
+  void peersThatKnowOfTheirEarlierSuspensionRefuteNothing() {
+    SimulatedReplica reverted = shard.getReplica(2);
+    List<SimulatedReplica> refuters = shard.getReplicas(3, 4);
+    shard.runFor(3000);
+    List<Machine> refuterMachines = refuters.stream().map(replica -> replica.machine).toList();
+    Cancellable linkFailure =
+        shard.network.partition((from, to) ->
+            List.of(from, to).contains(reverted.machine)
+                && (refuterMachines.contains(from) || refuterMachines.contains(to)));
+    List<Cancellable> suspensions =
+        refuterMachines.stream()
+            .map(machine -> machine.suspend(/* keepsWallClock= */ true))
+            .toList();
+    shard.runFor(5000);
+    suspensions.forEach(Cancellable::cancel);
+    // A snapshot during the sync of an idle entry would not match its rollback-detection record.
+    shard.runFor(3130);
+    assertThat(refuters).allMatch(SimulatedReplica::isVerified);
+    Cancellable partition = shard.isolate(refuters);
+    MachineSnapshot snapshot = reverted.createMachineSnapshot();
+    EntryId entry = shard.write(shard.getReplica(0), 100);
+    shard.waitUntil("the commit", () -> shard.invariants.isCommitted(entry));
+    shard.runFor(5000);
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::kill);
+    reverted.machine.rewindClock(reverted.revertTo(snapshot), /* keepsWallClock= */ true);
+    List.of(linkFailure, partition).forEach(Cancellable::cancel);
+    reverted.start();
+
+    shard.assertNoProgress();
+    assertThat(reverted.isVerified()).isFalse();
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::start);
+    shard.waitUntilHealthy();
+  }
+
+  @Test
+  void jumpOfOnePeersMonotonicClockLeavesTheOthersVerified() {
+    shard.runFor(3000);
+    shard.getReplica(3).powerOff();
+    shard.getReplica(4).machine.rewindClock(-SECONDS.toNanos(5), /* keepsWallClock= */ false);
+
+    assertReplicasStayVerified(0, 1, 2);
+  }
+
+  @Test
+  void returningPeerDoesNotRepeatTheProofOfASuspension() {
+    shard.runFor(3000);
+    shard.getReplica(3).kill();
+    Cancellable suspension = shard.getReplica(2).machine.suspend(/* keepsWallClock= */ true);
+    shard.runFor(5000);
+    suspension.cancel();
+    shard.runFor(3000);
+    shard.getReplica(3).start();
+
+    assertReplicasStayVerified(2);
+  }
+
+  private void assertReplicasStayVerified(int... indexes) {
+    for (int elapsedMillis = 0; elapsedMillis < 5000; elapsedMillis++) {
+      shard.runFor(1);
+      assertThat(shard.getReplicas(indexes)).allMatch(SimulatedReplica::isVerified);
+    }
   }
 
   /** A running process cannot tell a revert from a suspension, so it must distrust both. */
