@@ -76,6 +76,7 @@ final class RevertGuard {
       return true;
     }
     if (formsMajority(peerId -> monitor.isRefutedBy(current, peerId))) {
+      monitor.recordRefutation();
       if (wasVerified && !replica.isForked()) {
         replica.markVerified();
       }

@@ -29,6 +29,9 @@ public final class ClockMonitor {
   /** Two monotonic clocks differ in rate by less than one part in this many. */
   private static final int DRIFT_DIVISOR = 20;
 
+  /** After a refutation, the other running peers' answers to the same alarm arrive within this. */
+  private static final long CONFIRMATION_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
   private static final class Peer {
     @Nullable ClockSample latest;
 
@@ -61,6 +64,9 @@ public final class ClockMonitor {
 
   /** The time of the wall clock's last large forward step, until a peer's clock confirms it. */
   private long unconfirmedStepTime = Long.MIN_VALUE;
+
+  /** No gain confirms that step after this time, which its first refutation sets. */
+  private long confirmationDeadline = Long.MAX_VALUE;
 
   private long lastProofTime = Response.NO_PROOF;
 
@@ -120,7 +126,17 @@ public final class ClockMonitor {
   private void recordWallStep(long forwardNanos) {
     if (forwardNanos >= TOLERANCE_NANOS) {
       unconfirmedStepTime = checkTime;
+      confirmationDeadline = Long.MAX_VALUE;
     }
+  }
+
+  /**
+   * Records that a replica has accepted a refutation. It then votes and commits, so a peer that
+   * returns later with the same evidence could only stop its shard.
+   */
+  public void recordRefutation() {
+    confirmationDeadline =
+        Math.min(confirmationDeadline, loop.nanoTime() + CONFIRMATION_TIMEOUT_NANOS);
   }
 
   /**
@@ -130,7 +146,7 @@ public final class ClockMonitor {
   private void reportGain(String peerId, long gainNanos, long intervalStart) {
     checkClocks();
     Evidence evidence = Evidence.PEER_CLOCK;
-    if (unconfirmedStepTime >= intervalStart) {
+    if (unconfirmedStepTime >= intervalStart && loop.nanoTime() < confirmationDeadline) {
       unconfirmedStepTime = Long.MIN_VALUE;
       evidence = Evidence.WALL_AND_PEER_CLOCK;
     }

@@ -162,6 +162,24 @@ final class RevertedMachineTest {
     assertReplicasStayVerified(2);
   }
 
+  /** R219: the returning peer's gain confirms a step whose alarm was refuted long before. */
+  @Test
+  void returningPeerDoesNotReopenARefutedAlarm() {
+    shard.runFor(3000);
+    shard.getReplicas(3, 4).forEach(SimulatedReplica::kill);
+    List<Cancellable> suspensions =
+        shard.getReplicas(0, 1, 2).stream()
+            .map(replica -> replica.machine.suspend(/* keepsWallClock= */ true))
+            .toList();
+    shard.runFor(8000);
+    suspensions.forEach(Cancellable::cancel);
+    shard.runFor(5000);
+    assertThat(shard.getReplicas(0, 1, 2)).allMatch(SimulatedReplica::isVerified);
+    shard.getReplica(3).start();
+
+    assertReplicasStayVerified(0, 1, 2);
+  }
+
   private void assertReplicasStayVerified(int... indexes) {
     for (int elapsedMillis = 0; elapsedMillis < 5000; elapsedMillis++) {
       shard.runFor(1);
