@@ -245,8 +245,8 @@ public final class Replica {
   }
 
   /** See {@link ReplicatedLog#abandonGapAbove}. */
-  public void abandonGapAbove(EntryId completeLast) {
-    log.abandonGapAbove(completeLast);
+  public void abandonGapAbove(EntryId completeLast, long listedPosition) {
+    log.abandonGapAbove(completeLast, listedPosition);
   }
 
   /** Ends all work, and runs {@code onStopped} once the engine can be closed. */

@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 
 /** What all {@link RaftLog}s of a node share: the log, its rollback detection and the clocks. */
 public final class NodeReplication {
@@ -38,6 +39,8 @@ public final class NodeReplication {
    * @param rollbackRecordDisk a directory that outlives the process but not the boot (tmpfs), and
    *     that is never backed up or restored; its age is measured on {@code loop}'s clock, which on
    *     Linux is the same for all processes of a boot
+   * @param generationEpoch the lowest {@link RecoveryEpoch} that a shard may start in the process's
+   *     active cluster generation
    */
   public record Environment(
       Topology topology,
@@ -46,7 +49,8 @@ public final class NodeReplication {
       PositionClock clock,
       Disk logDisk,
       Disk rollbackRecordDisk,
-      Counters counters) {}
+      Counters counters,
+      LongSupplier generationEpoch) {}
 
   private static final long CHECK_INTERVAL_NANOS = SECONDS.toNanos(2);
 
@@ -211,7 +215,8 @@ public final class NodeReplication {
               network,
               environment.clock(),
               closedPositions,
-              environment.counters());
+              environment.counters(),
+              environment.generationEpoch());
       clockMonitor.checkClocks();
       ClockAlarm pendingAlarm = pendingAlarmsByShard.get(spec.shard());
       RaftLog raftLog =

@@ -457,8 +457,8 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public void abandonGapAbove(EntryId completeLast) {
-    consensus.abandonGapAbove(completeLast);
+  public void abandonGapAbove(EntryId completeLast, long listedPosition) {
+    consensus.abandonGapAbove(completeLast, listedPosition);
     updateRollbackRecord(loop.nanoTime());
     requestPoll();
   }
@@ -624,6 +624,11 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public boolean sharesLog() {
       return sharedLog.isShared();
+    }
+
+    @Override
+    public long getGenerationEpoch() {
+      return environment.generationEpoch().getAsLong();
     }
 
     @Override

@@ -124,8 +124,11 @@ public interface ReplicatedLog {
    * Precedes {@link #acceptDataLoss}. If this log has a gap that ends after {@code completeLast},
    * the newest entry whose whole history a reachable replica holds, it discards the entries after
    * that gap and counts as an empty disk.
+   *
+   * @param listedPosition the highest position clock when the command listed the logs. After a
+   *     commit above it the call does nothing, because the shard has had a quorum since
    */
-  void abandonGapAbove(EntryId completeLast);
+  void abandonGapAbove(EntryId completeLast, long listedPosition);
 
   CommittedHistory getCommittedHistory();
 

@@ -7,11 +7,13 @@ import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.transport.Network;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * What one replica's log needs from its process, besides {@link NodeReplication}.
  *
  * @param knownVoters the configuration until the replica's data has one
+ * @param generationEpoch see {@link NodeReplication.Environment#generationEpoch}
  */
 public record ReplicationEnvironment(
     ReplicaSpec spec,
@@ -20,4 +22,5 @@ public record ReplicationEnvironment(
     Network network,
     PositionClock clock,
     ClosedPositionExchange closedPositions,
-    Counters counters) {}
+    Counters counters,
+    LongSupplier generationEpoch) {}

@@ -84,39 +84,47 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
         throw new CommandException(
             "nothing was changed; to proceed, repeat the command with --accept-data-loss");
       }
-      List<String> nodeIds =
-          plans.stream()
-              .flatMap(plan -> plan.running().stream())
-              .map(ClusterStatus.Replica::node)
-              .distinct()
-              .toList();
       long position = findHighestClock(status);
       DataDirectory.requireConfigUser(config);
-      ClusterGeneration generation = generationChange.startGeneration(position);
-      output.printf(
-          "%s now has the cluster_generation \"%s\". Copy it to every host that stays in the cluster.%n",
-          config.getFile(), generation);
-      List<String> errors =
-          ClusterAdmin.formatErrors(
-              admin.sendRequest(
-                  nodeIds,
-                  new AdminRequest.AcceptDataLoss(
-                      plans.stream()
-                          .collect(
-                              Collectors.toMap(
-                                  RecoveryPlan::shard, plan -> plan.findNewestLast(position))),
-                      generation.recoveryEpoch(),
-                      plans.stream()
-                          .collect(
-                              Collectors.toMap(
-                                  RecoveryPlan::shard, RecoveryPlan::findCompleteLast)))));
-      if (!errors.isEmpty()) {
-        throw new CommandException(
-            "some nodes did not answer, but the recovery can still start within a minute:"
-                + Polling.formatProblems(errors));
-      }
+      generationChange.startGeneration(
+          position,
+          (generation, lockOwnerId) -> {
+            output.printf(
+                "%s now has the cluster_generation \"%s\". Copy it to every host that stays in the cluster.%n",
+                config.getFile(), generation);
+            sendAcceptance(admin, plans, position, generation, lockOwnerId);
+          });
       new RecoveryMonitor(admin, plans.stream().map(RecoveryPlan::shard).toList())
           .waitUntilDurable(output);
+    }
+  }
+
+  private static void sendAcceptance(
+      ClusterAdmin admin,
+      List<RecoveryPlan> plans,
+      long position,
+      ClusterGeneration generation,
+      long lockOwnerId) {
+    List<String> nodeIds =
+        plans.stream()
+            .flatMap(plan -> plan.running().stream())
+            .map(ClusterStatus.Replica::node)
+            .distinct()
+            .toList();
+    AdminRequest request =
+        new AdminRequest.AcceptDataLoss(
+            plans.stream()
+                .collect(
+                    Collectors.toMap(RecoveryPlan::shard, plan -> plan.findNewestLast(position))),
+            generation.recoveryEpoch(),
+            plans.stream()
+                .collect(Collectors.toMap(RecoveryPlan::shard, RecoveryPlan::findCompleteLast)),
+            lockOwnerId);
+    List<String> errors = ClusterAdmin.formatErrors(admin.sendRequest(nodeIds, request));
+    if (!errors.isEmpty()) {
+      throw new CommandException(
+          "some nodes did not confirm the request, but the recovery can still start within a minute; repeat the command if a shard then has no primary:"
+              + Polling.formatProblems(errors));
     }
   }
 
@@ -190,7 +198,7 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
     return List.of(shard);
   }
 
-  private static long findHighestClock(ClusterStatus status) {
+  static long findHighestClock(ClusterStatus status) {
     return status.replicas().stream()
         .flatMap(replica -> Stream.ofNullable(replica.state()))
         .mapToLong(state -> state.closedPosition() + state.lagNanos())

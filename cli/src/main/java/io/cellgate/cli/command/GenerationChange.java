@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -89,6 +90,15 @@ final class GenerationChange {
    * @param clockPosition the highest position clock in the cluster
    */
   ClusterGeneration startGeneration(long clockPosition) {
+    return startGeneration(clockPosition, (_, _) -> {});
+  }
+
+  /**
+   * Like {@link #startGeneration(long)}, and runs {@code startRecovery} with the new generation and
+   * the {@link AdminRequest.UnderLock#lockOwnerId} before it releases the lock.
+   */
+  ClusterGeneration startGeneration(
+      long clockPosition, ObjLongConsumer<ClusterGeneration> startRecovery) {
     ClusterConfig config = admin.getConfig();
     long clusterAgeNanos = clockPosition - config.getTopology().getInitialPosition();
     SecureRandom random = new SecureRandom();
@@ -106,8 +116,9 @@ final class GenerationChange {
       TopologyFile.updateFile(
           config, stored -> stored.withSettings(stored.getSettings().withGeneration(child)));
       sendToMembers(new AdminRequest.ActivateGeneration(child, lock.getOwnerId()));
+      sendToMembers(new AdminRequest.DiscardCommitVotes());
+      startRecovery.accept(child, lock.getOwnerId());
     }
-    sendToMembers(new AdminRequest.DiscardCommitVotes());
     return child;
   }
 

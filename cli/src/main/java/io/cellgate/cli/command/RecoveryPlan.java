@@ -19,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a forced recovery would do to the {@code running} voters of {@code shard}. A learner's log
@@ -167,15 +169,36 @@ record RecoveryPlan(int shard, List<Replica> running, long runningVoterCount) {
   /** Returns whether the log of {@code replica} has skipped entries that no running voter has. */
   boolean hasUnfillableGap(Replica replica) {
     ReplicationStatus.Gap gap = getLog(replica).gap();
-    return gap != null && EntryId.LOG_ORDER.compare(gap.last(), findCompleteLast()) > 0;
+    return gap != null && running.stream().noneMatch(voter -> reachesEntry(voter, gap.last()));
   }
 
-  /** Returns the newest entry whose whole history one running voter holds. */
+  /** A log can end in an uncommitted entry of a later term, below the index of {@code entry}. */
+  private static boolean reachesEntry(Replica voter, EntryId entry) {
+    EntryId last = getLastBeforeGap(voter);
+    return last.term() >= entry.term() && last.index() >= entry.index();
+  }
+
+  /**
+   * Returns the newest entry whose whole history one running voter holds, and that precedes the end
+   * of every gap that cannot be filled.
+   */
   EntryId findCompleteLast() {
-    return running.stream()
-        .map(RecoveryPlan::getLastBeforeGap)
+    List<EntryId> unfillableEnds = listGapEnds(this::hasUnfillableGap);
+    return Stream.concat(
+            running.stream().map(RecoveryPlan::getLastBeforeGap),
+            listGapEnds(replica -> !hasUnfillableGap(replica)).stream())
+        .filter(last ->
+            unfillableEnds.stream().allMatch(end -> EntryId.LOG_ORDER.compare(last, end) < 0))
         .max(EntryId.LOG_ORDER)
         .orElse(EntryId.NONE);
+  }
+
+  private List<EntryId> listGapEnds(Predicate<Replica> filter) {
+    return running.stream()
+        .filter(filter)
+        .flatMap(replica -> Stream.ofNullable(getLog(replica).gap()))
+        .map(ReplicationStatus.Gap::last)
+        .toList();
   }
 
   private static EntryId getLastBeforeGap(Replica replica) {

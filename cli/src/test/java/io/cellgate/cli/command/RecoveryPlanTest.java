@@ -190,6 +190,30 @@ class RecoveryPlanTest {
         .isEqualTo(new EntryId(3, 100, 7));
   }
 
+  @Test
+  void shorterLogOfALaterTermFillsNoGap() {
+    Replica deposed = createReplica("a-0", 4, 500, true, Map.of());
+    Replica skipping = createReplicaWithGap(/* skippedIndex= */ 900, Map.of());
+    RecoveryPlan plan = new RecoveryPlan(0, List.of(deposed, skipping, empty));
+
+    assertThat(plan.hasUnfillableGap(skipping)).isTrue();
+    assertThat(plan.findCompleteLast()).isEqualTo(new EntryId(3, 100, 1));
+
+    RecoveryPlan planWithSource = new RecoveryPlan(0, List.of(deposed, skipping, older));
+    assertThat(planWithSource.hasUnfillableGap(skipping)).isFalse();
+    assertThat(planWithSource.findCompleteLast()).isEqualTo(new EntryId(4, 500, 0));
+  }
+
+  @Test
+  void shorterLogOfALaterTermStillFillsAnEarlierGap() {
+    Replica deposed = createReplica("a-0", 4, 500, true, Map.of());
+    Replica fillable = createReplicaWithGap(/* skippedIndex= */ 400, Map.of());
+    Replica unfillable = createReplicaWithGap(/* skippedIndex= */ 900, Map.of());
+
+    assertThat(new RecoveryPlan(0, List.of(deposed, fillable, unfillable)).findCompleteLast())
+        .isEqualTo(new EntryId(3, 400, 2));
+  }
+
   /** Its log has the entries through 100, and those above {@code skippedIndex} through 2000. */
   private static Replica createReplicaWithGap(
       long skippedIndex, Map<String, HistoryComparison> comparisons) {

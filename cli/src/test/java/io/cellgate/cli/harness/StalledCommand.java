@@ -42,7 +42,7 @@ public final class StalledCommand {
   }
 
   /** A release under the owner's id has the effect of the expiry, without its 30 s. */
-  private static void endLease(TestCluster cluster) {
+  public static void endLease(TestCluster cluster) {
     try {
       String log =
           Files.readString(new DataDirectory(cluster.getConfig(), "node-a-0").getLogFile());

@@ -245,7 +245,7 @@ class LocalClusterIT extends AbstractCommandsIT {
       assertThat(
               admin.sendRequest(
                   List.of(getNodeId("shard-0-a-0")),
-                  new AdminRequest.AcceptDataLoss(Map.of(0, EntryId.NONE), 1, Map.of())))
+                  new AdminRequest.AcceptDataLoss(Map.of(0, EntryId.NONE), 1, Map.of(), null)))
           .containsValue("only the operator may change a process");
     }
   }

@@ -407,7 +407,10 @@ public final class Consensus {
   }
 
   /** See {@link ReplicatedLog#abandonGapAbove}. */
-  public void abandonGapAbove(EntryId completeLast) {
+  public void abandonGapAbove(EntryId completeLast, long listedPosition) {
+    if (replica.getKnownCommit().position() > listedPosition) {
+      return;
+    }
     if (replica.hasGap() && EntryId.LOG_ORDER.compare(log.getContiguousBase(), completeLast) > 0) {
       LOGGER.warn("{} discards the entries after {}", getReplicaId(replica.index), log.findGap());
       startIncarnation();

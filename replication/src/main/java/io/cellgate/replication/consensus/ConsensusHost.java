@@ -31,6 +31,11 @@ public interface ConsensusHost {
     return false;
   }
 
+  /** Returns the lowest recovery epoch that a shard may start in the process's generation. */
+  default long getGenerationEpoch() {
+    return 0;
+  }
+
   RandomGenerator getRandom();
 
   boolean isConnected(int replica);

@@ -263,9 +263,13 @@ public final class LocalReplica {
     }
   }
 
-  /** Returns the term of an election that discards entries. */
+  /**
+   * Returns the term of an election that discards entries. The acceptances of its voters suffice,
+   * so this replica may have received no {@link #minRecoveryEpoch}.
+   */
   long chooseRecoveryTerm() {
-    return RecoveryEpoch.chooseNextTerm(log.getTerm(), minRecoveryEpoch, host.getRandom());
+    long minEpoch = Math.max(minRecoveryEpoch, host.getGenerationEpoch());
+    return RecoveryEpoch.chooseNextTerm(log.getTerm(), minEpoch, host.getRandom());
   }
 
   /** Ends an acceptance of data loss that has started no recovery epoch by its deadline. */

@@ -128,6 +128,7 @@ public sealed interface AdminRequest {
   record AcceptDataLoss(
       Map<Integer, EntryId> newestLastByShard,
       long minRecoveryEpoch,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, EntryId> completeLastByShard)
-      implements AdminRequest {}
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, EntryId> completeLastByShard,
+      @Nullable Long lockOwnerId)
+      implements UnderLock {}
 }

@@ -349,7 +349,8 @@ public final class NodeProcess {
             clock,
             logDisk,
             new FileSystemDisk(rollbackRecordDirectory),
-            context.counters());
+            context.counters(),
+            () -> context.generations().getState().active().recoveryEpoch());
     NodeReplication replication =
         LogOpener.openWithRetries(
             () ->

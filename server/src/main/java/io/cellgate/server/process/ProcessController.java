@@ -180,7 +180,7 @@ final class ProcessController {
           executeOnReplicas(
               Set.of(shard),
               replica -> {
-                replica.abandonGapAbove(completeLast);
+                replica.abandonGapAbove(completeLast, last.position());
                 replica.acceptDataLoss(last, request.minRecoveryEpoch());
               });
         });

@@ -198,8 +198,8 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
-  public void abandonGapAbove(EntryId completeLast) {
-    log.abandonGapAbove(completeLast);
+  public void abandonGapAbove(EntryId completeLast, long listedPosition) {
+    log.abandonGapAbove(completeLast, listedPosition);
   }
 
   @Override

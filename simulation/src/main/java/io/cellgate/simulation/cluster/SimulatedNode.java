@@ -162,7 +162,8 @@ public final class SimulatedNode extends Member {
                 clock,
                 logDisk,
                 recordDisk,
-                cluster.getCounters()),
+                cluster.getCounters(),
+                () -> 0),
             cluster.getConfig().replication(),
             createCluster,
             getSpecs().stream()

@@ -395,6 +395,27 @@ final class LogGapTest {
   }
 
   @Test
+  void delayedForcedRecoveryDiscardsNoLaterCommit() {
+    createShard(/* archivesLog= */ false, NO_DELAY);
+    EntryId listedLast = shard.getReplica(0).log.getLastAppended();
+    long listedPosition = shard.getReplica(0).clock.getPosition();
+    startGaps(SimulatedReplica::kill, 2, 3);
+    shard.getReplicas(1, 4).forEach(SimulatedReplica::kill);
+    EntryId entry = assertCommitWithin5Seconds();
+    shard.getReplica(0).kill();
+    shard.runFor(3000);
+
+    for (SimulatedReplica replica : shard.getReplicas(2, 3)) {
+      replica.log.abandonGapAbove(listedLast, listedPosition);
+      replica.log.acceptDataLoss(listedLast, 1);
+    }
+    shard.getReplicas(1, 4).forEach(SimulatedReplica::start);
+    fillGaps();
+    assertThat(shard.invariants.isCommitted(entry)).isTrue();
+    assertThat(shard.getReplica(4).log.getCommitted().index()).isGreaterThan(entry.index());
+  }
+
+  @Test
   void forcedRecoveryJoinsTwoLogsWithDisjointGaps() {
     createShard(/* archivesLog= */ true, NO_DELAY);
     startGaps(SimulatedReplica::kill, 2);

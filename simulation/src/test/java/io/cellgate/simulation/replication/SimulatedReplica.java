@@ -122,7 +122,8 @@ final class SimulatedReplica {
             clock,
             disk.attach(process, this::recordSyncedPositions),
             rollbackRecord.attach(process, _ -> {}),
-            counters);
+            counters,
+            () -> 0);
     multiplexer =
         new Multiplexer(process, shard.network.attach(process), shard.topology::getProcessId);
     replication = null;

@@ -189,7 +189,9 @@ final class SimulatedShard {
             .map(SimulatedReplica::getLastBeforeGap)
             .max(EntryId.LOG_ORDER)
             .orElseThrow();
-    running.forEach(replica -> replica.log.abandonGapAbove(completeLast));
+    long listedPosition =
+        running.stream().mapToLong(replica -> replica.clock.getPosition()).max().orElseThrow();
+    running.forEach(replica -> replica.log.abandonGapAbove(completeLast, listedPosition));
     EntryId newestLast =
         running.stream()
             .map(replica -> replica.log.getLastAppended())
