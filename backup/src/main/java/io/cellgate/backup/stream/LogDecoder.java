@@ -133,7 +133,7 @@ final class LogDecoder {
       return;
     }
     if (entry.payload().length > 0 && !ShardConfiguration.isEntry(entry.payload())) {
-      Command command = Command.readFrom(new ByteReader(Fragments.join(payloads)));
+      Command command = decodeCommand(payloads, isNew);
       boolean hasWrites = command instanceof Command.Commit || command instanceof Command.Prepare;
       if (isNew && hasWrites && entry.position() <= takenPosition) {
         // Restored disks have undone a closed position that was in no entry.
@@ -142,6 +142,23 @@ final class LogDecoder {
       addCommand(command, entry.position(), isNew);
     }
     commandEndIndex = readIndex;
+  }
+
+  /**
+   * The cursor is between two commands of the history that the stream has seen. After a fork it can
+   * be inside a fragmented command, whose remainder precedes the comparison at {@code last}.
+   */
+  private Command decodeCommand(List<byte[]> payloads, boolean isNew) {
+    try {
+      return Command.readFrom(new ByteReader(Fragments.join(payloads)));
+    } catch (RuntimeException error) {
+      if (isNew) {
+        throw error;
+      }
+      StreamLostException fork = StreamLostException.createForkError(shard, readIndex);
+      fork.addSuppressed(error);
+      throw fork;
+    }
   }
 
   private void addCommand(Command command, long position, boolean isNew) {

@@ -74,6 +74,20 @@ class LogDecoderTest {
   }
 
   @Test
+  void detectsAForkThatPutsItsCursorInsideACommand() {
+    appendCommit(100);
+    appendCommit(200);
+    appendCommit(300);
+    readLog(decoder).takeChanges(150);
+    log.clear();
+    appendCommand(500, new Command.Watermark(1));
+    appendCommit(600);
+    appendCommit(700);
+    appendCommit(800);
+    assertThatThrownBy(() -> readLog(resumeAt(150))).isInstanceOf(StreamLostException.class);
+  }
+
+  @Test
   void detectsAWriteBelowAPositionThatWasClosed() {
     appendCommit(100);
     readLog(decoder).takeChanges(150);
