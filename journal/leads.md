@@ -4,9 +4,6 @@ Model testers left these without a reproduction. They are from reading, unless a
 
 ## Could lose data or give a wrong answer
 
-- `AcceptDataLoss` is sent after the command's lock is released, and `abandonGapAbove` does not check for a primary. A stalled `force-recovery` could make the replicas with gaps of a healthy shard discard acknowledged entries. They then count as empty.
-- `RecoveryPlan` compares a gap's end only by log order, so an uncommitted entry of a later term and a lower index counts as its source.
-- Seen once: a forced recovery got epoch 1 instead of its generation's, apparently because its candidate won before its own acceptance arrived. One attempt to cause F140 with it failed.
 - Seen: `USE` accepts a database whose acknowledged `DROP` is in doubt. Its tables stay blocked.
 - Seen before `finalize-upgrade`: a unique expression key that is added under writes can accept a value with excess trailing spaces, as in 7db1afcd.
 
@@ -16,7 +13,7 @@ Model testers left these without a reproduction. They are from reading, unless a
 - Seen: a burst of 400 to 800 cheap reads of all shards loses 2 to 40% to 9002 after 1 s. 7db1afcd served them in 1.3 to 3 s.
 - F60: a dump with `--skip-extended-insert --no-autocommit` commits once for each row.
 - Seen: `RENAME TABLE` and `TRUNCATE` by another connection succeed on a table that a dump is loading. The load's `COMMIT` then gets 1213 or 9004, and the table is empty.
-- `backup --follow` starts a new stream only after a `StreamLostException`. Any other error that depends on the stored cursor repeats at each start, as R184 did.
+- `RecoveryPlan` counts an uncommitted tail of a later term as a gap's source if it reaches the gap's last index ([R213](bugs/R213-shorter-log-counts-as-source-of-a-gap.md)). `force-recovery` would fail until that node is emptied.
 - After a forced recovery during an upgrade, moves need `finalize-upgrade`.
 - Seen: a rolling upgrade under load had four outages of 33 to 93 s while three clusters shared three cores. A shorter run alone had none.
 - Seen: on saturated cores, replica reads took 9 to 14 s just after a site's restart, for three testers. `ReplicaCall` has no timeout of its own while a request is outstanding, but no read hung: with all nodes stopped, or running for 2% of the time, each of 11 reads got 9001 within 4.8 s.
