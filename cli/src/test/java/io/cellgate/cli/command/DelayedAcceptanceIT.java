@@ -68,7 +68,8 @@ class DelayedAcceptanceIT {
       assertThat(cluster.getAdmin().sendRequest(wipedIds, request)).isEmpty();
       cluster.waitUntilServing();
 
-      assertThat(RecoveryEpoch.fromTerm(getLog(cluster.getStatus().getReplicas(0).getFirst()).term()))
+      assertThat(
+              RecoveryEpoch.fromTerm(getLog(cluster.getStatus().getReplicas(0).getFirst()).term()))
           .isGreaterThanOrEqualTo(generation.recoveryEpoch());
     }
   }
