@@ -5,14 +5,12 @@ Model testers left these without a reproduction. They are from reading, unless a
 ## Could lose data or give a wrong answer
 
 - Seen: `USE` accepts a database whose acknowledged `DROP` is in doubt. Its tables stay blocked.
-- Seen before `finalize-upgrade`: a unique expression key that is added under writes can accept a value with excess trailing spaces, as in 7db1afcd.
 
 ## Could hang or refuse
 
 - W1: with two required hosts, a write needs readable replicas on two other hosts, and a new router needs three hosts. It finds only two if its site's nodes are lost and each other site has one host.
 - Seen: a burst of 400 to 800 cheap reads of all shards loses 2 to 40% to 9002 after 1 s. 7db1afcd served them in 1.3 to 3 s.
 - F60: a dump with `--skip-extended-insert --no-autocommit` commits once for each row.
-- Seen: `RENAME TABLE` and `TRUNCATE` by another connection succeed on a table that a dump is loading. The load's `COMMIT` then gets 1213 or 9004, and the table is empty.
 - `RecoveryPlan` counts an uncommitted tail of a later term as a gap's source if it reaches the gap's last index ([R213](bugs/R213-shorter-log-counts-as-source-of-a-gap.md)). `force-recovery` would fail until that node is emptied.
 - After a forced recovery during an upgrade, moves need `finalize-upgrade`.
 - Seen: a rolling upgrade under load had four outages of 33 to 93 s while three clusters shared three cores. A shorter run alone had none.

@@ -60,6 +60,10 @@ final class HeldTableLocks {
     return tables.isEmpty();
   }
 
+  long getOwnerId() {
+    return ownerId;
+  }
+
   /** Locks {@code names}, whose default is {@code database}. The connection holds no lock. */
   void acquire(List<TableName> names, @Nullable String database, Callback<Long> callback) {
     List<TableName> qualifiedNames =

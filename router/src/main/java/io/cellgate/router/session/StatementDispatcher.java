@@ -31,6 +31,7 @@ import io.cellgate.sql.parser.Parser;
 import io.cellgate.sql.type.Numbers;
 import io.cellgate.sql.type.ValueBudget;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -474,7 +475,8 @@ final class StatementDispatcher {
         new DdlChecks(
             !state.getSettings().hasKeyChecksOff(),
             state.getSettings().checksForeignKeys,
-            !state.getSettings().planOptions.timeZone().isUtc());
+            !state.getSettings().planOptions.timeZone().isUtc(),
+            OptionalLong.of(state.tableLocks.getOwnerId()));
     runningDdl =
         state.namedLocks.executeDdl(resolved, database, checks, responder.continueWith(respond));
   }

@@ -42,6 +42,40 @@ class TableLockTest extends SessionFixture {
     assertThat(queryRow(other, TOTAL)).isEqualTo("150");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE stock",
+        "RENAME TABLE stock TO renamed",
+        "RENAME TABLE notes TO renamed, stock TO notes",
+        "ALTER TABLE stock RENAME TO renamed",
+        "ALTER TABLE stock MODIFY quantity INT NOT NULL FIRST",
+        "CREATE INDEX by_quantity ON stock (quantity)"
+      })
+  void otherConnectionsCannotChangeAPartlyLoadedTable(String ddl) throws SQLException {
+    assertFails(other, ddl, 1027);
+
+    execute(connection, "INSERT INTO stock VALUES (5, 50)", "ALTER TABLE stock ENABLE KEYS");
+    execute(connection, "UNLOCK TABLES");
+
+    assertThat(queryRow(other, TOTAL)).isEqualTo("150");
+    execute(other, ddl);
+  }
+
+  @Test
+  void expiredLockBlocksNoDdl() throws SQLException {
+    cluster.advancePosition(TableLock.LEASE.toNanos() + 1000);
+    execute(other, "TRUNCATE stock");
+    assertThat(queryRow(other, "SELECT COUNT(*) FROM stock")).isEqualTo("0");
+  }
+
+  /** The lock of a crashed router must not block the repetition of a restore. */
+  @Test
+  void lockedTableCanBeDropped() throws SQLException {
+    execute(other, "DROP TABLE stock", "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)");
+    assertFails(connection, "INSERT INTO stock VALUES (5, 50)", 1100);
+  }
+
   @Test
   void ownerUsesOnlyTheLockedTable() throws SQLException {
     execute(connection, INCREMENT);

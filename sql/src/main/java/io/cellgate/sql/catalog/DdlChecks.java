@@ -1,5 +1,7 @@
 package io.cellgate.sql.catalog;
 
+import java.util.OptionalLong;
+
 /**
  * The checks of DDL that depend on the session.
  *
@@ -7,8 +9,11 @@ package io.cellgate.sql.catalog;
  * @param foreignKeys the value of {@code foreign_key_checks}
  * @param timeZone whether the session's {@code time_zone} is not UTC, so that {@link DdlTimeZone}
  *     applies
+ * @param lockOwnerId the session's {@link TableLock#ownerId}, or empty for the router's own DDL,
+ *     which no lock blocks
  */
-public record DdlChecks(boolean tableSizes, boolean foreignKeys, boolean timeZone) {
-  /** Those of a new session. */
-  public static final DdlChecks ALL = new DdlChecks(true, true, false);
+public record DdlChecks(
+    boolean tableSizes, boolean foreignKeys, boolean timeZone, OptionalLong lockOwnerId) {
+  /** Those of a new session's settings, for DDL that the router issues itself. */
+  public static final DdlChecks ALL = new DdlChecks(true, true, false, OptionalLong.empty());
 }

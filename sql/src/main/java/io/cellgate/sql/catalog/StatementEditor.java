@@ -95,7 +95,7 @@ final class StatementEditor {
               drop.ifExists(),
               name -> views.dropView(resolveDatabase(name.database()), name.name()));
       case DdlStatement.TruncateTable truncate -> {
-        CatalogTable table = getTable(truncate.table());
+        CatalogTable table = getUnlockedTable(truncate.table());
         relatedTables.checkTruncated(table.definition());
         objects.tables.remove(table.definition().id());
         editor.putTable(TableBuilder.createEmptyCopy(table, editor.allocateTableId()));
@@ -255,7 +255,7 @@ final class StatementEditor {
       views.renameView(view, resolveDatabase(rename.target().database()), rename.target().name());
       return;
     }
-    TableBuilder builder = new TableBuilder(getTable(rename.source()));
+    TableBuilder builder = new TableBuilder(getUnlockedTable(rename.source()));
     checkUnusedName(rename.target());
     builder.rename(resolveDatabase(rename.target().database()), rename.target().name());
     putCheckedTable(builder);
@@ -265,7 +265,7 @@ final class StatementEditor {
     if (alter.ifExists() && findTable(alter.table()) == null) {
       return Optional.empty();
     }
-    CatalogTable table = JobPlanner.removeRepeatedJob(alter, getTable(alter.table()));
+    CatalogTable table = JobPlanner.removeRepeatedJob(alter, getUnlockedTable(alter.table()));
     if (checks.timeZone()) {
       DdlTimeZone.checkAlteration(alter, table.definition());
     }
@@ -440,6 +440,13 @@ final class StatementEditor {
           ? Catalog.createUnknownTableError(database, name.name())
           : Catalog.createWrongTypeError(database, name.name(), "BASE TABLE");
     }
+    return table;
+  }
+
+  /** DROP ignores locks, so that the lock of a crashed router does not block a repeated restore. */
+  private CatalogTable getUnlockedTable(TableName name) {
+    CatalogTable table = getTable(name);
+    checks.lockOwnerId().ifPresent(ownerId -> TableLock.checkAccess(table, ownerId, editor));
     return table;
   }
 

@@ -32,6 +32,16 @@ public record TableLock(long tableId, long ownerId, long expiryPosition, boolean
         "Table '%s' was not locked with LOCK TABLES, or its lock has expired".formatted(table));
   }
 
+  /**
+   * Throws error 1027 if {@code table} has an unexpired lock whose owner is not {@code ownerId}.
+   */
+  static void checkAccess(CatalogTable table, long ownerId, CatalogEditor editor) {
+    TableLock lock = editor.getObjects().locks.get(table.definition().id());
+    if (lock != null && lock.ownerId != ownerId && lock.expiryPosition > editor.getPosition()) {
+      throw createLockedError(table.definition().name());
+    }
+  }
+
   static void applyChange(
       DdlStatement.ChangeTableLocks change,
       Function<TableName, CatalogTable> getTable,

@@ -1,0 +1,14 @@
+# R215: DDL ignores the table lock of a dump
+
+Verdict: fixed. Test: `TableLockTest.otherConnectionsCannotChangeAPartlyLoadedTable`
+
+A model tester of the core saw `RENAME TABLE` and `TRUNCATE` succeed on a table that a dump was loading. On real processes, both made the load fail, and a rename left the partly loaded table under its new name.
+`ALTER TABLE t MODIFY b INT AFTER id` was worse: the load continued with no error, and stored its later values in the wrong columns. MySQL makes all three wait.
+
+**Cause.** Only plans were compared with the lock, and DDL has no plan.
+
+**Fix.** `ALTER TABLE`, `RENAME TABLE` and `TRUNCATE` get 1027 inside their catalog transaction if another connection has an unexpired lock on the table. On real processes, the load then finished with the right rows, with and without autocommit.
+
+**Exempt.** `DROP`, because a repeated restore begins with it, and the lock of a crashed router lasts 60 s; the load then gets an error. So is the router's own reset of an `AUTO_INCREMENT` counter, which the load itself can need, and a schema job that began before the lock.
+
+**Cost.** After a router's crash, these statements are refused until its lock expires. A router of 7db1afcd still runs them.
