@@ -2,10 +2,6 @@
 
 Model testers left these without a reproduction. They are from reading, unless a line says "seen". [bugs/README.md](bugs/README.md#leads) has older ones.
 
-## Could lose data or give a wrong answer
-
-- Seen: `USE` accepts a database whose acknowledged `DROP` is in doubt. Its tables stay blocked.
-
 ## Could hang or refuse
 
 - W1: with two required hosts, a write needs readable replicas on two other hosts, and a new router needs three hosts. It finds only two if its site's nodes are lost and each other site has one host.

@@ -8,7 +8,7 @@ Found by a model tester of the fix of [F93](F93-restore-repeats-generated-ids.md
 
 **Cause.** A primary cannot tell a restart from a restore, so it refuses the range until the router has read the counter.
 
-**Not attempted.** A router could read its counters when any node restarts, which only shortens the exposure. Undoing F93 would bring back duplicate ids, which is worse than a refusal.
+Undoing F93 would bring back duplicate ids, which is worse than a refusal.
 
 Refusing only on a primary that started unverified was rejected by reading. After a restore and a second, verified restart, an idle router's old range would be accepted. That needs the position of the last unverified start on disk.
 
@@ -18,3 +18,12 @@ That attempt, applied again, gave id 130 twice in R176's new test.
 
 **Other evidence from the inserting shard** was rejected by reading, such as the position of its last election without a verified majority. With six nodes, three of that shard's replicas can be down from the copy to the restore,
 while the counter's shard runs on and is then restored. The inserting shard then elects a primary as after any restart. Only the counter's shard can vouch for a range.
+
+**A third attempt**, [`read-counters-periodically.patch`](../alternatives/read-counters-periodically.patch), has each router read each counter that it has used every 2 s. It ran once on real processes with two shards.
+
+| Order of the faults | Insert without the patch | With it |
+|---|---|---|
+| The inserting shard's nodes restart, and 5 s later the counter's shard loses its quorum | 9003 | Succeeds |
+| The quorum is lost, and then those nodes restart | Not run | 9003 |
+
+It was not kept. It leaves the second order, and costs a transaction on a primary for each table and router every 2 s, also on an idle cluster. By reading, it would also start a counter's scan or reset that no statement needs.

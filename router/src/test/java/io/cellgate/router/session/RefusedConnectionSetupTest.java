@@ -1,15 +1,18 @@
 package io.cellgate.router.session;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static io.cellgate.router.session.Sql.assertFails;
 import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.Sql.queryRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.error.ClusterError;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drivers and pools log in and select a database inside other calls of the application. */
 class RefusedConnectionSetupTest extends SessionFixture {
@@ -49,5 +52,22 @@ class RefusedConnectionSetupTest extends SessionFixture {
     connection.setCatalog("app");
     assertThat(queryRow(connection, "SELECT DATABASE()")).isEqualTo("app");
     assertFails(connection, "USE missing", 9001);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R217: USE accepts a dropped database while the catalog cannot be read",
+      withExceptions = KnownBugException.class)
+  void useOfDroppedDatabaseFailsWithoutReplicas() throws SQLException {
+    execute(connection, "CREATE DATABASE other");
+    ObservedCluster view = cluster.createView();
+    Connection client = server.connect(server.startRouter(SessionLimits.DEFAULT, null, view));
+    execute(client, "USE other", "USE app");
+    view.catalogFailure = ClusterError.NOT_FRESH;
+    execute(connection, "DROP DATABASE other");
+    execute(
+        client, "SET position_token = '" + queryRow(connection, "SELECT @@position_token") + "'");
+
+    runCheck("Expecting code to raise a throwable", () -> assertFails(client, "USE other", 9001));
   }
 }

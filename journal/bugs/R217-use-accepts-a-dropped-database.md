@@ -1,0 +1,15 @@
+# R217: USE accepts a dropped database while DDL is in doubt
+
+Verdict: open. Test: `RefusedConnectionSetupTest.useOfDroppedDatabaseFailsWithoutReplicas` (expected to fail)
+
+Found by a model tester of transactions. In a repetition on real processes, `fault lag` delayed a router's RESOLVE. That router and one of two shards were stopped when its `DROP DATABASE` returned.
+`USE` of that database succeeded on another router 8 s later, while `SHOW DATABASES` got 9001. Without the delay it got 1049, and so it did once the processes resumed.
+
+**Cause.** `USE` and a login accept any database of the cached catalog, [on purpose](X-session-refused-use-keeps-other-database.md). DDL in doubt keeps that cache from being refreshed.
+The connection is then like one that selected the database before the `DROP`: shards check each statement on its tables.
+
+**Attempt.** With [`use-reads-the-catalog.patch`](../alternatives/use-reads-the-catalog.patch), `USE` needs a successful read of the catalog. The dropped database then got 9001 on real processes.
+So did every other database, after 4 s, and a login that named one got 1053. That is the outage of [F100](F100-ddl-in-doubt-locks-out-accounts.md) on healthy shards.
+It also fails `useOfCachedDatabaseSucceedsWithoutReplicas`, which keeps a pool from lending a connection with the wrong database. It was not kept.
+
+**Not built.** A shard program could read that database's key alone, as one does for an account. Each login with a database would then wait for it while the catalog is overdue.
