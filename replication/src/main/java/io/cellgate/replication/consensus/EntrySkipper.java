@@ -26,6 +26,12 @@ final class EntrySkipper {
   /** The gap as the last offer that this process took has left it. */
   private @Nullable LogGap lastGap;
 
+  /**
+   * Whether the log after a gap has been at the node's limit since this replica was last caught up.
+   * It then lags because it refuses entries, and would do so again after each further skip.
+   */
+  private boolean hasReachedLimit;
+
   EntrySkipper(LocalReplica replica, Counters counters) {
     this.skipCount = counters.getCounter("replication_log_skips_total");
     this.extensionCount = counters.getCounter("replication_log_gap_extensions_total");
@@ -40,6 +46,9 @@ final class EntrySkipper {
     long skippedCount = offer.skipped().index() - log.getLast().index();
     LogGap gap = log.findGap();
     if (gap == null && replica.host.getGapUsage() == GapOptions.Usage.ABOVE_LIMIT) {
+      return false;
+    }
+    if (hasReachedLimit && !offer.needsCopy() && (gap == null || hasFillingBegun(gap))) {
       return false;
     }
     long droppedCount =
@@ -68,12 +77,27 @@ final class EntrySkipper {
     }
     boolean converges =
         lastGap == null
-            || lastGap.previous().equals(gap.previous())
+            || !hasFillingBegun(gap)
             || skipped.index() - gap.previous().index() < lastGap.getEntryCount();
     if (converges && log.hasEntry(skipped)) {
       log.extendGap(skipped);
       recordSkip(extensionCount);
     }
+  }
+
+  /** A copy changes {@code gap} only when it is installed. */
+  private boolean hasFillingBegun(LogGap gap) {
+    return lastGap != null && !lastGap.previous().equals(gap.previous());
+  }
+
+  /** Records that this replica refuses entries, because the log after its gap is at the limit. */
+  void recordLimitReached() {
+    hasReachedLimit = true;
+  }
+
+  /** Records that the log has no gap, and every entry that the primary has committed. */
+  void recordCatchUp() {
+    hasReachedLimit = false;
   }
 
   private void recordSkip(LongAdder counter) {

@@ -99,11 +99,18 @@ final class Follower {
             || leaseTime >= acknowledgedLeaseTime + ACKNOWLEDGEMENT_INTERVAL_NANOS;
     recordClosedPosition(append.closed());
     EntryId previous = append.previous();
+    boolean isAtGapLimit =
+        replica.hasGap() && replica.host.getGapUsage() == GapOptions.Usage.ABOVE_LIMIT;
+    if (isAtGapLimit) {
+      skipper.recordLimitReached();
+    } else if (!replica.hasGap() && append.commitIndex() <= matchIndex) {
+      skipper.recordCatchUp();
+    }
     boolean isBacklogFull =
         log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES
             || log.isNodeBacklogFull()
             || pendingSkip != null
-            || (replica.hasGap() && replica.host.getGapUsage() == GapOptions.Usage.ABOVE_LIMIT);
+            || isAtGapLimit;
     if (missingIndex == previous.index()) {
       hasComparedHistory = true;
       if (!isBacklogFull) {

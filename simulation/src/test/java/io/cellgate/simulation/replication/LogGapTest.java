@@ -323,6 +323,41 @@ final class LogGapTest {
     }
   }
 
+  /** The link carries 1.5 times the write rate, and the gap is five times the limit. */
+  @Test
+  void replayEndsAlthoughTheLogAfterItsGapReachesTheLimit() {
+    createShard(/* archivesLog= */ true, new GapOptions(0, Long.MAX_VALUE, 1 << 20));
+    blockedFilling.cancel();
+    shard.stopWrites();
+    SimulatedReplica replica = shard.getReplica(4);
+    replica.kill();
+    writeLargeEntries(/* seconds= */ 13);
+    shard.network.limitInboundRate(replica.machine, 600_000);
+    replica.start();
+    writeLargeEntries(/* seconds= */ 80);
+
+    assertThat(replica.getCounter("replication_log_skips_total")).isPositive();
+    assertThat(replica.hasGap()).isFalse();
+    assertThat(replica.log.getCommitted().index())
+        .isGreaterThan(shard.writes.getLast().index() - 100);
+    assertThat(replica.getCounter(INSTALLED_IMAGES)).isZero();
+
+    // A later replay skips again.
+    Cancellable partition = shard.isolate(List.of(replica));
+    writeLargeEntries(/* seconds= */ 15);
+    partition.cancel();
+    writeLargeEntries(/* seconds= */ 12);
+    assertThat(replica.hasGap()).isTrue();
+  }
+
+  /** Writes 400 KB a second. */
+  private void writeLargeEntries(int seconds) {
+    for (int count = 0; count < 50 * seconds; count++) {
+      shard.forEachRunningPrimary(primary -> shard.write(primary, 8000));
+      shard.runFor(20);
+    }
+  }
+
   @Test
   void logAfterAGapLeavesTheSpaceThatTheCopyNeeds() {
     createShard(/* archivesLog= */ false, NO_DELAY);
