@@ -28,7 +28,7 @@ A learner never skips, and nothing skips before cluster version 8.
 | Where the skipped entries go | Into the log, as records that replace nothing | An earlier implementation, whose code was lost, restarted the log and passed them to the state machine only. They then never reached the archive that a stopped `backup --follow` needs. A second log per replica was rejected on paper: the two must be merged under consensus |
 | Who must hold the skipped entries | Three others | All four was the first proposal, but then two replicas of one returning site block each other. One replica in the voter's own site is enough for a site loss, but not for two lost disks |
 | When to skip | At once for a copy; after 1 s of replay | No other delay was measured. So most restarts under load take this path |
-| The log after the gap, which no flush releases | Above 1 GiB per node the gap is extended, if it has shrunk since the last time or has not begun to. Above the heap's size, or the archive's disk limit, the replica accepts no entries | Always extending sends each entry twice, so a link under twice the write rate would never catch up |
+| The log after the gap, which no flush releases | Above 1 GiB per node the gap is extended, if it has shrunk since the last time or has not begun to. Above the heap's size, or the archive's disk limit, the replica accepts no entries, and then skips none that it can replay until it has caught up ([R220](bugs/R220-replay-never-ends-at-gap-limit.md)) | Always extending sends each entry twice, so a link under twice the write rate would never catch up |
 
 ## What the checks found
 
