@@ -13,7 +13,6 @@ Model testers left these without a reproduction. They are from reading, unless a
 - Seen: on saturated cores, replica reads took 9 to 14 s just after a site's restart, for three testers. `ReplicaCall` has no timeout of its own while a request is outstanding, but no read hung: with all nodes stopped, or running for 2% of the time, each of 11 reads got 9001 within 4.8 s.
 - Seen: after R137's fix, 3 of 140 paced statements got 1213 on a busy machine. R58's pacing has no share per account.
 - Seen: R50 also refuses statements that lock no row of the view.
-- Seed 206334 fails through `PrimaryReverter`. It keeps the routers from a reverted node until that has applied the index that it forgot, 532 or more. That tail was uncommitted, the log reached only 511, and the node became primary again.
 - Seen: R98's reproduction still showed its bug twice on saturated cores, and passed once. Compaction is suspected.
 - Seen with gaps, before the last two changes of their disk limit: below 5% free space they closed in 60 and 165 s instead of 20 s, and a node with a heap of 128 MB had 801 MB of log. One site loss stopped writes for 26 s, which six more did not repeat.
 - Gaps were not run above 1 GiB, with millions of small entries, or on 256 shards with an emptied node. Queued copies reserve no disk space.

@@ -27,6 +27,9 @@ public final class HostedReplica {
   /** The last index that a revert with memory has made the replica forget, or -1. */
   private long forgottenIndex = -1;
 
+  /** The replica's term just before that revert. No forgotten entry has a later one. */
+  private long forgottenTerm;
+
   private boolean hadCorruptedEngine;
 
   HostedReplica(SimulatedNode node, ReplicaSpec spec, int indexInNode) {
@@ -91,11 +94,19 @@ public final class HostedReplica {
     if (lostData) {
       NodeStatus status = findStatus();
       lostData =
-          status == null
-              || !status.replication().verified()
-              || status.appliedIndex() <= forgottenIndex;
+          status == null || !status.replication().verified() || !hasPassedForgottenEntries(status);
     }
     return lostData || getEngineFiles().isCorrupted();
+  }
+
+  /**
+   * An uncommitted tail can be discarded, so that an idle log never reaches {@link
+   * #forgottenIndex}. An applied entry of a later term follows each forgotten one that commits.
+   */
+  private boolean hasPassedForgottenEntries(NodeStatus status) {
+    ReplicationStatus log = status.replication();
+    return status.appliedIndex() > forgottenIndex
+        || (log.lastTerm() > forgottenTerm && status.appliedIndex() == log.lastIndex());
   }
 
   /** Records that the replica has stopped, and lacks data at its next start. */
@@ -108,8 +119,9 @@ public final class HostedReplica {
   void recordRevert() {
     ReplicationStatus status = requireNonNull(findStatus()).replication();
     forgottenIndex = status.lastIndex();
+    forgottenTerm = status.term();
     lostData = true;
-    node.cluster.getPrimaryCheck(getShard()).recordRevert(spec.id(), status.term(), forgottenIndex);
+    node.cluster.getPrimaryCheck(getShard()).recordRevert(spec.id(), forgottenTerm, forgottenIndex);
   }
 
   void recordStart(SimulatedProcess process, Replica replica) {
