@@ -113,3 +113,18 @@ A model that had not written the change compared each with its predecessor, by r
 | `ReplicaCopyTest.copyKeepsItsTurnWhileItsSourceRestarts` | With N58, the replica is healthy before its files are deleted, so the test waits 20 ms for the next turn | As strict, but for 20 ms |
 | K4's expected failure in `RevertedMajorityTest` | The holder applies nothing, since it would now apply its own branch before a gap | It also changed four passing cases, which now apply again |
 | Every simulator seed | With N58, it also draws limits for gaps and delays their filling. Half of the site losses follow a catch-up that cannot end | No check changed. Half of all seeds have no limit on the log after a gap |
+| `HostedReplica.isMissingData`, in the simulator | A reverted replica has also caught up once it has applied its whole log, and that ends in a later term than the forgotten entries | The simulator was wrong. In seed 206334 on fef2f8b9 the forgotten tail was uncommitted and the log never reached its index, so `PrimaryReverter` kept the routers from a new primary for good. That seed passes there with this change. No check changed. Not read by a second model |
+| R173's expected failure in `CleanRebootTest` | Accepts only a missing primary, instead of any failed assertion | Stricter. Not read by a second model |
+| K21's case in `NamedCutScenarioTest`, and `RetainedSnapshotTest` | Share their steps with new expected failures. The blocked move must now end after the release, and the checkpoints have a stored entry | Every assertion remains. Not read by a second model |
+
+### Cases that restore what those changes lost
+
+Each of the new ones passed ten runs.
+
+| Lost | Case | Seen to fail |
+|---|---|---|
+| The catch-up rate with the default gaps | `UnflushedBacklogTest.catchUpIsNotRateLimitedWhileCommitsWaitBeforeASkip` | If stalled commits lift no rate limit |
+| The same | `UnflushedBacklogTest.commitsDoNotWaitForARateLimitedCatchUp` | If no skip is offered either |
+| The wait of `force-recovery` (R181) | `RecoveryMonitorTest` | If it returns at the first primary, or counts an unverified voter |
+| The call of `loadPriorCatalog` (F131) | `CatalogRefresherTest` | Without that call |
+| A tight bound on a hot row's queue (R178) | `LockQueueAdmissionTest` | With a limit of 70 waiters or 3 s of grants instead of 64 or 2 s, which `HotRowOverloadScenarioTest` accepts |

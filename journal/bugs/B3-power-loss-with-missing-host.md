@@ -1,6 +1,6 @@
 # B3: After a power loss everywhere, one missing host stops its shards
 
-Verdict: open. Test: `UndetectableFaultTest.shardSurvivesAPowerLossAfterWhichOneHostStaysDown`
+Verdict: open. Test: `UndetectableFaultTest.shardSurvivesAPowerLossAfterWhichOneHostStaysDown`, `shardSurvivesASiteLossDuringTheStartAfterAPowerLoss`
 
 Found by a model that injected faults on real machines: 5 of 6 shards waited.
 

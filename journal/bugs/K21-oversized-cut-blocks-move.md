@@ -1,6 +1,6 @@
 # K21: A named cut that exceeds its disk budget on a new replica blocks the move
 
-Verdict: partly fixed. Test: `NamedCutScenarioTest.cutWhoseCopyExceedsItsDiskBudgetBlocksOnlyAMoveThatLeavesItInOneSite`
+Verdict: partly fixed. Test: `NamedCutScenarioTest.cutWhoseCopyExceedsItsDiskBudgetBlocksOnlyAMoveThatLeavesItInOneSite`. `cutWhoseCopyExceedsItsDiskBudgetBlocksNoMove` is expected to fail.
 
 Found by a model that read the code, and reproduced in the simulator.
 

@@ -1,6 +1,6 @@
 # K36: An export cannot retain its cut on overloaded nodes
 
-Verdict: partly fixed. Tests: `ReadQueueTest.durableRetentionsOfAllShardsPassAStandingQueue`, `RetentionRepliesTest`, `RetentionTimeoutTest`, `NamedCutIdsTest`, `NamedCutScenarioTest.requestThatItsReleaseHasPassedRetainsNothing`
+Verdict: partly fixed. Tests: `ReadQueueTest.durableRetentionsOfAllShardsPassAStandingQueue`, `RetentionRepliesTest`, `RetentionTimeoutTest`, `NamedCutIdsTest`, `NamedCutScenarioTest.requestThatItsReleaseHasPassedRetainsNothing`. `RetentionRepliesTest.attemptOutlastsOneFailedRequestToEachHolderOfAShard` is expected to fail.
 
 Found by a model, in 2 of 13 exports of [the full-size runs](../full-size-proof.md). In `verify --duration 3m --seed 9101` on 256 shards, an export and a named cut both failed with "shard 0 needs reachable and current replicas in 2 sites, and has only []".
 
@@ -25,3 +25,4 @@ With that fix alone, the same `verify` on eight overloaded cores still lost its 
 **Cost of these.** Under repeated faults, the command can run for several times its `--timeout`.
 
 **What is left.** These four were shown by unit and scenario tests; `verify` on 256 shards was not run again. A successful attempt still takes 11 s or more there. A first attempt still fails if its request is delayed, because its staleness bound is only the time since the command began.
+The expected failure shows that a short fault of one shard costs the whole attempt. The duration of an attempt depends on the machine, so no test bounds it.

@@ -1,6 +1,6 @@
 # R178: A fixed pool on one row gets 1213 without end
 
-Verdict: fixed. Test: `HotRowOverloadScenarioTest`
+Verdict: fixed. Test: `HotRowOverloadScenarioTest`, `LockQueueAdmissionTest`
 
 Found by a model tester of the fix of [K20](K20-hot-row-queues-grow.md); 7db1afcd does not have it. 30 workers that started over 3 s got 22,050 errors in 15 s.
 

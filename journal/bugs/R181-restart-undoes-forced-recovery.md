@@ -1,6 +1,6 @@
 # R181: A restart just after a forced recovery needs another one
 
-Verdict: fixed. Test: `ForcedRecoveryIT.recoveryOutlastsARestartJustAfterTheCommand`, `EmptiedReplicaTest.forcedRecoveryOutlastsARestartOnceThreeVotersAreVerified`, `RandomOperationsIT`
+Verdict: fixed. Test: `RecoveryMonitorTest`, `ForcedRecoveryIT.recoveryOutlastsARestartJustAfterTheCommand`, `EmptiedReplicaTest.forcedRecoveryOutlastsARestartOnceThreeVotersAreVerified`, `RandomOperationsIT`
 
 Found by `RandomOperationsIT` in one of two full runs: it killed all processes as soon as the recovery had a primary. Two replicas came back verified and three with empty disks, which is no quorum.
 With syncs of 300 ms on the emptied nodes, the new test showed the same on real processes at its first run.
@@ -14,4 +14,4 @@ It lists the replicas that it waits for, and fails if a shard has no primary for
 
 **Cost.** The command lasts as long as the copy to an emptied voter, with no timeout. A restart while it runs can still need the command again.
 
-At dc999687, `RandomOperationsIT` and `ForcedRecoveryIT.recoveryOutlastsARestartJustAfterTheCommand` passed 10 of 10 runs on a busy machine. The simulator's test repeats the command's condition, so only that integration test guards the command.
+At dc999687, `RandomOperationsIT` and `ForcedRecoveryIT.recoveryOutlastsARestartJustAfterTheCommand` passed 10 of 10 runs on a busy machine. The simulator's test repeats the command's condition, so only that integration test guards the whole command. `RecoveryMonitorTest` guards its wait.

@@ -94,7 +94,8 @@ final class ForceRecoveryCommand extends ClusterSubcommand {
                 config.getFile(), generation);
             sendAcceptance(admin, plans, position, generation, lockOwnerId);
           });
-      new RecoveryMonitor(admin, plans.stream().map(RecoveryPlan::shard).toList())
+      new RecoveryMonitor(
+              admin::getStatus, admin::getConfig, plans.stream().map(RecoveryPlan::shard).toList())
           .waitUntilDurable(output);
     }
   }

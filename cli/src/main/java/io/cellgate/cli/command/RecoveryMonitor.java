@@ -4,9 +4,9 @@ import static io.cellgate.cli.command.RecoveryPlan.getLog;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.replication.RecoveryEpoch;
-import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.ClusterStatus;
 import io.cellgate.server.admin.Polling;
+import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.Placement;
 import io.cellgate.server.config.PlacementMap;
 import java.io.PrintWriter;
@@ -14,13 +14,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
  * Follows the forced recovery of {@code shards}. An acceptance of data loss is only in memory, so a
  * recovery outlasts a restart only once the shard has a quorum without it.
  */
-record RecoveryMonitor(ClusterAdmin admin, List<Integer> shards) {
+record RecoveryMonitor(
+    Supplier<ClusterStatus> getStatus, Supplier<ClusterConfig> getConfig, List<Integer> shards) {
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(60);
 
   /**
@@ -52,7 +54,7 @@ record RecoveryMonitor(ClusterAdmin admin, List<Integer> shards) {
         "the recovery did not finish",
         ELECTION_TIMEOUT,
         () -> {
-          ClusterStatus status = admin.getStatus();
+          ClusterStatus status = getStatus.get();
           latest.set(status);
           return shards.stream()
               .filter(shard -> !hasElectedPrimary(status, shard))
@@ -74,7 +76,7 @@ record RecoveryMonitor(ClusterAdmin admin, List<Integer> shards) {
   /** Describes the replicas for which a shard without a verified quorum waits. */
   private List<String> findProblems(ClusterStatus status) {
     return shards.stream()
-        .flatMap(shard -> findProblems(admin.getConfig().getShard(shard), status).stream())
+        .flatMap(shard -> findProblems(getConfig.get().getShard(shard), status).stream())
         .toList();
   }
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.version.ClusterVersion;
-import io.cellgate.node.NodeStatus;
 import io.cellgate.replication.CommittedHistory;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.HistoryComparison;
@@ -55,7 +54,10 @@ class RecoveryPlanTest {
     var copy = new CopyStatus(CopyStatus.Phase.COPYING, "", 0, 1, 0, -1);
     var status =
         new ClusterStatus(
-            "", List.of(), List.of(), List.of(older, createReplica("b-0", log, copy)));
+            "",
+            List.of(),
+            List.of(),
+            List.of(older, TestReplicas.createReplica("b-0", Role.RECOVERING, log, copy)));
 
     assertThat(RecoveryMonitor.hasElectedPrimary(status, 0)).isEqualTo(primaryIndex == 0);
   }
@@ -268,28 +270,6 @@ class RecoveryPlanTest {
   }
 
   private static Replica createReplica(String id, ReplicationStatus log) {
-    return createReplica(id, log, null);
-  }
-
-  private static Replica createReplica(String id, ReplicationStatus log, CopyStatus copy) {
-    NodeStatus state =
-        new NodeStatus(
-            NodeStatus.Role.RECOVERING,
-            log.committedIndex(),
-            0,
-            0,
-            0,
-            false,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            List.of(),
-            List.of(),
-            log,
-            copy);
-    return new Replica(id, id, "a", 0, Role.RECOVERING, false, 0, null, 0, "", state);
+    return TestReplicas.createReplica(id, Role.RECOVERING, log, null);
   }
 }

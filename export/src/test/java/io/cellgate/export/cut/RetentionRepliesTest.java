@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import io.cellgate.core.topology.ReplicaSpec;
+import io.cellgate.export.ExportException;
 import io.cellgate.transport.protocol.Reply;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = SEPARATE_THREAD)
 class RetentionRepliesTest {
@@ -45,6 +49,23 @@ class RetentionRepliesTest {
         .containsExactly(
             new DurableCut.Shard(7, List.of("b0", "c0"), 1L),
             new DurableCut.Shard(7, List.of("b1", "c1"), 1L));
+  }
+
+  /** A new attempt repeats the checkpoints of all shards, which is slow on overloaded nodes. */
+  @Test
+  @ExpectedToFail(
+      value = "K36: a short fault of one shard discards the checkpoints of all shards",
+      withExceptions = ExportException.class)
+  void attemptOutlastsOneFailedRequestToEachHolderOfAShard() {
+    Set<ReplicaSpec> failingHolders = new HashSet<>(HOLDERS.getLast());
+    RetentionReplies replies =
+        new RetentionReplies(
+            HOLDERS,
+            holder ->
+                completedFuture(
+                    failingHolders.remove(holder) ? UNAVAILABLE : new Reply.Reached(7, 1)));
+
+    assertThat(replies.confirmShards()).hasSameSizeAs(HOLDERS);
   }
 
   private static List<ReplicaSpec> listHolders(int shard) {

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PeerRegistryTest {
   private static final String LOCAL_ID = "shard-1-a-0";
@@ -145,6 +146,45 @@ class PeerRegistryTest {
         new PeerRegistry(changeAddress("shard-0-b-0", "b9.example", 0), LOCAL_ID);
 
     assertThat(registry.getPeers()).isEqualTo(config.getPeers());
+  }
+
+  /** Each of two commands has reached one process, and the partition has then ended. */
+  @Test
+  @ExpectedToFail(
+      value = "K81: nothing orders two replacements that reached different processes",
+      withExceptions = SplitAddressException.class)
+  void processesAgreeAfterConcurrentReplacements() {
+    requireAgreement(
+        changeAddress(PEER_ID, "b8.example", 1), changeAddress(PEER_ID, "b9.example", 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K81: nothing orders two additions of one id that reached different processes",
+      withExceptions = SplitAddressException.class)
+  void processesAgreeAfterConcurrentAdditions() {
+    requireAgreement(addNode("b8.example"), addNode("b9.example"));
+  }
+
+  @Test
+  void processesAgreeAfterSuccessiveReplacements() {
+    requireAgreement(
+        changeAddress(PEER_ID, "b8.example", 1), changeAddress(PEER_ID, "b9.example", 2));
+  }
+
+  /** Two processes learn the changes {@code first} and {@code second} in opposite orders. */
+  private void requireAgreement(ClusterConfig first, ClusterConfig second) {
+    PeerRegistry local = new PeerRegistry(config, LOCAL_ID);
+    PeerRegistry remote = new PeerRegistry(config, "shard-1-c-0");
+    List.of(first, second).forEach(local::addPeers);
+    List.of(second, first).forEach(remote::addPeers);
+    if (!local.getPeers().equals(remote.getPeers())) {
+      throw new SplitAddressException();
+    }
+  }
+
+  private static final class SplitAddressException extends RuntimeException {
+    private static final long serialVersionUID = 1;
   }
 
   private ClusterConfig addNode(String host) {

@@ -1,7 +1,9 @@
 package io.cellgate.simulation.replication;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.replication.EntryId;
 import io.cellgate.simulation.replication.SimulatedReplica.Backup;
@@ -228,11 +230,11 @@ final class CleanRebootTest {
   @Test
   @ExpectedToFail(
       value = "R173: a replica with a stop record waits for a witness",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugException.class)
   void replicaThatStoppedDuringASiteLossRestartsAtOnceWithoutItsWitnesses() {
     restartWithoutWitnesses(60_000);
 
-    waitUntilWriteCommits();
+    runCheck("the primary.* -1 ", this::waitUntilWriteCommits);
   }
 
   @Test

@@ -316,6 +316,78 @@ final class LogGapTest {
       withExceptions = NoCommitException.class)
   void writesOutlastASiteLossAtTheLimitOfTheLogAfterAGap() {
     fillLogAfterGapDuringSiteLoss();
+    requireCommitWithin30Seconds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N58: an emptied replica is verified only by a commit, which needs it",
+      withExceptions = NoCommitException.class)
+  void writesOutlastASiteLossJustAfterAnEmptiedReplicaHasStarted() {
+    loseSiteAfterStart(SimulatedReplica::wipe, /* delayMillis= */ 0);
+    requireCommitWithin30Seconds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N58: a rebooted replica is verified only by a commit, which needs it",
+      withExceptions = NoCommitException.class)
+  void writesOutlastASiteLossJustAfterARebootedReplicaHasStarted() {
+    loseSiteAfterStart(SimulatedReplica::powerOff, /* delayMillis= */ 0);
+    requireCommitWithin30Seconds();
+  }
+
+  @Test
+  void writesOutlastASiteLossJustAfterAKilledReplicaHasStarted() {
+    loseSiteAfterStart(SimulatedReplica::kill, /* delayMillis= */ 0);
+    assertCommitWithin5Seconds();
+  }
+
+  @Test
+  void writesOutlastASiteLoss2SecondsAfterAStart() {
+    loseSiteAfterStart(SimulatedReplica::wipe, /* delayMillis= */ 2000);
+    assertCommitWithin5Seconds();
+    loseSiteAfterStart(SimulatedReplica::powerOff, /* delayMillis= */ 2000);
+    assertCommitWithin5Seconds();
+  }
+
+  /** Site a fails {@code delayMillis} after the start of a replica whose copy cannot end. */
+  private void loseSiteAfterStart(Consumer<SimulatedReplica> stop, int delayMillis) {
+    createShard(/* archivesLog= */ false, GapOptions.DEFAULT);
+    SimulatedReplica replica = shard.getReplica(4);
+    stop.accept(replica);
+    shard.runFor(10_000);
+    replica.start();
+    replica.stateMachine.setChunkDelay(HOURS.toNanos(1));
+    shard.runFor(delayMillis);
+    killSite("a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N58: a restarted primary has no report of the only other holder of the history",
+      withExceptions = NoCommitException.class)
+  void writesOutlastARestartOfThePrimaryBesideTwoGaps() {
+    restartPrimaryBesideTwoGaps();
+    requireCommitWithin30Seconds();
+  }
+
+  @Test
+  void restartedPrimaryCommitsOnceTheGapsAreFilled() {
+    restartPrimaryBesideTwoGaps();
+    fillGaps();
+    assertCommitWithin5Seconds();
+  }
+
+  private void restartPrimaryBesideTwoGaps() {
+    createShard(/* archivesLog= */ false, NO_DELAY);
+    startGaps(SimulatedReplica::kill, 2, 3);
+    killSite("c");
+    assertCommitWithin5Seconds();
+    shard.getReplica(shard.getPrimaryIndex()).restart();
+  }
+
+  private void requireCommitWithin30Seconds() {
     int writeCount = shard.writes.size();
     shard.runFor(30_000);
     if (shard.writes.stream().skip(writeCount).noneMatch(shard.invariants::isCommitted)) {

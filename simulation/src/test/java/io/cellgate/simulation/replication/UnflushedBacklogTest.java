@@ -3,6 +3,7 @@ package io.cellgate.simulation.replication;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.replication.EntryId;
 import io.cellgate.replication.GapOptions;
 import io.cellgate.replication.LogRetention;
 import io.cellgate.replication.ReplicationOptions;
@@ -18,7 +19,7 @@ final class UnflushedBacklogTest {
   private SimulatedReplica follower;
   private long lastIndex;
 
-  private void startCatchUp(boolean skipsEntries) {
+  private void createBacklog(boolean skipsEntries) {
     GapOptions gaps = skipsEntries ? GapOptions.DEFAULT : new GapOptions(Long.MAX_VALUE, 0, 0);
     shard =
         new SimulatedShard(1, 2, ReplicationOptions.DEFAULT.withRetention(RETENTION).withGaps(gaps))
@@ -32,6 +33,9 @@ final class UnflushedBacklogTest {
     shard.runFor(3000);
     lastIndex = shard.writes.getLast().index();
     follower.flushEnabled = false;
+  }
+
+  private void startCatchUp() {
     follower.start();
     waitUntilAppended(shard.writes.get(shard.writes.size() - 256).index());
   }
@@ -43,7 +47,8 @@ final class UnflushedBacklogTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void catchUpSlowsDownButFinishes(boolean skipsEntries) {
-    startCatchUp(skipsEntries);
+    createBacklog(skipsEntries);
+    startCatchUp();
     assertThat(waitUntilAppended(lastIndex))
         .as("milliseconds for 8 MiB at 1 MiB/s")
         .isBetween(7500L, 8500L);
@@ -51,9 +56,32 @@ final class UnflushedBacklogTest {
 
   @Test
   void catchUpThatCommitsWaitForIsNotRateLimited() {
-    startCatchUp(/* skipsEntries= */ false);
+    createBacklog(/* skipsEntries= */ false);
+    startCatchUp();
     shard.getReplicas(2, 3).forEach(SimulatedReplica::kill);
     shard.startWrites();
     assertThat(waitUntilAppended(lastIndex)).isLessThan(2000);
+  }
+
+  /** Until a skip is offered, the first commit of the new primary waits for the catch-up. */
+  @Test
+  void catchUpIsNotRateLimitedWhileCommitsWaitBeforeASkip() {
+    createBacklog(/* skipsEntries= */ true);
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::kill);
+    startCatchUp();
+    shard.startWrites();
+
+    assertThat(waitUntilAppended(lastIndex)).isLessThan(2000);
+  }
+
+  @Test
+  void commitsDoNotWaitForARateLimitedCatchUp() {
+    createBacklog(/* skipsEntries= */ true);
+    startCatchUp();
+    shard.getReplicas(2, 3).forEach(SimulatedReplica::kill);
+    EntryId entry = shard.write(shard.getReplica(0), 100);
+
+    assertThat(shard.waitUntil("the commit", () -> shard.invariants.isCommitted(entry)))
+        .isLessThan(2000);
   }
 }

@@ -1,9 +1,11 @@
 package io.cellgate.simulation.scenario;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.NamedCut;
 import io.cellgate.simulation.cluster.HostedReplica;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nobody renews a named cut, so its holders decide by themselves whether to copy it. */
 final class NamedCutScenarioTest extends Scenario {
@@ -210,6 +213,21 @@ final class NamedCutScenarioTest extends Scenario {
 
   @Test
   void cutWhoseCopyExceedsItsDiskBudgetBlocksOnlyAMoveThatLeavesItInOneSite() {
+    assertThat(moveTwoHoldersOfOversizedCut()).contains(holders.get(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K21: the learner refuses the copy, without which one site would have the cut",
+      withExceptions = KnownBugException.class)
+  void cutWhoseCopyExceedsItsDiskBudgetBlocksNoMove() {
+    List<HostedReplica> voters = moveTwoHoldersOfOversizedCut();
+
+    runCheck("not to contain", () -> assertThat(voters).doesNotContain(holders.get(1)));
+  }
+
+  /** Returns the voters 20 s after the second move has started, and then releases the cuts. */
+  private List<HostedReplica> moveTwoHoldersOfOversizedCut() {
     retainCut(cutId + 1, "tuesday", holders, /* diskBudgetBytes= */ 1);
     runForMillis(1000);
 
@@ -220,10 +238,13 @@ final class NamedCutScenarioTest extends Scenario {
       runForMillis(20_000);
     }
 
-    assertThat(listVoters()).doesNotContain(holders.get(0)).contains(holders.get(1));
+    List<HostedReplica> voters = List.copyOf(listVoters());
+    assertThat(voters).doesNotContain(holders.get(0));
     releaseCut(cluster.getReplicas(0));
     releaseCut(holders);
     runForMillis(10_000);
+    assertThat(listVoters()).doesNotContain(holders.get(1));
+    return voters;
   }
 
   private static List<String> listOwners(HostedReplica replica) {
