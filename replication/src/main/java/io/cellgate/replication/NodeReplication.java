@@ -324,8 +324,7 @@ public final class NodeReplication {
   }
 
   private void onAlarm(ClockAlarm alarm) {
-    pendingAlarmsByShard.replaceAll(
-        (_, earlier) -> alarm.isImpliedByEarlierAlarm() ? earlier : alarm.mergeWith(earlier));
+    pendingAlarmsByShard.replaceAll((_, earlier) -> alarm.mergeWith(earlier));
     for (int shard : rollbackRecord.listVerifiedShards()) {
       if (!raftLogsByShard.containsKey(shard)) {
         pendingAlarmsByShard.put(shard, alarm);

@@ -44,14 +44,12 @@ final class RevertGuard {
     // A revert can restore an acceptance of data loss whose recovery has already ended.
     replica.withdrawAcceptance();
     endAlarmIfCaughtUp();
-    if (alarm != null && raised.isImpliedByEarlierAlarm()) {
-      return;
-    }
+    boolean needsPause = alarm == null || !raised.isImpliedByEarlierAlarm();
     if (alarm == null) {
       wasVerified = replica.isVerified();
     }
     alarm = alarm == null ? raised : raised.mergeWith(alarm);
-    if (!paused) {
+    if (needsPause && !paused) {
       paused = true;
       pauseDeadline = now + MAX_PAUSE_NANOS;
     }

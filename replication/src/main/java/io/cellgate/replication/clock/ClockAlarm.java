@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 public final class ClockAlarm {
   /** What raised the alarm. */
   enum Evidence {
-    /** A step of this machine's wall clock or position clock. */
+    /** A step of this machine's position clock, or a backward or gradual one of its wall clock. */
     LOCAL_CLOCK,
+    /** A large forward step of this machine's wall clock. */
+    WALL_CLOCK,
     /** A peer's clock has gained. Every peer shows that once for the same suspension. */
     PEER_CLOCK,
     /**
@@ -31,21 +33,41 @@ public final class ClockAlarm {
   private final Evidence evidence;
   private final Map<String, ClockSample> references;
 
+  /** Whether a peer's clock has gained in the time that this alarm spans. */
+  private final boolean hasGain;
+
   /** {@code references} holds the last sample of each peer before the alarm. */
   ClockAlarm(Evidence evidence, long time, Map<String, ClockSample> references) {
+    this(evidence, time, references, evidence == Evidence.PEER_CLOCK);
+  }
+
+  private ClockAlarm(
+      Evidence evidence, long time, Map<String, ClockSample> references, boolean hasGain) {
+    this.hasGain = hasGain;
     this.evidence = evidence;
     this.time = time;
     this.references = evidence.isProof() ? Map.of() : references;
   }
 
-  /** Returns whether this alarm adds nothing for a replica whose earlier alarm has not ended. */
+  /** Returns whether a replica whose earlier alarm has not ended needs no pause for this one. */
   public boolean isImpliedByEarlierAlarm() {
     return evidence == Evidence.PEER_CLOCK;
   }
 
-  /** Returns the alarm that spans both {@code earlier} and this one. */
+  /**
+   * Returns the alarm that spans both {@code earlier} and this one. A resumed machine can reach a
+   * peer before its wall clock is corrected, so a gain also confirms a later step.
+   */
   public ClockAlarm mergeWith(ClockAlarm earlier) {
-    return new ClockAlarm(evidence, time, earlier.references);
+    if (isImpliedByEarlierAlarm()) {
+      return new ClockAlarm(earlier.evidence, earlier.time, earlier.references, true);
+    }
+    boolean isConfirmed = evidence == Evidence.WALL_CLOCK && earlier.hasGain;
+    return new ClockAlarm(
+        isConfirmed ? Evidence.WALL_AND_PEER_CLOCK : evidence,
+        time,
+        earlier.references,
+        earlier.hasGain);
   }
 
   @Nullable ClockSample findReference(String peerId) {

@@ -118,7 +118,7 @@ public final class ClockMonitor {
     wallOffsetNanos = newWallOffsetNanos;
     if (stepNanos >= TOLERANCE_NANOS) {
       raiseAlarm(
-          Evidence.LOCAL_CLOCK,
+          unconfirmedStepTime == now ? Evidence.WALL_CLOCK : Evidence.LOCAL_CLOCK,
           "the wall clock or the position clock stepped by " + stepNanos + " ns");
     }
   }

@@ -77,8 +77,9 @@ final class RevertedMachineTest {
   }
 
   /** Replicas 3 and 4 have missed the same time as the reverted one, and replica 1 has not. */
-  @Test
-  void suspendedPeersDoNotRefuteAWallClockStepThatAPeerHasConfirmed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void suspendedPeersDoNotRefuteAWallClockStepThatAPeerHasConfirmed(boolean isStepBeforeGain) {
     SimulatedReplica reverted = shard.getReplica(2);
     shard.runFor(3000);
     List<Cancellable> suspensions =
@@ -92,10 +93,14 @@ final class RevertedMachineTest {
     shard.getReplica(0).kill();
     // The new process remembers no message of the reverted machine, which would be a proof too.
     shard.getReplica(1).kill();
-    reverted.machine.rewindClock(reverted.revertTo(snapshot), /* keepsWallClock= */ true);
+    long ageNanos = reverted.revertTo(snapshot);
+    reverted.machine.rewindClock(ageNanos, /* keepsWallClock= */ isStepBeforeGain);
     shard.getReplicas(1, 2).forEach(SimulatedReplica::start);
     shard.runFor(300);
     shard.getReplica(1).kill();
+    if (!isStepBeforeGain) {
+      reverted.machine.stepWallClock(ageNanos);
+    }
     suspensions.forEach(Cancellable::cancel);
 
     shard.assertNoProgress();

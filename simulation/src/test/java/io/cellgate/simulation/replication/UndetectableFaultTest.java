@@ -182,6 +182,34 @@ final class UndetectableFaultTest {
 
   @Test
   @ExpectedToFail(
+      value = "R222: a suspended replica may have been reverted, so it does not count",
+      withExceptions = BrokenPromiseException.class)
+  void shardSurvivesASuspensionWhileASiteIsDown() {
+    shard.getReplicas(3, 4).forEach(SimulatedReplica::powerOff);
+    shard.runFor(3000);
+    Cancellable suspension = shard.getReplica(2).machine.suspend(/* keepsWallClock= */ true);
+    shard.runFor(3000);
+    suspension.cancel();
+    shard.runFor(3000);
+    requirePrimaryWithin30Seconds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R222: a rebooted peer's new clock cannot refute the alarm of its own witness",
+      withExceptions = BrokenPromiseException.class)
+  void shardSurvivesAWallClockStepBesideACleanRebootWhileASiteIsDown() {
+    shard.getReplicas(3, 4).forEach(SimulatedReplica::powerOff);
+    shard.runFor(35_000);
+    shard.getReplica(2).shutDown();
+    shard.getReplica(1).machine.stepWallClock(2_000_000_000L);
+    shard.runFor(3000);
+    shard.getReplica(2).start();
+    requirePrimaryWithin30Seconds();
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "B3: two of four rebooted replicas may have old disks",
       withExceptions = BrokenPromiseException.class)
   void shardSurvivesAPowerLossAfterWhichOneHostStaysDown() {
