@@ -1,6 +1,7 @@
 package io.cellgate.router.session;
 
 import io.cellgate.sql.ast.DdlStatement;
+import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.expression.SessionValue;
@@ -43,6 +44,7 @@ enum StatementClass {
           SessionStatement.Use _ ->
           AUXILIARY;
       case SessionStatement _ -> OTHER;
+      case Select select when !LockCalls.findExpressions(select).isEmpty() -> OTHER;
       default ->
           MetadataQueries.isMetadataQuery(
                       statement, (String) state.getSessionValue(SessionValue.DATABASE))

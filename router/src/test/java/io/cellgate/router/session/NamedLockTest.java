@@ -348,6 +348,19 @@ class NamedLockTest extends SessionFixture {
     assertThat(Sql.queryRow(connection, "SELECT GET_LOCK('job', 20)")).isEqualTo("1");
   }
 
+  @Test
+  void refusedCallRollsBackTheOpenTransaction() throws SQLException {
+    Sql.execute(connection, "BEGIN", INCREMENT);
+    cluster.catalogFailure = ClusterError.NO_PRIMARY;
+
+    Sql.assertRolledBack(connection, "SELECT GET_LOCK('job', 0)", 9003);
+
+    cluster.catalogFailure = null;
+    Sql.assertFails(connection, "COMMIT", 1213);
+    Sql.execute(connection, "BEGIN", INCREMENT, "COMMIT");
+    assertThat(Sql.queryRow(connection, TOTAL)).isEqualTo("61");
+  }
+
   /** Each such batch blocks the holder's renewal and release for a round trip. */
   @Test
   void waiterLocksKeyForOneRoundTripOnly() throws SQLException {
