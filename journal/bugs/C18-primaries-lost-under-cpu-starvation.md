@@ -1,6 +1,6 @@
 # C18: Primaries are lost with no fault under CPU starvation
 
-Verdict: open; it breaks no promise. Test: `CpuStarvationScenarioTest.starvationOfAllNodesMovesNoPrimary` (expected to fail)
+Verdict: open; it breaks no promise. Tests: `CpuStarvationScenarioTest.starvationOfAllNodesMovesNoPrimary` and `siteLossOnStarvedNodesStopsWritesForAtMost30Seconds` (expected to fail)
 
 Found by a model, at [a load average of 240](../node-collector.md), and reproduced by a model on real processes of 3400b777. Only availability suffered.
 
@@ -23,6 +23,8 @@ The cluster, clients and checker were those of [B7](B7-rolling-restart-on-satura
 
 **Failed attempt.** The test pauses all six nodes for 1 to 1.5 s at a time during 20 s, which causes four elections on three shards. With 5 s instead of 1.2 s for the quorum's answer, one election remained, and `FailoverTest` and `SiteLinkScenarioTest` passed.
 It was not kept: it is no cure, and a primary that is cut off with its site's router would accept commits that it cannot finish for four times as long.
+
+**Beside a site loss.** In the second test, at least one of three shards acknowledges no write for 30 s; with pauses of 10 to 15 ms it passes. [`verify` on six shared cores](X-verify-default-rate-overloads-256-shards.md) showed such outages, with thousands of elections. That it had this cause alone is not shown.
 
 **Overload by requests.** In [the runs on 256 shards](../overload-recovery.md), no primary lost its quorum in a burst of twice the capacity, a pause of the routers or a site kill. Wide locking statements at 40 times the capacity [still depose primaries](R170-late-wide-batch-is-not-paced.md).
 

@@ -7,13 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellgate.core.KnownBugException;
 import io.cellgate.simulation.cluster.HostedReplica;
 import io.cellgate.simulation.cluster.SimulatedNode;
+import io.cellgate.simulation.workload.SessionRecord;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The open bugs in the placement of primaries on hosts that lack CPU. No node or link fails. */
+/** The open bugs in the placement of primaries on hosts that lack CPU. */
 @SharedNodes
 final class CpuStarvationScenarioTest extends PrimaryPlacementScenario {
   private static final long RUN_NANOS = MILLISECONDS.toNanos(10);
@@ -37,6 +39,32 @@ final class CpuStarvationScenarioTest extends PrimaryPlacementScenario {
 
     runCheck(
         "elections", () -> assertThat(countElections()).as("elections").isEqualTo(electionCount));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C18: the starved survivors of a site loss keep no primary",
+      withExceptions = KnownBugException.class)
+  void siteLossOnStarvedNodesStopsWritesForAtMost30Seconds() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (node.getMachine().getSite().equals("c")) {
+        node.crash();
+      } else {
+        starve(node, 1000, 1500, 40_000);
+      }
+    }
+    List<SessionRecord> writes = writeForMillis(30_000);
+    int shardCount = findPrimaries().size();
+    List<Integer> writtenShards =
+        IntStream.range(0, writes.size())
+            .filter(index -> writes.get(index).isSuccessful())
+            .mapToObj(index -> index % shardCount)
+            .distinct()
+            .toList();
+    runForMillis(70_000);
+
+    assertThat(findPrimaries()).as("primaries after the starvation").doesNotContainNull();
+    runCheck("writes", () -> assertThat(writtenShards).as("writes").hasSize(shardCount));
   }
 
   @Test
