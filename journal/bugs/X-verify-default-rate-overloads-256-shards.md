@@ -57,3 +57,18 @@ Replica, strong and snapshot reads were served at 84 to 92%. It reported no othe
 
 The most frequent errors, excused ones included, were "every connection was busy" in the client (20,281), refused connections (10,128), 1205 (3,373), 9002 (3,120) and 9001 (2,307).
 For about 14 s after a pause of the whole cluster had ended, exports kept finding `node-a-0` unresponsive for 2 s at a time. Neither that nor the lock waits were traced.
+
+## On ten cores, without faults
+
+`verify --no-faults --seed 9101` shared ten cores with its cluster; other load ran on the other cores. Each row is one run of 30 to 60 s, and none lost a write or gave a wrong answer.
+
+| Commit | Shards | Rate | Served, by kind of operation | Those cores were busy |
+|---|---|---|---|---|
+| 7db1afcd | 256 | 500 | 23 to 78% | Not read |
+| 529d42b1 | 256 | 500 | 24 to 77% | Not read |
+| 529d42b1 | 256 | 150 | 40 to 95% | 92 to 98% |
+| 529d42b1 | 32 | 150 | 98 to 100% | 70 to 93% |
+| 529d42b1 | 4 | 150 | 98 to 100% | 46 to 94% |
+
+So the default rate is several times the capacity of ten cores, before and after the fixes, and the cost grows with the shard count. Statements that wait for a CPU hold their locks longer, which gives the errors 1205.
+In the run on 32 cores, autocommit writes took 1.8 to 2.4 s and 41 to 62% were served from second 40 to 65, when no process was down.

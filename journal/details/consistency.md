@@ -62,7 +62,7 @@ commit that may have been acknowledged already. A statement whose condition is f
 | A connection starts a transaction within 2 s of error 1213 | It keeps the age of the failed one. After two conflicts in a row it first reserves the row that had changed, which counts as locked for up to 400 ms. Each further conflict doubles that, up to 6.4 s or the transaction's end. Its first statement waits up to 2.5 times as long for it, so every site wins a hot row in turn |
 | A primary fails or moves while the transaction has locks there | 1213, at `COMMIT` at the latest, also without writes |
 | The same, where it has only read | It continues on the next primary. Its snapshot can then move forward only if nothing on that shard has changed |
-| A transaction that has only read | No 1213, also when a primary fails or moves, or the router pauses, unless a shard did not answer when it took its snapshot, a primary that it needs has since been rebooted, rebuilt or restored, its shard has had a forced recovery, or the snapshot has left the history: 60 s, or 7 s if memory is short |
+| A transaction that has only read | No 1213, also when a primary fails or moves, or the router pauses, unless a shard did not answer when it took its snapshot, a primary that it needs has since been rebooted, rebuilt or restored, its shard has had a forced recovery, or the snapshot has left the history: 60 s, or 7 s if memory is short or the pause exceeds 4 s ([R224](../bugs/R224-router-pause-expires-snapshot.md)) |
 
 A locking statement reads one cut, except with `SKIP LOCKED`, which as in InnoDB gives no consistent view. For that, a statement at `READ COMMITTED` that scans more than
 one page (4,096 keys) of a shard locks the scanned ranges until it ends. Such an `UPDATE` passes another transaction's uncommitted change if neither the old nor the new value matches, and a second write of that row then waits for it. It waits for all other locks, matching or not, and for a row in the range of another such statement. A response that ends a transaction waits, for at most 500 ms, until its locks are released.

@@ -1,5 +1,6 @@
 package io.cellgate.simulation.scenario;
 
+import static io.cellgate.core.KnownBugException.runCheck;
 import static io.cellgate.core.shard.IsolationLevel.READ_COMMITTED;
 import static io.cellgate.core.shard.IsolationLevel.REPEATABLE_READ;
 import static io.cellgate.simulation.scenario.ScriptedTransaction.COMMITTED;
@@ -11,7 +12,9 @@ import static io.cellgate.simulation.workload.CounterProgram.Action.SUM_SEMI_CON
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.KnownBugException;
 import io.cellgate.core.error.ClusterError;
+import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.workload.CounterProgram.Action;
@@ -32,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every lock wait ends, in the order of the transactions' ages. */
 final class LockQueueScenarioTest extends Scenario {
@@ -186,6 +190,27 @@ final class LockQueueScenarioTest extends Scenario {
     }
 
     assertThat(reader.run(SUM, 0, 1)).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R224: a snapshot's lease expires 4 s after its router's last announcement",
+      withExceptions = KnownBugException.class)
+  void snapshotOutlivesAPauseOfItsRouter() {
+    ScriptedTransaction reader = begin("c", REPEATABLE_READ);
+    assertThat(reader.run(SUM, 0, 0)).isEqualTo("0");
+    runForMillis(2000);
+    Cancellable pause = getRouter("c").pause();
+    for (int second = 0; second < 12; second++) {
+      increment(0, 0, 1);
+      runForMillis(1000);
+    }
+    pause.cancel();
+    runForMillis(1000);
+
+    String sum = reader.run(SUM, 0, 1);
+    assertThat(sum).isIn("0", "error 1213");
+    runCheck("snapshot's sum", () -> assertThat(sum).as("snapshot's sum").isEqualTo("0"));
   }
 
   private ScriptedTransaction begin(String site, IsolationLevel level) {
