@@ -9,7 +9,7 @@ That took one run; with the first command killed instead, and with the fix, one 
 **Cause.** `AcceptDataLoss` was sent after the command's lock was released, and a replica executed it whatever had happened since. It took its new gap for one that no replica could fill.
 
 **Fix.** The request is sent under the lock and names its owner, as in [K81](K81-stalled-command-outlasts-its-lock.md). A node refuses it after a restart, or once another command has had the lock.
-A shard can also recover without a second command. So a replica keeps its entries if it knows a commit above the highest position clock that the command listed. Each test fails without its part.
+A shard can also recover without a second command. So a replica keeps its entries if it knows a commit above the highest position clock that the command listed. Each test fails without its part. `DelayedAcceptanceIT` passed 10 of 10 runs, some beside CPU load.
 
 **Rejected by argument.** Ignoring the request while there is a primary: a replica whose gap cannot be filled can win on the acceptances of others, and would then stay primary.
 
