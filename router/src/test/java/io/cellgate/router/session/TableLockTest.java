@@ -69,6 +69,15 @@ class TableLockTest extends SessionFixture {
     assertThat(queryRow(other, "SELECT COUNT(*) FROM stock")).isEqualTo("0");
   }
 
+  @Test
+  void ddlRemovesAnExpiredLockAndItsOwnerFails() throws SQLException {
+    cluster.advancePosition(TableLock.LEASE.toNanos() + 1000);
+    execute(other, "ALTER TABLE stock MODIFY quantity INT NOT NULL FIRST");
+
+    assertFails(connection, "INSERT INTO stock VALUES (5, 50)", 1100);
+    assertThat(queryRow(other, TOTAL)).isEqualTo("100");
+  }
+
   /** The lock of a crashed router must not block the repetition of a restore. */
   @Test
   void lockedTableCanBeDropped() throws SQLException {

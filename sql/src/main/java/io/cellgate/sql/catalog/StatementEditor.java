@@ -445,9 +445,10 @@ final class StatementEditor {
 
   /** DROP ignores locks, so that the lock of a crashed router does not block a repeated restore. */
   private CatalogTable getUnlockedTable(TableName name) {
-    CatalogTable table = getTable(name);
-    checks.lockOwnerId().ifPresent(ownerId -> TableLock.checkAccess(table, ownerId, editor));
-    return table;
+    checks
+        .lockOwnerId()
+        .ifPresent(ownerId -> TableLock.claimTable(getTable(name), ownerId, editor));
+    return getTable(name);
   }
 
   private String resolveDatabase(@Nullable String database) {

@@ -34,11 +34,20 @@ public record TableLock(long tableId, long ownerId, long expiryPosition, boolean
 
   /**
    * Throws error 1027 if {@code table} has an unexpired lock whose owner is not {@code ownerId}.
+   * Removes an expired one, so that its owner cannot continue on the changed table. One that {@link
+   * #isLoading} stays to hide its rows, and the DDL aborts its owner's transaction.
    */
-  static void checkAccess(CatalogTable table, long ownerId, CatalogEditor editor) {
+  static void claimTable(CatalogTable table, long ownerId, CatalogEditor editor) {
     TableLock lock = editor.getObjects().locks.get(table.definition().id());
-    if (lock != null && lock.ownerId != ownerId && lock.expiryPosition > editor.getPosition()) {
+    if (lock == null || lock.ownerId == ownerId) {
+      return;
+    }
+    if (lock.expiryPosition > editor.getPosition()) {
       throw createLockedError(table.definition().name());
+    }
+    if (!lock.isLoading) {
+      editor.getObjects().locks.remove(lock.tableId);
+      editor.raiseVersion(lock.tableId);
     }
   }
 
@@ -71,6 +80,11 @@ public record TableLock(long tableId, long ownerId, long expiryPosition, boolean
         throw createNotLockedError(table.definition().name());
       }
       if (held == null) {
+        // Its completion could reorder the columns between two INSERTs of the load.
+        List<SchemaJob> jobs = table.getRunningJobs();
+        if (!jobs.isEmpty()) {
+          throw JobPlanner.createLockedError(table.definition(), jobs.getFirst().id());
+        }
         editor.raiseVersion(tableId);
       }
       boolean isLoading =
