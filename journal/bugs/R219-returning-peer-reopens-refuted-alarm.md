@@ -9,6 +9,8 @@ Site c was killed, and sites a and b were suspended for 8 s. They refuted each o
 
 **Fix.** A step can be confirmed only until 2 s after its first refutation. An alarm probes all peers at once, so those that run have answered by then.
 
+The tester then read that a step also stayed open if its alarm ended by a catch-up. `returningPeerDoesNotConfirmALateCorrectionAfterACatchUp` showed that, and either end now starts the 2 s.
+
 **Rejected by reading.** Forgetting the step at its first refutation: two near peers that were suspended too would answer before a distant one that was not, and end the veto for all of the node's shards.
 
-**Cost.** A peer that returns later no longer vetoes the refutation. A peer that returns within those 2 s still does, and the shard then waits for all five replicas, as R203 records.
+**Cost.** A peer that returns later no longer vetoes the refutation, also for the node's other shards, whose alarms may still be open. A peer that returns within those 2 s still does, and the shard then waits for all five replicas, as R203 records.

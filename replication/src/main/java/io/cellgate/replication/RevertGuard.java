@@ -74,12 +74,10 @@ final class RevertGuard {
       return true;
     }
     if (formsMajority(peerId -> monitor.isRefutedBy(current, peerId))) {
-      monitor.recordRefutation();
       if (wasVerified && !replica.isForked()) {
         replica.markVerified();
       }
-      alarm = null;
-      paused = false;
+      endAlarm();
     } else if (paused
         && (now >= pauseDeadline
             || !formsMajority(peerId -> monitor.canBeRefutedBy(current, peerId)))) {
@@ -90,8 +88,14 @@ final class RevertGuard {
 
   private void endAlarmIfCaughtUp() {
     if (alarm != null && !paused && replica.isVerified()) {
-      alarm = null;
+      endAlarm();
     }
+  }
+
+  private void endAlarm() {
+    alarm = null;
+    paused = false;
+    monitor.recordAlarmEnd();
   }
 
   /** A majority includes a machine that was not reverted, by the assumption on old disks. */

@@ -29,7 +29,7 @@ public final class ClockMonitor {
   /** Two monotonic clocks differ in rate by less than one part in this many. */
   private static final int DRIFT_DIVISOR = 20;
 
-  /** After a refutation, the other running peers' answers to the same alarm arrive within this. */
+  /** After an alarm's first end, the other running peers' answers to it arrive within this. */
   private static final long CONFIRMATION_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   private static final class Peer {
@@ -65,7 +65,7 @@ public final class ClockMonitor {
   /** The time of the wall clock's last large forward step, until a peer's clock confirms it. */
   private long unconfirmedStepTime = Long.MIN_VALUE;
 
-  /** No gain confirms that step after this time, which its first refutation sets. */
+  /** No gain confirms that step after this time, which the first end of its alarm sets. */
   private long confirmationDeadline = Long.MAX_VALUE;
 
   private long lastProofTime = Response.NO_PROOF;
@@ -131,10 +131,10 @@ public final class ClockMonitor {
   }
 
   /**
-   * Records that a replica has accepted a refutation. It then votes and commits, so a peer that
+   * Records that a replica has ended its alarm. It then votes and commits, so a peer that
    * returns later with the same evidence could only stop its shard.
    */
-  public void recordRefutation() {
+  public void recordAlarmEnd() {
     confirmationDeadline =
         Math.min(confirmationDeadline, loop.nanoTime() + CONFIRMATION_TIMEOUT_NANOS);
   }

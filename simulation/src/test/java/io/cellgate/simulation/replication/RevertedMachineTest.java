@@ -167,6 +167,22 @@ final class RevertedMachineTest {
     assertReplicasStayVerified(2);
   }
 
+  @Test
+  void returningPeerDoesNotConfirmALateCorrectionAfterACatchUp() {
+    shard.runFor(3000);
+    shard.getReplica(3).kill();
+    Machine machine = shard.getReplica(2).machine;
+    Cancellable suspension = machine.suspend(/* keepsWallClock= */ false);
+    shard.runFor(5000);
+    suspension.cancel();
+    shard.runFor(300);
+    machine.stepWallClock(SECONDS.toNanos(5));
+    shard.runFor(6000);
+    shard.getReplica(3).start();
+
+    assertReplicasStayVerified(2);
+  }
+
   /** R219: the returning peer's gain confirms a step whose alarm was refuted long before. */
   @Test
   void returningPeerDoesNotReopenARefutedAlarm() {
