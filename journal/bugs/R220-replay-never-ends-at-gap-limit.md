@@ -12,5 +12,4 @@ The tester's script then caught up in 55 s (one run). The test is deterministic,
 **Failed attempt.** Allowing each skip that leaves a shorter gap. In the simulator, at 1.5 times the write rate, the gap went only from 1,317 to 1,072 entries in 180 s.
 
 **Cost.** Such a replica counts toward no quorum until it has caught up, so a site loss meanwhile stops its shard ([N58](N58-site-loss-waits-for-state-transfer.md)). It counted for part of each cycle before.
-That also follows a time with free space below `log_reserve_percent`, which puts the limit at zero. A model tester then lost a site 12 s after the space was freed: writes stopped for 22 and 60 s, against about 1 s before this fix.
-That case is open, has no test of its own, and no fix was tried. An offer could state that commits wait for this voter, and then always be taken.
+[R225](R225-low-disk-space-disables-skips.md) was a regression of this fix.

@@ -21,8 +21,7 @@ public record GapOptions(long skipDelayNanos, long targetBytes, long maxBytes) {
     ABOVE_LIMIT
   }
 
-  Usage computeUsage(long pinnedBytes, long diskLimitBytes) {
-    long limitBytes = Math.min(maxBytes, diskLimitBytes);
+  Usage computeUsage(long pinnedBytes, long limitBytes) {
     if (pinnedBytes >= limitBytes) {
       return Usage.ABOVE_LIMIT;
     }

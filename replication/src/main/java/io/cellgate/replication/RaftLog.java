@@ -681,6 +681,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public long getGapLimitBytes() {
+      return retention.getGapLimitBytes();
+    }
+
+    @Override
     public boolean isSlow() {
       return health.isSlow();
     }

@@ -44,6 +44,7 @@ final class RetentionMonitor {
 
   private Set<String> expiredNodeIds = Set.of();
   private GapOptions.Usage gapUsage = GapOptions.Usage.BELOW_TARGET;
+  private long gapLimitBytes = Long.MAX_VALUE;
   private long sampleTime;
   private long sampledEndAddress;
   private long sampledArchiveBytes;
@@ -111,9 +112,9 @@ final class RetentionMonitor {
 
   private void updateGapUsage() {
     long pinnedBytes = log.getPinnedBytes();
-    GapOptions.Usage usage =
-        gapOptions.computeUsage(
-            pinnedBytes, log.computeDiskLimitBytes(pinnedBytes, sumUncopiedBytes()));
+    gapLimitBytes =
+        Math.min(gapOptions.maxBytes(), log.computeDiskLimitBytes(pinnedBytes, sumUncopiedBytes()));
+    GapOptions.Usage usage = gapOptions.computeUsage(pinnedBytes, gapLimitBytes);
     if (usage == GapOptions.Usage.ABOVE_LIMIT && usage != gapUsage && pinnedBytes > 0) {
       LOGGER.warn(
           "Replicas that are catching up store no further new entries: they hold {} bytes of log that they cannot apply yet",
@@ -133,6 +134,10 @@ final class RetentionMonitor {
 
   GapOptions.Usage getGapUsage() {
     return gapUsage;
+  }
+
+  long getGapLimitBytes() {
+    return gapLimitBytes;
   }
 
   /** The ids outlast the entries, so that a member's history is compared before it gets a copy. */

@@ -131,8 +131,8 @@ public final class ClockMonitor {
   }
 
   /**
-   * Records that a replica has ended its alarm. It then votes and commits, so a peer that
-   * returns later with the same evidence could only stop its shard.
+   * Records that a replica has ended its alarm. It then votes and commits, so a peer that returns
+   * later with the same evidence could only stop its shard.
    */
   public void recordAlarmEnd() {
     confirmationDeadline =

@@ -81,6 +81,11 @@ public interface ConsensusHost {
     return GapOptions.Usage.BELOW_TARGET;
   }
 
+  /** Returns the limit with which {@link #getGapUsage} compares the log after the node's gaps. */
+  default long getGapLimitBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns the pacer of old entries to the node of {@code replica}. */
   BulkPacer getPacer(int replica);
 

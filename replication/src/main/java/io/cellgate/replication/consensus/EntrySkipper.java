@@ -27,10 +27,10 @@ final class EntrySkipper {
   private @Nullable LogGap lastGap;
 
   /**
-   * Whether the log after a gap has been at the node's limit since this replica was last caught up.
-   * It then lags because it refuses entries, and would do so again after each further skip.
+   * The highest limit that the log after a gap has reached since this replica was last caught up,
+   * or -1. It then lags because it refuses entries, and would do so again after each further skip.
    */
-  private boolean hasReachedLimit;
+  private long reachedLimitBytes = -1;
 
   EntrySkipper(LocalReplica replica, Counters counters) {
     this.skipCount = counters.getCounter("replication_log_skips_total");
@@ -48,6 +48,8 @@ final class EntrySkipper {
     if (gap == null && replica.host.getGapUsage() == GapOptions.Usage.ABOVE_LIMIT) {
       return false;
     }
+    // Each further skip needs twice the limit, as after disk space was freed, so the skips end.
+    boolean hasReachedLimit = replica.host.getGapLimitBytes() / 2 <= reachedLimitBytes;
     if (hasReachedLimit && !offer.needsCopy() && (gap == null || hasFillingBegun(gap))) {
       return false;
     }
@@ -92,12 +94,12 @@ final class EntrySkipper {
 
   /** Records that this replica refuses entries, because the log after its gap is at the limit. */
   void recordLimitReached() {
-    hasReachedLimit = true;
+    reachedLimitBytes = Math.max(reachedLimitBytes, replica.host.getGapLimitBytes());
   }
 
   /** Records that the log has no gap, and every entry that the primary has committed. */
   void recordCatchUp() {
-    hasReachedLimit = false;
+    reachedLimitBytes = -1;
   }
 
   private void recordSkip(LongAdder counter) {

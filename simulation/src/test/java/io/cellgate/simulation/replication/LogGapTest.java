@@ -422,6 +422,29 @@ final class LogGapTest {
     assertThat(replica.hasGap()).isTrue();
   }
 
+  @Test
+  void replicaSkipsAgainOnceItsDiskHasSpace() {
+    createShard(/* archivesLog= */ true, NO_DELAY);
+    blockedFilling.cancel();
+    shard.stopWrites();
+    SimulatedReplica replica = shard.getReplica(4);
+    replica.kill();
+    writeLargeEntries(/* seconds= */ 40);
+    shard.network.limitInboundRate(replica.machine, 600_000);
+    replica.start();
+    writeLargeEntries(/* seconds= */ 3);
+    assertThat(replica.hasGap()).isTrue();
+    replica.disk.setCapacityBytes(replica.disk.getSizeBytes() / 2);
+    writeLargeEntries(/* seconds= */ 20);
+    replica.disk.setCapacityBytes(1L << 40);
+    writeLargeEntries(/* seconds= */ 5);
+    killSite("a");
+    shard.startWrites();
+    shard.runFor(5000);
+
+    assertCommitWithin5Seconds();
+  }
+
   /** Writes 400 KB a second. */
   private void writeLargeEntries(int seconds) {
     for (int count = 0; count < 50 * seconds; count++) {
