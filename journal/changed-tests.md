@@ -113,9 +113,9 @@ A model that had not written the change compared each with its predecessor, by r
 | `ReplicaCopyTest.copyKeepsItsTurnWhileItsSourceRestarts` | With N58, the replica is healthy before its files are deleted, so the test waits 20 ms for the next turn | As strict, but for 20 ms |
 | K4's expected failure in `RevertedMajorityTest` | The holder applies nothing, since it would now apply its own branch before a gap | It also changed four passing cases, which now apply again |
 | Every simulator seed | With N58, it also draws limits for gaps and delays their filling. Half of the site losses follow a catch-up that cannot end | No check changed. Half of all seeds have no limit on the log after a gap |
-| `HostedReplica.isMissingData`, in the simulator | A reverted replica has also caught up once it has applied its whole log, and that ends in a later term than the forgotten entries | The simulator was wrong. In seed 206334 on fef2f8b9 the forgotten tail was uncommitted and the log never reached its index, so `PrimaryReverter` kept the routers from a new primary for good. That seed passes there with this change. No check changed. Not read by a second model |
-| R173's expected failure in `CleanRebootTest` | Accepts only a missing primary, instead of any failed assertion | Stricter. Not read by a second model |
-| K21's case in `NamedCutScenarioTest`, and `RetainedSnapshotTest` | Share their steps with new expected failures. The blocked move must now end after the release, and the checkpoints have a stored entry | Every assertion remains. Not read by a second model |
+| `HostedReplica.isMissingData`, in the simulator | A reverted replica has also caught up once it has applied its whole log, and that ends in a later term than the forgotten entries | The simulator was wrong. In seed 206334 on fef2f8b9 the forgotten tail was uncommitted and the log never reached its index, so `PrimaryReverter` kept the routers from a new primary for good. That seed passes there with this change. No check changed. A second model agreed |
+| R173's expected failure in `CleanRebootTest` | Accepts only a missing primary, instead of any failed assertion | Stricter. A second model agreed |
+| K21's case in `NamedCutScenarioTest`, and `RetainedSnapshotTest` | Share their steps with new expected failures. The blocked move must now end after the release, and the checkpoints have a stored entry | Every assertion remains. A second model agreed |
 
 ### Cases that restore what those changes lost
 

@@ -2,8 +2,20 @@
 
 Model testers left these without a reproduction. They are from reading, unless a line says "seen". [bugs/README.md](bugs/README.md#leads) has older ones.
 
+## Differences from MySQL
+
+- Seen: `FOUND_ROWS()` is 0 after `LIMIT n, 0`, where MySQL counts the skipped rows. It also differs after statements for which MySQL leaves it undefined, such as `INSERT ... SELECT`.
+- Seen: `sql_safe_updates` accepts `(k, x) > (1, 1)`, which MySQL refuses, and refuses `NOT (id = 0)`, which MySQL runs.
+- Seen: with a `read_cut` that is older than a temporary table, that table is 1146, and hides the cut's table of its name.
+
 ## Could hang or refuse
 
+- Seen: after a failover, Flyway records a migration that was rolled back as failed, and needs `repair`.
+- Seen: a loader's own `TRUNCATE` under `LOCK TABLES` ends its lock, so its next `INSERT` gets 1100.
+- Seen: without a quorum, on saturated cores, `GET_LOCK` with a timeout of 1 to 3 s took up to 11.6 s.
+- A command that rewrites the topology file keeps its owner, and gives it mode 600.
+- `SkipPolicy` counts the primary's own durable index, of which its peers may have no report. If it is its site's only replica and is lost, two voters with gaps may not count.
+- Seen: on a link of 3 Mbit/s and saturated cores, three of seven emptied replicas did not count 20 s after their start.
 - W1: with two required hosts, a write needs readable replicas on two other hosts, and a new router needs three hosts. It finds only two if its site's nodes are lost and each other site has one host.
 - Seen: a burst of 400 to 800 cheap reads of all shards loses 2 to 40% to 9002 after 1 s. 7db1afcd served them in 1.3 to 3 s.
 - F60: a dump with `--skip-extended-insert --no-autocommit` commits once for each row.
@@ -15,7 +27,7 @@ Model testers left these without a reproduction. They are from reading, unless a
 - Seen: R50 also refuses statements that lock no row of the view.
 - Seen: R98's reproduction still showed its bug twice on saturated cores, and passed once. Compaction is suspected.
 - Seen with gaps, before the last two changes of their disk limit: below 5% free space they closed in 60 and 165 s instead of 20 s, and a node with a heap of 128 MB had 801 MB of log. One site loss stopped writes for 26 s, which six more did not repeat.
-- Gaps were not run above 1 GiB, with millions of small entries, or on 256 shards with an emptied node. Queued copies reserve no disk space.
+- Gaps were not run with millions of small entries, or on 256 shards with an emptied node. Queued copies reserve no disk space.
 - Seen: while a site is down and one survivor has a gap, writes work, but no named cut, export or full backup can start.
 - Seen: on links of 100 to 200 KB/s with entries of 1 MB, a primary that needs a lagging voter steps down repeatedly, also in a forced recovery.
 - Seen: `cluster moves` names no obstacle while a learner stalls. `SKIP LOCKED` on an ordered join view that is sorted again by two tables is 1235 since R132's fix.
@@ -23,8 +35,8 @@ Model testers left these without a reproduction. They are from reading, unless a
 
 ## Fixes that no second tester has run on real processes
 
-Most were read. R44, R81, R94 to R96, R99, R106 to R109, R117 to R120, R125, R128, R129, R138, R139, R141, R148 to R150, R153, R172, R176, R180, R182, R183, R191, R197, R199, R205 to R211, N7, N35, K4, K7, K15, K36, K41, K44, K81 and F125.
-Nor have the second fixes of R185, R186, R189, R196 and F136, or the two last changes of the disk limit for gaps.
+R96, R117, R129, R148, R172, R180, R183, R197, K4, K7, K15, K36, K41 and K44, the second fixes of R189 and R219, and the triggers of R212 to R214. Most were read.
+These ran without a proof that they reached their trigger: R81, R108, R149, R176, R206, R211, R218, N7 and K81.
 No load has made R14 fail on 7db1afcd in more than 2 of 409 statements, and no real machine was suspended for W1.
 
 Most new fault tests ran one to three times, not ten, and several new tests never ran without their fix.

@@ -14,4 +14,4 @@ A model tester of the core saw `RENAME TABLE` and `TRUNCATE` succeed on a table 
 **The first fix was incomplete.** A model tester of it got swapped columns in two more ways. DDL passed an expired lock without removing it, and its stalled owner then renewed it; such DDL now removes the lock.
 And a schema job that began before the lock could complete during the load; `LOCK TABLES` now gets 1205 while the table has a running job.
 
-**Cost.** A dump of only rows cannot be loaded during its table's schema job. After a router's crash, these statements are refused until its lock expires. A router of 7db1afcd still runs them.
+**Cost.** A dump of only rows cannot be loaded during its table's schema job. After a router's crash, these statements are refused until its lock expires. A `TRUNCATE` that is sent at the moment of a loader's disconnect can get 1027, since the lock is released afterwards: in nine of ten tries on an open connection, and in none of six with a new `mysql` process. A router of 7db1afcd still runs them.

@@ -4,7 +4,7 @@ Model testers found these in 8202c94 and in its fixes. N is a bug with a reprodu
 broken promises and suspect tests. F is a later find of a tester, X one that was made while fixing another, and M or P one from [the merge](../merge.md) or later.
 R is a bug that model testers found in 7db1afcd or in its fixes, and K one that its journal or manual recorded. [leads.md](../leads.md) has those testers' leads.
 
-Of 623 files, 511 are fixed, 43 partly fixed, 23 are open, 8 were not reproduced, and 38 break no promise.
+Of 637 files, 522 are fixed, 44 partly fixed, 25 are open, 8 were not reproduced, and 38 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -581,12 +581,12 @@ Of 623 files, 511 are fixed, 43 partly fixed, 23 are open, 8 were not reproduced
 | [R175](R175-name-resolves-to-failed-attempt.md) | Readers of one named cut disagree if an attempt of `cuts create` fails | fixed | `NamedCutRetryIT`, `NamedCutScenarioTest` |
 | [R176](R176-stopped-node-accepts-lost-range.md) | A node that was down from a cold copy to its restore accepts a lost id range | fixed | `RestoredCounterIT` |
 | [R177](R177-released-lock-leaves-running-job.md) | A released named lock leaves its holder's schema job running | fixed | `ResumedJobFenceTest` |
-| [R178](R178-fixed-pool-is-refused.md) | A fixed pool on one row gets 1213 without end | fixed | `HotRowOverloadScenarioTest` |
+| [R178](R178-fixed-pool-is-refused.md) | A fixed pool on one row gets 1213 without end | fixed | `HotRowOverloadScenarioTest`, `LockQueueAdmissionTest` |
 | [R179](R179-wide-reads-starve-others.md) | One account's scans make the router refuse all other reads of every shard | fixed | `WideReadQueueTest` |
 | [R180](R180-clock-jump-after-observed-restart.md) | `restore --to-time` includes later writes if the cluster's clock jumps after an observed restart | fixed | `LogDecoderTest` |
 | [X-session](X-session-leads-of-named-locks-and-drivers.md) | Leads on named locks, tokens and drivers | not reproduced |  |
 | [X](X-sql-date-beside-text.md) | A DATE column equals text with a time of day only in MySQL | breaks no promise | `mysql-defects.txt` |
-| [R181](R181-restart-undoes-forced-recovery.md) | A restart just after a forced recovery needs another one | fixed | `ForcedRecoveryIT`, `EmptiedReplicaTest`, `RandomOperationsIT` |
+| [R181](R181-restart-undoes-forced-recovery.md) | A restart just after a forced recovery needs another one | fixed | `RecoveryMonitorTest`, `ForcedRecoveryIT`, `EmptiedReplicaTest`, `RandomOperationsIT` |
 | [K21](K21-oversized-cut-blocks-move.md) | A named cut that exceeds its disk budget on a new replica blocks the move | partly fixed | `NamedCutScenarioTest` |
 | [K22](K22-restored-node-waits-for-a-primary.md) | A restored node's retired replica blocks its successor | open | `OutdatedPlacementIT` |
 | [K25](K25-quota-ends-node.md) | A node exits when it exceeds a disk quota | open | `EngineErrorsTest` |
@@ -596,8 +596,8 @@ Of 623 files, 511 are fixed, 43 partly fixed, 23 are open, 8 were not reproduced
 | [K37](K37-no-follower-holds-both-cuts.md) | An incremental export fails if no follower of a shard holds both cuts | fixed | `NamedCutScenarioTest`, `IncrementalExportIT` |
 | [K40](K40-computed-timestamp-becomes-datetime.md) | CREATE TABLE ... SELECT stores a computed TIMESTAMP as a local DATETIME | fixed | `time_zones.txt` |
 | [K41](K41-copy-repeats-below-the-reserve.md) | A copy under writes never ends if its peers are below their reserve | fixed | `LogRetentionTest` |
-| [K45](K45-upgrade-releases-copied-cuts.md) | The upgrade from b02c3719 can release an unfinished export's cut | open |  |
-| [K81](K81-stalled-command-outlasts-its-lock.md) | A command that stalls after its last check acts on an expired lock | partly fixed | `GenerationChangeIT`, `ConcurrentResizeIT`, `ResizeLockTest` |
+| [K45](K45-upgrade-releases-copied-cuts.md) | An upgrade from a release before b02c3719 can release an unfinished export's cut | open | `RetainedSnapshotTest` |
+| [K81](K81-stalled-command-outlasts-its-lock.md) | A command that stalls after its last check acts on an expired lock | partly fixed | `GenerationChangeIT`, `ConcurrentResizeIT`, `ResizeLockTest`, `PeerRegistryTest` |
 | [K89](K89-export-keeps-old-address.md) | A running export does not learn the address of a replaced node | fixed | `NodeIdentityIT` |
 | [K90](K90-abandoned-nodes-return.md) | Running replicas became unverified when abandoned nodes returned | not reproduced | `ClusterGenerationIT` |
 | [K91](K91-catalog-repair-exceeds-prepare-budget.md) | The catalog repair after a forced recovery can get 1197 | open | `LargeRepairScenarioTest` |
@@ -622,7 +622,7 @@ Of 623 files, 511 are fixed, 43 partly fixed, 23 are open, 8 were not reproduced
 | [R199](R199-closed-connections-refuse-read.md) | A read gets 9001 after two of its connections close, although no node stopped | fixed | `ClosedConnectionsScenarioTest` |
 | [R200](R200-repair-stays-on-new-slow-node.md) | A repair chooses a stalled node that has no replicas, and never another | fixed | `MovePlannerTest` |
 | [R201](R201-quarantined-log-blocks-rebuild.md) | The quarantined log blocks a rebuild on a full disk | fixed | `QuarantineReclaimerTest` |
-| [R203](R203-suspended-peers-refute-revert.md) | Two suspended peers refute the alarm of a reverted machine | open | `UndetectableFaultTest` |
+| [R203](R203-suspended-peers-refute-revert.md) | Two suspended peers refute the alarm of a reverted machine | partly fixed | `RevertedMachineTest`, `UndetectableFaultTest` |
 | [R204](R204-parameter-beside-json-in-arithmetic.md) | In arithmetic, a parameter beside a JSON operand is parsed as a document | fixed | `values.txt` |
 | [R211](R211-forced-recovery-times-out-during-copy.md) | `force-recovery` fails after 60 s if the first commit needs a longer copy | fixed | `RecoveryPlanTest` |
 | [R205](R205-alarm-before-start-ignores-stop-record.md) | After a clean stop during a site loss, a wall clock step keeps a replica unverified | fixed | `CleanRebootTest` |
@@ -631,6 +631,20 @@ Of 623 files, 511 are fixed, 43 partly fixed, 23 are open, 8 were not reproduced
 | [R208](R208-root-takes-topology-lock.md) | One command as root takes the topology file and its lock from their owner | fixed | `TopologyFileTest` |
 | [R209](R209-get-lock-ignores-timeout-without-quorum.md) | GET_LOCK waits 40 s without a quorum, whatever its timeout | fixed | `NamedLockTest` |
 | [R210](R210-partly-published-cut-resolves-by-chance.md) | The name of a partly published cut resolves by chance | fixed | `NamedCutScenarioTest` |
+| [R212](R212-stalled-force-recovery-discards-later-writes.md) | A stalled `force-recovery` discards writes that were acknowledged after a later recovery | fixed | `LogGapTest`, `DelayedAcceptanceIT` |
+| [R213](R213-shorter-log-counts-as-source-of-a-gap.md) | `force-recovery` takes a shorter log of a later term for the source of a gap | fixed | `RecoveryPlanTest` |
+| [R214](R214-forced-recovery-starts-epoch-below-its-generation.md) | A forced recovery can start an epoch below that of its generation | fixed | `DelayedAcceptanceIT` |
+| [R215](R215-ddl-ignores-a-dump-lock.md) | DDL ignores the table lock of a dump | fixed | `TableLockTest`, `TableLockJobTest` |
+| [R216](R216-unique-expression-key-before-finalization.md) | A unique expression key is built without its check before `finalize-upgrade` | fixed | `LongKeyExpressionTest` |
+| [R217](R217-use-accepts-a-dropped-database.md) | USE accepts a dropped database while DDL is in doubt | open | `RefusedConnectionSetupTest` |
+| [R218](R218-follow-fails-on-fork-inside-command.md) | `backup --follow` fails at every start if a fork puts its cursor inside a large transaction | fixed | `LogDecoderTest` |
+| [R219](R219-returning-peer-reopens-refuted-alarm.md) | A node that returns from a lost site stops shards that were serving | fixed | `RevertedMachineTest` |
+| [R220](R220-replay-never-ends-at-gap-limit.md) | A replay never ends once the log after its gap reaches the node's limit | fixed | `LogGapTest` |
+| [R221](R221-late-clock-correction-misses-veto.md) | A wall clock that is corrected after the peer's gain gives no veto | fixed | `RevertedMachineTest` |
+| [R222](R222-suspension-during-site-loss.md) | During a site loss, a suspension of one survivor stops its shards until the site returns | open | `UndetectableFaultTest` |
+| [R223](R223-refused-lock-call-keeps-transaction.md) | A refused SELECT GET_LOCK leaves its transaction open | fixed | `NamedLockTest` |
+| [R224](R224-router-pause-expires-snapshot.md) | A router's pause of 9 s rolls back its transactions that have only read | open | `LockQueueScenarioTest` |
+| [R225](R225-low-disk-space-disables-skips.md) | After a time with little disk space, a replica skips nothing for the rest of its replay | fixed | `LogGapTest` |
 
 ## Entries in another's file
 

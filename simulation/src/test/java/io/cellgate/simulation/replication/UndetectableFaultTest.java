@@ -187,10 +187,12 @@ final class UndetectableFaultTest {
   void shardSurvivesASuspensionWhileASiteIsDown() {
     shard.getReplicas(3, 4).forEach(SimulatedReplica::powerOff);
     shard.runFor(3000);
+    assertThat(shard.getPrimaryIndex()).as("the primary before the suspension").isNotNegative();
     Cancellable suspension = shard.getReplica(2).machine.suspend(/* keepsWallClock= */ true);
     shard.runFor(3000);
     suspension.cancel();
     shard.runFor(3000);
+    assertThat(shard.getReplicas(0, 1)).allMatch(SimulatedReplica::isVerified);
     requirePrimaryWithin30Seconds();
   }
 
@@ -201,10 +203,12 @@ final class UndetectableFaultTest {
   void shardSurvivesAWallClockStepBesideACleanRebootWhileASiteIsDown() {
     shard.getReplicas(3, 4).forEach(SimulatedReplica::powerOff);
     shard.runFor(35_000);
+    assertThat(shard.getPrimaryIndex()).as("the primary before the reboot").isNotNegative();
     shard.getReplica(2).shutDown();
     shard.getReplica(1).machine.stepWallClock(2_000_000_000L);
     shard.runFor(3000);
     shard.getReplica(2).start();
+    assertThat(shard.getReplica(0).isVerified()).isTrue();
     requirePrimaryWithin30Seconds();
   }
 

@@ -43,9 +43,10 @@ final class CpuStarvationScenarioTest extends PrimaryPlacementScenario {
 
   @Test
   @ExpectedToFail(
-      value = "C18: the starved survivors of a site loss keep no primary",
+      value = "C18: on the starved survivors of a site loss, a shard commits no write for 30 s",
       withExceptions = KnownBugException.class)
   void siteLossOnStarvedNodesStopsWritesForAtMost30Seconds() {
+    assertSettled(/* maxMillis= */ 1000);
     for (SimulatedNode node : cluster.getNodes()) {
       if (node.getMachine().getSite().equals("c")) {
         node.crash();
