@@ -7,6 +7,6 @@ A site loss 12 s later stopped writes for 22 and 60 s, against about 1 s before 
 
 **Cause.** The replica remembered that it had reached the limit, but not which. That limit had been about zero.
 
-**Fix.** It remembers the highest limit that it has reached, and skips again once the limit is over twice that. So a replay makes only as many such skips as the limit can double, and still ends.
+**Fix.** It remembers the highest limit that it has reached, and skips again once the limit is over twice that. The claim that this bounds the skips was wrong: see [R226](R226-replay-never-ends-while-free-space-changes.md).
 
 **Not built.** An offer that says that commits wait for this voter, and is always taken. It would also cover a replica whose limit has not changed, but needs a new field, and its test in the model.

@@ -4,7 +4,7 @@ Model testers found these in 8202c94 and in its fixes. N is a bug with a reprodu
 broken promises and suspect tests. F is a later find of a tester, X one that was made while fixing another, and M or P one from [the merge](../merge.md) or later.
 R is a bug that model testers found in 7db1afcd or in its fixes, and K one that its journal or manual recorded. [leads.md](../leads.md) has those testers' leads.
 
-Of 637 files, 522 are fixed, 44 partly fixed, 25 are open, 8 were not reproduced, and 38 break no promise.
+Of 638 files, 523 are fixed, 44 partly fixed, 25 are open, 8 were not reproduced, and 38 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -645,6 +645,7 @@ Of 637 files, 522 are fixed, 44 partly fixed, 25 are open, 8 were not reproduced
 | [R223](R223-refused-lock-call-keeps-transaction.md) | A refused SELECT GET_LOCK leaves its transaction open | fixed | `NamedLockTest` |
 | [R224](R224-router-pause-expires-snapshot.md) | A router's pause of 9 s rolls back its transactions that have only read | open | `LockQueueScenarioTest` |
 | [R225](R225-low-disk-space-disables-skips.md) | After a time with little disk space, a replica skips nothing for the rest of its replay | fixed | `LogGapTest` |
+| [R226](R226-replay-never-ends-while-free-space-changes.md) | A replay never ends while free disk space keeps crossing the reserve | fixed | `LogGapTest` |
 
 ## Entries in another's file
 

@@ -32,6 +32,12 @@ final class EntrySkipper {
    */
   private long reachedLimitBytes = -1;
 
+  /**
+   * The highest limit under which this replica has skipped again since then. It counts as reached
+   * with the next one, so that free space that comes and goes allows no further skip.
+   */
+  private long resumedLimitBytes;
+
   EntrySkipper(LocalReplica replica, Counters counters) {
     this.skipCount = counters.getCounter("replication_log_skips_total");
     this.extensionCount = counters.getCounter("replication_log_gap_extensions_total");
@@ -65,6 +71,9 @@ final class EntrySkipper {
         "{} stores the entries after index {} while it catches up",
         replica.peers.getSpec(replica.index).id(),
         offer.skipped().index());
+    if (reachedLimitBytes >= 0) {
+      resumedLimitBytes = Math.max(resumedLimitBytes, replica.host.getGapLimitBytes());
+    }
     recordSkip(skipCount);
   }
 
@@ -94,12 +103,14 @@ final class EntrySkipper {
 
   /** Records that this replica refuses entries, because the log after its gap is at the limit. */
   void recordLimitReached() {
-    reachedLimitBytes = Math.max(reachedLimitBytes, replica.host.getGapLimitBytes());
+    long limitBytes = Math.max(resumedLimitBytes, replica.host.getGapLimitBytes());
+    reachedLimitBytes = Math.max(reachedLimitBytes, limitBytes);
   }
 
   /** Records that the log has no gap, and every entry that the primary has committed. */
   void recordCatchUp() {
     reachedLimitBytes = -1;
+    resumedLimitBytes = 0;
   }
 
   private void recordSkip(LongAdder counter) {

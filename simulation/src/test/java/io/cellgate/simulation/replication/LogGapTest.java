@@ -9,6 +9,7 @@ import io.cellgate.replication.GapOptions;
 import io.cellgate.replication.LogRetention;
 import io.cellgate.replication.ReplicationOptions;
 import io.cellgate.simulation.fault.GapFaults;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
@@ -443,6 +444,29 @@ final class LogGapTest {
     shard.runFor(5000);
 
     assertCommitWithin5Seconds();
+  }
+
+  @Test
+  void replayStopsSkippingOnceFreeSpaceHasRunOutTwice() {
+    createShard(/* archivesLog= */ true, NO_DELAY);
+    blockedFilling.cancel();
+    shard.stopWrites();
+    SimulatedReplica replica = shard.getReplica(4);
+    replica.kill();
+    writeLargeEntries(/* seconds= */ 13);
+    shard.network.limitInboundRate(replica.machine, 600_000);
+    replica.start();
+    List<Long> skipCounts = new ArrayList<>();
+    for (int period = 0; period < 4; period++) {
+      writeLargeEntries(/* seconds= */ 4);
+      skipCounts.add(replica.getCounter("replication_log_skips_total"));
+      replica.disk.setCapacityBytes(replica.disk.getSizeBytes() / 2);
+      writeLargeEntries(/* seconds= */ 8);
+      replica.disk.setCapacityBytes(1L << 40);
+    }
+
+    assertThat(skipCounts.get(1)).isGreaterThan(skipCounts.get(0));
+    assertThat(skipCounts.subList(2, 4)).containsOnly(skipCounts.get(1));
   }
 
   /** Writes 400 KB a second. */
