@@ -425,6 +425,20 @@ final class LogGapTest {
 
   @Test
   void replicaSkipsAgainOnceItsDiskHasSpace() {
+    loseSiteAfterLowDiskSpace(List.of(20));
+    assertCommitWithin5Seconds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N58: a replica that has twice run out of space skips nothing until it is current",
+      withExceptions = NoCommitException.class)
+  void writesOutlastASiteLossAfterFreeSpaceHasRunOutTwice() {
+    loseSiteAfterLowDiskSpace(List.of(8, 60));
+    requireCommitWithin30Seconds();
+  }
+
+  private void loseSiteAfterLowDiskSpace(List<Integer> periodSeconds) {
     createShard(/* archivesLog= */ true, NO_DELAY);
     blockedFilling.cancel();
     shard.stopWrites();
@@ -435,15 +449,15 @@ final class LogGapTest {
     replica.start();
     writeLargeEntries(/* seconds= */ 3);
     assertThat(replica.hasGap()).isTrue();
-    replica.disk.setCapacityBytes(replica.disk.getSizeBytes() / 2);
-    writeLargeEntries(/* seconds= */ 20);
-    replica.disk.setCapacityBytes(1L << 40);
-    writeLargeEntries(/* seconds= */ 5);
+    for (int seconds : periodSeconds) {
+      replica.disk.setCapacityBytes(replica.disk.getSizeBytes() / 2);
+      writeLargeEntries(seconds);
+      replica.disk.setCapacityBytes(1L << 40);
+      writeLargeEntries(/* seconds= */ 5);
+    }
     killSite("a");
     shard.startWrites();
     shard.runFor(5000);
-
-    assertCommitWithin5Seconds();
   }
 
   @Test
