@@ -10,7 +10,7 @@ Model testers left these without a reproduction. They are from reading, unless a
 
 ## Could hang or refuse
 
-- Seen: after disk space returned, a replica on a slow link took 72 offers to skip in 17 s. Whether that can last is unknown.
+- Seen: on a nearly saturated link, a replay skipped again just before its end. Whether that repeats is unknown.
 - Seen: after a failover, Flyway records a migration that was rolled back as failed, and needs `repair`.
 - Seen: a loader's own `TRUNCATE` under `LOCK TABLES` ends its lock, so its next `INSERT` gets 1100.
 - Seen: without a quorum, on saturated cores, `GET_LOCK` with a timeout of 1 to 3 s took up to 11.6 s.
@@ -36,7 +36,7 @@ Model testers left these without a reproduction. They are from reading, unless a
 
 ## Fixes that no second tester has run on real processes
 
-R96, R117, R129, R148, R172, R180, R183, R197, K4, K7, K15, K36, K41 and K44, R226, the second fix of R189, and the triggers of R212 to R214. Most were read.
+R96, R117, R129, R148, R172, R180, R183, R197, K4, K7, K15, K36, K41 and K44, the second fix of R189, and the triggers of R212 to R214. Most were read.
 These ran without a proof that they reached their trigger: R81, R108, R149, R176, R206, R211, R218, N7 and K81.
 No load has made R14 fail on 7db1afcd in more than 2 of 409 statements, and no real machine was suspended for W1.
 

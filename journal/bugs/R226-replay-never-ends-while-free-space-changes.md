@@ -8,6 +8,8 @@ Found by a model tester of [R225](R225-low-disk-space-disables-skips.md)'s fix, 
 
 **Fix.** The limit under which a replica skipped again counts as reached once it reaches any other.
 
+A second tester's runs of this case and of R225's passed. R220's script reached its timeout with a falling lag on loaded cores, and passed with 200 s.
+
 **Rejected by reading.** Counting it as reached at the skip itself. A replica on a slow link takes several offers before it is current, so R225 would return.
 
 **Cost.** After a second time with little space in one replay, the replica counts toward no quorum until it has caught up, as in [R220](R220-replay-never-ends-at-gap-limit.md). A site loss then waits for it ([N58](N58-site-loss-waits-for-state-transfer.md)).

@@ -4,7 +4,7 @@ Model testers found these in 8202c94 and in its fixes. N is a bug with a reprodu
 broken promises and suspect tests. F is a later find of a tester, X one that was made while fixing another, and M or P one from [the merge](../merge.md) or later.
 R is a bug that model testers found in 7db1afcd or in its fixes, and K one that its journal or manual recorded. [leads.md](../leads.md) has those testers' leads.
 
-Of 638 files, 523 are fixed, 44 partly fixed, 25 are open, 8 were not reproduced, and 38 break no promise.
+Of 640 files, 523 are fixed, 44 partly fixed, 27 are open, 8 were not reproduced, and 38 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -646,6 +646,8 @@ Of 638 files, 523 are fixed, 44 partly fixed, 25 are open, 8 were not reproduced
 | [R224](R224-router-pause-expires-snapshot.md) | A router's pause of 9 s rolls back its transactions that have only read | open | `LockQueueScenarioTest` |
 | [R225](R225-low-disk-space-disables-skips.md) | After a time with little disk space, a replica skips nothing for the rest of its replay | fixed | `LogGapTest` |
 | [R226](R226-replay-never-ends-while-free-space-changes.md) | A replay never ends while free disk space keeps crossing the reserve | fixed | `LogGapTest` |
+| [R227](R227-slow-disk-repeats-skips.md) | A replica on a very slow disk skips for ever, and its replay never ends | open | `RepeatedSkipTest` |
+| [R228](R228-sample-is-read-on-the-event-loop.md) | A replaying replica reads its disk on the event loop for each append | open | `HistorySampleTest` |
 
 ## Entries in another's file
 
