@@ -10,6 +10,7 @@ Model testers left these without a reproduction. They are from reading, unless a
 
 ## Could hang or refuse
 
+- Seen once each: a transaction without locks got 1213 after a suspended and then restarted node became primary, and another as a change of a shard key ended.
 - Seen: on a nearly saturated link, a replay skipped again just before its end. Whether that repeats is unknown.
 - Seen: after a failover, Flyway records a migration that was rolled back as failed, and needs `repair`.
 - Seen: a loader's own `TRUNCATE` under `LOCK TABLES` ends its lock, so its next `INSERT` gets 1100.
