@@ -17,6 +17,10 @@ Nine reads were too slow because the harness had suspended their routers. Reader
 
 The record has no backup, resize, forced recovery, TLS, real driver, disk fault, memory revert or overload.
 
+## Simulator seeds, on fa3e6310
+
+Of seeds 600,001 to 700,000, 99,998 passed. The other two exceed the limit of `Liveness` with [lock backlogs](bugs/K19-deadlock-lasts-40-seconds.md). None lost a write.
+
 ## The testers' reproductions, on 28c11867
 
 Of 227 scripts, 220 passed. Four show what remains of R11, R15 and R80, and N11, which MySQL has too. Three no longer reach their triggers, so a model adapted copies, and ran them on 82fbfd18:

@@ -15,3 +15,5 @@ Any change gives the seed another schedule, so it cannot test the fix. Another s
 Seeds 11041 and 19292 exceeded that limit on a branch that was not merged then. Both pass on 4145a5c1, where they have other schedules, so that shows nothing about the backlog.
 
 Seeds 329201, 333556 and 338292 exceed it on fef2f8b9. In each, sessions that started in the first 16 s are still ending in the last second, so the queue moves. Two of them had no gap in any log.
+
+So do 606395 and 687171 on fa3e6310, whose queues also move in the last second. The first stalls for 7.5 s, which looked like an undetected deadlock. It was a client that is idle for 7.4 s between two statements while it holds locks. The second's two stalls of about 4 s were not traced.

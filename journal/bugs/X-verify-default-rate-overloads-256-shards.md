@@ -72,3 +72,6 @@ For about 14 s after a pause of the whole cluster had ended, exports kept findin
 
 So the default rate is several times the capacity of ten cores, before and after the fixes, and the cost grows with the shard count. Statements that wait for a CPU hold their locks longer, which gives the errors 1205.
 In the run on 32 cores, autocommit writes took 1.8 to 2.4 s and 41 to 62% were served from second 40 to 65, when no process was down.
+
+On 32 idle cores and fa3e6310, one run of 45 s **without faults passed** at the default rate. It served 95 to 100% of each kind, with 43 to 79% of the CPU time in use. Autocommit writes still took 1.0 to 1.6 s on average, and 352 statements got 1205.
+So the workload's busiest rows are near their capacity with no fault, and CPU time does not explain the failure there. What keeps their queues long after a fault is not traced.
