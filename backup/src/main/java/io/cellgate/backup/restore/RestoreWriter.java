@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class RestoreWriter {
   private static final String UNFINALIZED_MESSAGE =
       "the cluster may not store the formats of version %d yet; run 'cellgate cluster finalize-upgrade' first"
-          .formatted(ClusterVersion.NEWEST);
+          .formatted(ClusterVersion.VERSION_8);
 
   private static final long MAX_PENDING_BYTES = 16 << 20;
   private static final int MAX_RANGES_PER_TRANSACTION = 256;
@@ -99,7 +99,7 @@ final class RestoreWriter {
   private boolean isTargetFinalized() throws InterruptedException {
     // The first request also tells this process the cluster version.
     var _ = target.readCatalog();
-    return ClusterVersion.PROCESS.isActive(ClusterVersion.NEWEST);
+    return ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
   }
 
   private static List<ShardState> decodeStates(List<Page> pages) {

@@ -19,11 +19,14 @@ public final class ClusterVersion {
   /** The version after that of release 7db1afcd. */
   public static final int VERSION_8 = 8;
 
+  /** The version after that of release 1750bcff. */
+  public static final int VERSION_9 = 9;
+
   /** The oldest version that this build can write. */
   public static final int OLDEST = 7;
 
   /** The newest version that this build can read. */
-  public static final int NEWEST = 8;
+  public static final int NEWEST = 9;
 
   /**
    * That of this JVM. It is global so that any encoder can consult it. Unit tests and the simulator
