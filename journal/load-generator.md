@@ -60,3 +60,18 @@ Windows in which most requests timed out are left out.
 
 The guess that wake-ups dominate was wrong: no setting leaves the range of the default. A profile on the busy machine, also with full batches, has 43% in the kernel, 19% in Netty,
 and 31% in the generator's own code, where no method has over 6%. Reaching 20 µs needs fewer system calls and a client without Netty's pipeline, not other settings.
+
+## The pool's wait, retries and the account
+
+A request could spend its whole 10 s timeout in the pool's queue. Above capacity each then got its connection just before the deadline, and no answer counted. With HikariCP on one shard at three times
+capacity, no answer came within 2 s with a pool wait of 30 s or 2 s, and all of 677 to 921 a second did with 250 ms. So `--pool-wait` is 250 ms, and the manual advises the same.
+**That gain is the client's**, so older releases must be measured with this generator too.
+
+| Choice | Why |
+|---|---|
+| The wait starts when the request enters the pool, not at its intended start | A generator that is behind would otherwise fail requests for which a connection is idle. Latency still runs from the intended start |
+| A retry after 9002 is a new request, and the refused attempt stays refused | A refusal counts as infinite latency. Merging the attempts would hide it |
+| The manual allows two retries after 9002, and still 100 attempts in all | Conflicts and failovers need more than two, and add no load to a saturated process |
+| Every run has its own account without administrator rights | `root` skips privilege checks, so a path that served only `root` would have looked like a gain |
+
+`ScenarioIT` passes `--pool-wait=10s`, and `demo` and `BenchmarkOptions.createDefault` wait as long as the request timeout, so their workloads are unchanged. `ClientFailoverIT` does not set `connectionTimeout`.

@@ -1,6 +1,7 @@
 package io.cellgate.cli.command;
 
 import io.cellgate.cli.ClusterLocator;
+import io.cellgate.cli.bench.ApplicationAccount;
 import io.cellgate.cli.bench.BenchCluster;
 import io.cellgate.cli.bench.scenario.ScenarioOptions;
 import io.cellgate.cli.bench.scenario.ScenarioRun;
@@ -202,10 +203,13 @@ final class BenchCommand implements Callable<Integer> {
         rateFile == null
             ? Scenario.NONE
             : new RateFileScenario(rateFile, options, progress::println);
+    ApplicationAccount account =
+        driverOptions.hasUserProperty() ? null : new ApplicationAccount(target);
     Benchmark benchmark =
-        scenario == null
-            ? new Benchmark(target, options, faultless)
-            : new Benchmark(scenario.getApplicationTarget(), options, scenario);
+        new Benchmark(
+            account == null ? target : account.getTarget(),
+            options,
+            scenario == null ? faultless : scenario);
     if (clientIndex == 0 && !noAdmin) {
       admin.waitUntilServing(SERVING_TIMEOUT);
     }
@@ -218,6 +222,9 @@ final class BenchCommand implements Callable<Integer> {
           "Loaded in " + Duration.between(loadStart, Instant.now()).toSeconds() + " s.");
     }
     if (!loadOnly) {
+      if (account != null) {
+        account.create(dataset.getDatabase());
+      }
       progress.println(
           "Running for "
               + warmup.plus(options.duration()).toSeconds()
@@ -227,6 +234,9 @@ final class BenchCommand implements Callable<Integer> {
       Supplier<Map<String, ServerUsage>> usage = createUsageSampler(config, admin);
       BenchmarkResult result =
           scenario == null ? benchmark.run(usage) : runScenario(scenario, benchmark, usage);
+      if (account != null) {
+        account.drop();
+      }
       reportOptions.report(
           result,
           scenario == null ? null : scenario.createReport(result),
@@ -254,9 +264,7 @@ final class BenchCommand implements Callable<Integer> {
     ShutdownGuard guard = new ShutdownGuard();
     try {
       scenario.prepare();
-      BenchmarkResult result = benchmark.run(usage);
-      scenario.dropApplicationAccount();
-      return result;
+      return benchmark.run(usage);
     } finally {
       guard.closeAfter(scenario::restoreCluster);
     }

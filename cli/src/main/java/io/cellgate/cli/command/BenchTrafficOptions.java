@@ -2,6 +2,7 @@ package io.cellgate.cli.command;
 
 import io.cellgate.workload.bench.TrafficOptions;
 import io.cellgate.workload.marketplace.KeySkew;
+import java.time.Duration;
 import picocli.CommandLine.Option;
 
 /** The options of {@code bench} that spread its requests over keys, connections and threads. */
@@ -13,6 +14,14 @@ final class BenchTrafficOptions {
       description =
           "shared: all classes of request use one connection pool per router. per-class: each has its own.")
   private TrafficOptions.PoolMode poolMode;
+
+  @Option(
+      names = "--pool-wait",
+      paramLabel = "DURATION",
+      defaultValue = "250ms",
+      description =
+          "The longest wait for a pooled connection. A request that exceeds it counts as failed.")
+  private Duration poolWait;
 
   @Option(
       names = "--keys",
@@ -47,7 +56,7 @@ final class BenchTrafficOptions {
       names = "--threads",
       paramLabel = "N",
       defaultValue = "0",
-      description = "Client threads per site; 0 means one per 16,000 to 24,000 requests/s.")
+      description = "Client threads per site; 0 means one per 16,000 to 20,000 requests/s.")
   private int threadCount;
 
   @Option(
@@ -64,6 +73,12 @@ final class BenchTrafficOptions {
 
   TrafficOptions createOptions() {
     return new TrafficOptions(
-        poolMode, readKeys, strongReadShare, readsPerWrite, threadCount, routerChoiceCount);
+        poolMode,
+        poolWait,
+        readKeys,
+        strongReadShare,
+        readsPerWrite,
+        threadCount,
+        routerChoiceCount);
   }
 }

@@ -24,6 +24,10 @@ final class DriverOptions {
       description = "A JDBC property, such as sslMode=verify-full. May be repeated.")
   private @Nullable Map<String, String> driverProperties;
 
+  boolean hasUserProperty() {
+    return driverProperties != null && driverProperties.containsKey("user");
+  }
+
   Target createTarget(ClusterConfig config) {
     return BenchCluster.createTarget(
         config, driver, Objects.requireNonNullElse(driverProperties, Map.of()));

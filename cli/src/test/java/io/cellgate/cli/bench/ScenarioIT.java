@@ -28,6 +28,7 @@ class ScenarioIT {
                   "--buyers=1000",
                   "--read-rate=200",
                   "--warmup=1s",
+                  "--pool-wait=10s",
                   "--fault-duration=12s",
                   "--duration=27s",
                   "--output=" + jsonFile,

@@ -1,4 +1,8 @@
 package io.cellgate.workload.bench;
 
-/** A request that is due, with its intended start on the {@link RunClock}. */
-record Arrival(RequestStream stream, PoolSpec poolSpec, long startNanos) {}
+/**
+ * A request of {@code stream} with its intended start.
+ *
+ * @param retryCount the number of earlier attempts, each of which got error 9002
+ */
+record Arrival(RequestStream stream, PoolSpec poolSpec, long startNanos, int retryCount) {}

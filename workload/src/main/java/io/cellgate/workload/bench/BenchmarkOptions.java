@@ -43,7 +43,10 @@ public record BenchmarkOptions(
         !routerLatency.isNegative(), "the router latency must not be negative", routerLatency);
   }
 
-  /** Creates the options of a machine that has clients in every site. */
+  /**
+   * Creates the options of a machine that has clients in every site. Only the request timeout
+   * limits their wait for a connection.
+   */
   public static BenchmarkOptions createDefault(
       Dataset dataset, double readRate, Duration warmup, Duration duration) {
     return new BenchmarkOptions(
@@ -56,7 +59,7 @@ public record BenchmarkOptions(
         1,
         Duration.ZERO,
         null,
-        TrafficOptions.DEFAULT);
+        TrafficOptions.createDefault(DEFAULT_REQUEST_TIMEOUT));
   }
 
   static void requireArgument(boolean condition, String requirement, Object value) {

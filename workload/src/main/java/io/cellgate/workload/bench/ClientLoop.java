@@ -63,6 +63,7 @@ final class ClientLoop {
   private final Queue<Source> activeSources =
       new PriorityQueue<>(Comparator.comparingLong(source -> source.nextStartNanos));
   private final RandomGenerator random = new SplittableRandom();
+  private final RetryQueue retries = new RetryQueue(random);
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private long nextTimeoutCheckNanos = Long.MIN_VALUE;
 
@@ -83,7 +84,8 @@ final class ClientLoop {
         poolSpecs.put(poolClass, new PoolSpec(site, poolClass, Math.ceilDiv(count, poolCount))));
     for (PoolSpec spec : poolSpecs.values()) {
       for (RouterAddress router : context.routerSelector().getRouters()) {
-        pools.put(new PoolKey(spec, router), new ConnectionPool(context, loop, router, spec));
+        pools.put(
+            new PoolKey(spec, router), new ConnectionPool(context, loop, router, spec, retries));
       }
     }
     for (RequestStream stream : streams) {
@@ -142,6 +144,7 @@ final class ClientLoop {
               context.timeline(),
               clock,
               context.options().requestTimeout(),
+              context.options().traffic().poolWait(),
               completion::completeExceptionally);
       pools.values().forEach(pool -> pool.setOutcomeRecorder(outcomes));
       for (Source source : sources) {
@@ -179,19 +182,28 @@ final class ClientLoop {
       }
       for (int count = 0; count < MAX_ARRIVALS_PER_PASS && getNextStartNanos() <= now; count++) {
         Source source = activeSources.remove();
-        submitRequest(new Arrival(source.stream, source.poolSpec, source.nextStartNanos));
+        submitRequest(new Arrival(source.stream, source.poolSpec, source.nextStartNanos, 0));
         scheduleNextArrival(source);
+      }
+      for (var retry = retries.pollDueRetry(now);
+          retry != null;
+          retry = retries.pollDueRetry(now)) {
+        submitRequest(retry);
       }
       if (now >= nextTimeoutCheckNanos) {
         nextTimeoutCheckNanos = now + TIMEOUT_CHECK_INTERVAL_NANOS;
         pools.values().forEach(ConnectionPool::applyTimeouts);
       }
       if (activeSources.isEmpty()
+          && retries.isEmpty()
           && pools.values().stream().noneMatch(ConnectionPool::hasRequests)) {
         completion.complete(true);
         return;
       }
-      long delayNanos = Math.min(getNextStartNanos(), nextTimeoutCheckNanos) - now;
+      long delayNanos =
+          Math.min(
+                  Math.min(getNextStartNanos(), retries.getNextStartNanos()), nextTimeoutCheckNanos)
+              - now;
       // A scheduled task runs after the next poll for answers, even without a delay.
       var _ =
           loop.schedule(

@@ -27,7 +27,7 @@ final class ClientLoops {
   /** Further loops are busier, and so wait less for a core. See journal/capacity.md. */
   private static final int MAX_LIGHT_LOOP_COUNT = 3;
 
-  private static final int MAX_REQUESTS_PER_SECOND_PER_LOOP = 24_000;
+  private static final int MAX_REQUESTS_PER_SECOND_PER_LOOP = 20_000;
   private static final int LOGINS_PER_SECOND_PER_LOOP = 2500;
   private static final int PARALLEL_LOGIN_COUNT = 16;
   private static final int SET_UP_TIMEOUT_SECONDS = 15;

@@ -3,6 +3,7 @@ package io.cellgate.workload.bench;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.workload.client.RouterAddress;
+import io.cellgate.workload.client.SqlErrors;
 import io.cellgate.workload.report.RequestClass;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
@@ -19,25 +20,31 @@ import org.jspecify.annotations.Nullable;
  * used idle connection; if there is none, it waits for the next, and the pool grows up to its size.
  */
 final class ConnectionPool {
+  /** The wait starts in the pool, so a loop that is behind its schedule does not shorten it. */
+  private record Waiter(Arrival arrival, long queuedNanos) {}
+
   private final RunContext context;
   private final EventLoop loop;
   private final RouterAddress router;
   private final PoolSpec spec;
+  private final RetryQueue retries;
   private final Set<PooledConnection> connections = new HashSet<>();
   private final Deque<PooledConnection> idleConnections = new ArrayDeque<>();
 
-  /** The request timeout bounds it. */
-  private final Deque<Arrival> waiting = new ArrayDeque<>();
+  /** The pool wait bounds it. */
+  private final Deque<Waiter> waiting = new ArrayDeque<>();
 
   private @Nullable OutcomeRecorder outcomes;
   private int loginCount;
   private int runningCount;
 
-  ConnectionPool(RunContext context, EventLoop loop, RouterAddress router, PoolSpec spec) {
+  ConnectionPool(
+      RunContext context, EventLoop loop, RouterAddress router, PoolSpec spec, RetryQueue retries) {
     this.context = context;
     this.loop = loop;
     this.router = router;
     this.spec = spec;
+    this.retries = retries;
   }
 
   RouterAddress getRouter() {
@@ -68,13 +75,13 @@ final class ConnectionPool {
   }
 
   void submitRequest(Arrival arrival) {
-    waiting.add(arrival);
+    waiting.add(new Waiter(arrival, getOutcomes().getElapsedNanos()));
     serveWaitingRequests();
   }
 
   /** Removes and returns the requests that have no connection yet. */
   List<Arrival> takeWaitingRequests() {
-    List<Arrival> arrivals = List.copyOf(waiting);
+    List<Arrival> arrivals = waiting.stream().map(Waiter::arrival).toList();
     waiting.clear();
     return arrivals;
   }
@@ -113,12 +120,13 @@ final class ConnectionPool {
 
   private void serveWaitingRequests() {
     while (!waiting.isEmpty()) {
-      if (getOutcomes().hasTimedOut(waiting.element())) {
-        getOutcomes().recordTimeout(waiting.remove());
+      Waiter oldest = waiting.element();
+      if (getOutcomes().recordIfExpired(oldest.arrival(), oldest.queuedNanos())) {
+        waiting.remove();
       } else if (!idleConnections.isEmpty()) {
         PooledConnection pooled = idleConnections.pop();
         if (!pooled.connection.isClosed()) {
-          runRequest(pooled, waiting.remove());
+          runRequest(pooled, waiting.remove().arrival());
         }
       } else if (loginCount < waiting.size() && connections.size() < spec.size()) {
         startLogin();
@@ -142,7 +150,7 @@ final class ConnectionPool {
               } else {
                 getOutcomes().recordFailure(RequestClass.LOGIN, spec.site(), startNanos, failure);
                 if (!waiting.isEmpty()) {
-                  getOutcomes().recordUnsent(waiting.remove(), failure);
+                  getOutcomes().recordUnsent(waiting.remove().arrival(), failure);
                 }
               }
               releaseConnection(pooled);
@@ -172,6 +180,9 @@ final class ConnectionPool {
               } else {
                 getOutcomes()
                     .recordFailure(requestClass, stream.site(), arrival.startNanos(), failure);
+                if (SqlErrors.isOverload(failure)) {
+                  retries.addRetry(arrival, getOutcomes().getElapsedNanos());
+                }
               }
               finishRequest(pooled);
             });

@@ -17,12 +17,15 @@ final class OutcomeRecorder {
   private final RunClock clock;
   private final long timeoutNanos;
   private final SQLException timeoutError;
+  private final long poolWaitNanos;
+  private final SQLException poolWaitError;
   private final Consumer<Throwable> onFatalError;
 
   OutcomeRecorder(
       TimelineRecorder timeline,
       RunClock clock,
       Duration timeout,
+      Duration poolWait,
       Consumer<Throwable> onFatalError) {
     this.timeline = timeline;
     this.clock = clock;
@@ -30,6 +33,10 @@ final class OutcomeRecorder {
     this.timeoutError =
         new StacklessSqlException(
             "no answer within " + timeout.toMillis() + " ms of the intended start", "HYT00", 0);
+    this.poolWaitNanos = poolWait.toNanos();
+    this.poolWaitError =
+        new StacklessSqlException(
+            "no pooled connection within " + poolWait.toMillis() + " ms", "HYT01", 0);
     this.onFatalError = onFatalError;
   }
 
@@ -37,8 +44,18 @@ final class OutcomeRecorder {
     return clock.getElapsedNanos();
   }
 
-  boolean hasTimedOut(Arrival arrival) {
-    return getElapsedNanos() - arrival.startNanos() > timeoutNanos;
+  /**
+   * Fails a request that has waited for a connection since {@code queuedNanos}, if it has exceeded
+   * the request timeout or the pool wait. Returns whether it failed.
+   */
+  boolean recordIfExpired(Arrival arrival, long queuedNanos) {
+    long now = getElapsedNanos();
+    boolean hasTimedOut = now - arrival.startNanos() > timeoutNanos;
+    if (!hasTimedOut && now - queuedNanos <= poolWaitNanos) {
+      return false;
+    }
+    recordUnsent(arrival, hasTimedOut ? timeoutError : poolWaitError);
+    return true;
   }
 
   void recordSuccess(RequestClass requestClass, String site, long startNanos, int readCount) {
@@ -64,10 +81,6 @@ final class OutcomeRecorder {
   void recordUnsent(Arrival arrival, Throwable failure) {
     RequestStream stream = arrival.stream();
     recordFailure(stream.requestClass(), stream.site(), arrival.startNanos(), failure);
-  }
-
-  void recordTimeout(Arrival arrival) {
-    recordUnsent(arrival, timeoutError);
   }
 
   private static Interval.Key createKey(RequestClass requestClass, String site, long startNanos) {

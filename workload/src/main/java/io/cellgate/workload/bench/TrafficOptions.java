@@ -1,8 +1,11 @@
 package io.cellgate.workload.bench;
 
+import java.time.Duration;
+
 /**
  * How the clients spread their requests.
  *
+ * @param poolWait a request that has waited this long for a connection fails
  * @param strongReadShare the share of point reads that use {@code read_mode = 'strong'}
  * @param readsPerWrite SELECT statements for each write
  * @param threadCount the event loops of each client site, or 0 to derive them from the rate
@@ -10,14 +13,12 @@ package io.cellgate.workload.bench;
  */
 public record TrafficOptions(
     PoolMode poolMode,
+    Duration poolWait,
     ReadKeys readKeys,
     double strongReadShare,
     double readsPerWrite,
     int threadCount,
     int routerChoiceCount) {
-  public static final TrafficOptions DEFAULT =
-      new TrafficOptions(PoolMode.SHARED, ReadKeys.ALL, 0, 16, 0, 1);
-
   private static final int MAX_THREAD_COUNT = 256;
   private static final int MAX_ROUTER_CHOICE_COUNT = 16;
 
@@ -40,6 +41,8 @@ public record TrafficOptions(
 
   public TrafficOptions {
     BenchmarkOptions.requireArgument(
+        poolWait.toMillis() > 0, "the pool wait must be at least 1 ms", poolWait);
+    BenchmarkOptions.requireArgument(
         readsPerWrite > 0, "the reads per write must be positive", readsPerWrite);
     BenchmarkOptions.requireArgument(
         strongReadShare >= 0 && strongReadShare <= 1,
@@ -53,5 +56,9 @@ public record TrafficOptions(
         routerChoiceCount >= 1 && routerChoiceCount <= MAX_ROUTER_CHOICE_COUNT,
         "the router choice count must be from 1 to " + MAX_ROUTER_CHOICE_COUNT,
         routerChoiceCount);
+  }
+
+  static TrafficOptions createDefault(Duration poolWait) {
+    return new TrafficOptions(PoolMode.SHARED, poolWait, ReadKeys.ALL, 0, 16, 0, 1);
   }
 }

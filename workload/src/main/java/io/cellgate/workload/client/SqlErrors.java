@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 /** Classifies errors by the codes that cellgate documents. */
 public final class SqlErrors {
   private static final Set<Integer> REFUSAL_CODES = Set.of(1205, 1213, 9001, 9002, 9003);
+  private static final int OVERLOAD_CODE = 9002;
   private static final int OUTCOME_UNKNOWN_CODE = 9004;
   private static final int DUPLICATE_KEY_CODE = 1062;
   private static final int LOCK_WAIT_TIMEOUT_CODE = 1205;
@@ -29,6 +30,12 @@ public final class SqlErrors {
   /** Returns whether the server declined the statement, which then had no effect. */
   public static boolean isRefusal(SQLException error) {
     return REFUSAL_CODES.contains(error.getErrorCode());
+  }
+
+  /** Returns whether a future's {@code failure} is error 9002, or a rollback that it caused. */
+  public static boolean isOverload(Throwable failure) {
+    return unwrapFailure(failure) instanceof SQLException error
+        && getCauseCode(error) == OVERLOAD_CODE;
   }
 
   /** Returns whether the transaction has ended. Connector/J gives 1205 the same SQLSTATE. */

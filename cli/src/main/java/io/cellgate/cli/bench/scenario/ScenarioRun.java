@@ -9,7 +9,6 @@ import io.cellgate.workload.bench.RequestStream;
 import io.cellgate.workload.bench.RunControl;
 import io.cellgate.workload.bench.Scenario;
 import io.cellgate.workload.bench.StreamFactory;
-import io.cellgate.workload.client.RetryingConnection;
 import io.cellgate.workload.client.Target;
 import io.cellgate.workload.client.Tasks;
 import io.cellgate.workload.report.BenchmarkResult;
@@ -17,14 +16,9 @@ import io.cellgate.workload.report.HealthSample;
 import io.cellgate.workload.report.ScenarioReport;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.UUID;
 
 /** Runs a {@link FaultScenario} on a local cluster during a benchmark, and evaluates it. */
 public final class ScenarioRun implements Scenario {
-  /** Not an administrator, whose connections a router keeps while it cannot serve. */
-  private static final String APPLICATION_USER = "cellgate_bench";
-
-  private final String applicationPassword = UUID.randomUUID().toString();
   private final ScenarioContext context;
   private final FaultScenario scenario;
 
@@ -47,22 +41,11 @@ public final class ScenarioRun implements Scenario {
     this.scenario = options.kind().createScenario(context);
   }
 
-  /** Returns the cluster as the clients see it, with an account that {@link #prepare} creates. */
-  public Target getApplicationTarget() {
-    return context.target().withAccount(APPLICATION_USER, applicationPassword);
-  }
-
   /** Must be called once the dataset is loaded. */
   public void prepare() throws SQLException, InterruptedException {
     // The processes load their fault handling code now, instead of competing with the measured
     // reads.
     context.restoreCluster();
-    try (RetryingConnection connection = context.target().openRetryingConnection()) {
-      String account = "%s IDENTIFIED BY '%s'".formatted(APPLICATION_USER, applicationPassword);
-      connection.execute("CREATE USER IF NOT EXISTS " + account);
-      connection.execute("GRANT SELECT, INSERT, UPDATE, DELETE ON *.* TO " + APPLICATION_USER);
-      connection.execute("ALTER USER " + account);
-    }
     scenario.prepare();
   }
 
@@ -78,12 +61,6 @@ public final class ScenarioRun implements Scenario {
         List.of(
             () -> context.health().sampleUntil(control, context.options().endSecond()),
             () -> runFault(control)));
-  }
-
-  public void dropApplicationAccount() throws SQLException, InterruptedException {
-    try (RetryingConnection connection = context.target().openRetryingConnection()) {
-      connection.execute("DROP USER IF EXISTS " + APPLICATION_USER);
-    }
   }
 
   /** Ends the fault of a run that was interrupted or failed. */
