@@ -40,4 +40,5 @@ The difference in CPU is within the noise, and a node takes 7% more memory. High
 - History counts twice its budget, at which primaries admit no write. A follower evicts unconditionally only at three times.
 - Overlays count once, but each kind of snapshot has that budget.
 - The row cache's index, up to 64 MiB of unsynced log entries, the buffers of copies that are sent, and one oversized request are left to the free eighth.
-- Routers have no tree. Their budgets are in [router-allocations.md](router-allocations.md); with the read cache and 20,000 connections they exceed a small heap.
+
+Routers have [their own tree](router-memory-tree.md).

@@ -20,9 +20,9 @@ gets more from a reserve of an eighth, one that holds under a 4,096th from a fur
 | Values and collation keys that a step computes | Query memory, and 96 MiB of values for a step | Before a string function or a key allocates; copies just after. In steps of 1 MiB | 9002 or 3170 |
 | Output buffers of rows, over 16 KiB | Heap / 4 of direct memory, shared | Before encoding, until written | 9002 or 1226 |
 | Statement cache | Heap / 16, at most 256 MiB | Estimated | Eviction |
-| Read cache | `router_cache_mib`, at most heap / 4 | Before storing | Eviction |
+| Read cache | `router_cache_mib`, at most heap / 8 | Before storing | Eviction |
 | Catalog | 4,096 objects of a kind, 128 KiB for a table, and [heap / 32 encoded](bugs/K23-catalog-fills-router-heap.md); one refresh over 16 KiB at a time | Before DDL commits | 1235; the refresh waits |
-| Connections | 20,000, heap / 40 KiB, and the descriptors; a 64th for accounts without rights | At accept, and at login | One that has not logged in for 1 s, or whose address floods the router, is closed; else 1040, 1226 |
+| Connections | 20,000, heap / 120 KiB, and the descriptors; a 64th for accounts without rights | At accept, and at login | One that has not logged in for 1 s, or whose address floods the router, is closed; else 1040, 1226 |
 | Files of cursors | 8 GiB, shared, and a quarter of the descriptors, whose last 16th is for small shares | Before opening and writing | 1114 |
 | Read-write transactions, long snapshots | 10,000 and 16, shared | Before the first request | 9002 |
 | Records of the read log | 131,072 queued; two files of 1 GiB | Before queueing | Dropped |
@@ -41,8 +41,7 @@ Each connection is charged 40 KiB of the heap at its accept. These are its worst
 | The first page of a catalog refresh | 16 KiB and one table, only during its callback |
 | TLS state and an incomplete record | Outside the heap, in BoringSSL; not measured |
 
-The sum is 35 KiB. The heap's budgets add up to 0.73 of it with their reserves, without the read cache. So the worst cases of 20,000 connections and of every budget fit at once
-only from a heap of about 3 GiB. Each fits by itself at any heap.
+The sum is 35 KiB. The sizes above are maximums: connections, command memory, connection buffers and query memory borrow from [one pool](router-memory-tree.md), so that together they fit the heap.
 
 ## Without a budget
 

@@ -4,7 +4,7 @@ Model testers found these in 8202c94 and in its fixes. N is a bug with a reprodu
 broken promises and suspect tests. F is a later find of a tester, X one that was made while fixing another, and M or P one from [the merge](../merge.md) or later.
 R is a bug that model testers found in 7db1afcd or in its fixes, and K one that its journal or manual recorded. [leads.md](../leads.md) has those testers' leads.
 
-Of 640 files, 523 are fixed, 44 partly fixed, 27 are open, 8 were not reproduced, and 38 break no promise.
+Of 640 files, 524 are fixed, 43 partly fixed, 27 are open, 8 were not reproduced, and 38 break no promise.
 
 | Id | Bug | Verdict | Tests |
 |---|---|---|---|
@@ -525,7 +525,7 @@ Of 640 files, 523 are fixed, 44 partly fixed, 27 are open, 8 were not reproduced
 | [K14](K14-released-cut-returns.md) | A holder that missed a release copies the cut again | fixed | `NamedCutScenarioTest` |
 | [K15](K15-removed-host-connects.md) | A removed host can still connect, and any host can relay placement changes | partly fixed | `NettyNetworkTest`, `OutdatedPlacementIT` |
 | [K20](K20-hot-row-queues-grow.md) | The lock queues of hot rows grow until their clients time out | fixed | `HotRowOverloadScenarioTest` |
-| [K23](K23-catalog-fills-router-heap.md) | A router's catalog has no memory budget | partly fixed | `RouterLimitsIT`, `SessionLimitsTest` |
+| [K23](K23-catalog-fills-router-heap.md) | A router's catalog has no memory budget | fixed | `RouterLimitsIT`, `RouterMemoryTest` |
 | [K27](K27-one-statement-holds-router-loop.md) | One statement holds a router's event loop for about a second | open | `LongPlanningTest` |
 | [K32](K32-create-finalizes-upgrade.md) | `cluster create` on an empty host finalizes an upgrade | fixed | `RollingUpgradeIT` |
 | [K33](K33-old-release-opens-finalized-directory.md) | The old release opens a finalized directory whose `version.json` is unusable | fixed | `VersionFileTest` |

@@ -124,7 +124,7 @@ or one to an account without rights, rechecks the newest accounts; a router's th
 
 | Limit | Value | Beyond it |
 |---|---|---|
-| Connections per router | The least of 20,000, one for each 40 KiB of its heap, and its limit of open files less its other files and 128 | 1040 |
+| Connections per router | The least of 20,000, one for each 120 KiB of its heap, and its limit of open files less its other files and 128 | 1040 |
 | Of those, reserved | The last 1/16 for accounts that hold less than 1/64 of the limit, and the last 1/64 for such admins. If open files set the limit, files that the router opens later reduce the reserve | 1040 |
 | Of those, for all accounts without rights | 1/64 of the limit that the heap gives, at most 313 | 1226 |
 | Time to log in | 10 s; 1 s if a new connection would otherwise get 1040 | Connection closed |

@@ -135,7 +135,7 @@ class RouterLimitsIT {
 
   @Test
   void smallHeapLowersTheConnectionLimit() throws SQLException {
-    assertThat(queryRows(connection, "SELECT @@max_connections BETWEEN 6000 AND 6600"))
+    assertThat(queryRows(connection, "SELECT @@max_connections BETWEEN 2000 AND 2200"))
         .containsExactly("1");
   }
 

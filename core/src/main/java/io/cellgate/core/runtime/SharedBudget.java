@@ -24,10 +24,19 @@ public final class SharedBudget {
   private final long capacityBytes;
   private final long smallShareBytes;
   private final Map<Long, Long> bytesByOwner = new HashMap<>();
+  private final MemoryPool.Share poolShare;
   private long usedBytes;
 
   /** {@code purpose} names what the memory holds, for error messages. */
   public SharedBudget(String purpose, long capacityBytes) {
+    this(purpose, capacityBytes, MemoryPool.createUnlimitedShare());
+  }
+
+  /**
+   * Only as much of the capacity is usable as {@code poolShare} covers. The reserves always are.
+   */
+  public SharedBudget(String purpose, long capacityBytes, MemoryPool.Share poolShare) {
+    this.poolShare = poolShare;
     this.purpose = purpose;
     this.capacityBytes = capacityBytes;
     this.smallShareBytes = Math.ceilDiv(capacityBytes, SMALL_SHARES_PER_CAPACITY);
@@ -35,6 +44,20 @@ public final class SharedBudget {
 
   public synchronized long getUsedBytes() {
     return usedBytes;
+  }
+
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  /** Returns the capacity, or less while other budgets of its pool hold the rest. */
+  public synchronized long getUsableBytes() {
+    return Math.min(capacityBytes, poolShare.getCoverableBytes());
+  }
+
+  /** Returns how far the reserves let a budget of {@code capacityBytes} exceed its capacity. */
+  public static long getMaxReserveBytes(long capacityBytes) {
+    return (SMALL_SHARES_IN_RESERVE + 1) * Math.ceilDiv(capacityBytes, SMALL_SHARES_PER_CAPACITY);
   }
 
   public String getPurpose() {
@@ -48,9 +71,11 @@ public final class SharedBudget {
 
   synchronized boolean tryReserve(long owner, long byteCount) {
     long ownerBytes = bytesByOwner.getOrDefault(owner, 0L) + byteCount;
+    long neededBytes = usedBytes + byteCount - getReserveBytes(ownerBytes);
     boolean isGranted =
         ownerBytes <= getMaxBytes(owner)
-            && usedBytes + byteCount <= capacityBytes + getReserveBytes(ownerBytes);
+            && neededBytes <= capacityBytes
+            && poolShare.tryCover(neededBytes);
     if (isGranted) {
       addBytes(owner, byteCount);
     }
@@ -69,6 +94,7 @@ public final class SharedBudget {
   /** Ignores the limits. {@code byteCount} is negative for a release. */
   synchronized void addBytes(long owner, long byteCount) {
     usedBytes += byteCount;
+    poolShare.returnSurplus(usedBytes);
     if (bytesByOwner.merge(owner, byteCount, Long::sum) == 0) {
       bytesByOwner.remove(owner);
     }

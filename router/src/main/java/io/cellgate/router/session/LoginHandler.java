@@ -145,7 +145,7 @@ final class LoginHandler {
 
   void close() {
     releaseShare();
-    server.connectionPermits.release();
+    server.clientMemory.releaseConnection();
     restrictedPermit.releaseAll();
   }
 

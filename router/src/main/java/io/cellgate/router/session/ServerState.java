@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,7 @@ final class ServerState {
   final CatalogCache catalogs = new CatalogCache();
   final CutCatalogs cutCatalogs = new CutCatalogs();
   final AutoIncrementAllocator allocator = new AutoIncrementAllocator(catalogs);
-  final QueryResources queryResources = QueryResources.createDefault();
+  final QueryResources queryResources;
   final StatementCache statements = new StatementCache();
   final StatementDurations statementDurations = new StatementDurations();
   final SessionSettings defaultSettings;
@@ -49,7 +48,7 @@ final class ServerState {
   final Set<String> namesInAcquisition = ConcurrentHashMap.newKeySet();
 
   final DescriptorBudget descriptors = DescriptorBudget.createForProcess();
-  final Semaphore connectionPermits;
+  final ClientMemory clientMemory;
   final ConnectionShares connectionShares;
 
   /** Of the connections, those of accounts without rights. */
@@ -74,11 +73,11 @@ final class ServerState {
     counters = new SessionCounters(processCounters);
     defaultSettings = new SessionSettings(new SystemVariables(options));
     SessionLimits limits = options.limits();
-    memoryBudget =
-        new SharedBudget(
-            "large commands, prepared statements, cursors, savepoints, warnings and user variables",
-            limits.sharedMemoryBytes());
-    connectionPermits = new Semaphore(limits.maxConnections());
+    clientMemory =
+        new ClientMemory(
+            RouterMemory.PROCESS, limits, () -> catalogs.getCatalog().estimateHeapBytes());
+    memoryBudget = clientMemory.commands;
+    queryResources = QueryResources.createDefault(clientMemory.queries);
     connectionShares =
         new ConnectionShares(
             () -> Math.min(limits.maxConnections(), descriptors.getConnectionCapacity()));
@@ -99,7 +98,7 @@ final class ServerState {
   }
 
   int getConnectionCount() {
-    return options.limits().maxConnections() - connectionPermits.availablePermits();
+    return clientMemory.getConnectionCount();
   }
 
   void refuseClient(MysqlConnection connection, String reason) {

@@ -23,17 +23,18 @@ public record SessionLimits(
   /** Covers what a connection holds outside the budgets. See journal/router-allocations.md. */
   static final int HEAP_BYTES_PER_CONNECTION = 40 << 10;
 
-  public static final SessionLimits DEFAULT = createDefault(Runtime.getRuntime().maxMemory());
+  public static final SessionLimits DEFAULT = createDefault(RouterMemory.PROCESS);
 
-  static SessionLimits createDefault(long heapBytes) {
+  static SessionLimits createDefault(RouterMemory memory) {
+    long connectionBytes = memory.getMaximumBytes(RouterMemory.Use.CONNECTIONS);
     return new SessionLimits(
-        Math.clamp(heapBytes / HEAP_BYTES_PER_CONNECTION, 1, 20_000),
+        Math.clamp(connectionBytes / HEAP_BYTES_PER_CONNECTION, 1, 20_000),
         64 << 20,
         16_382,
         10_000,
         16,
         Duration.ofSeconds(10),
         Duration.ofSeconds(600),
-        heapBytes / 8);
+        memory.getMaximumBytes(RouterMemory.Use.COMMANDS));
   }
 }

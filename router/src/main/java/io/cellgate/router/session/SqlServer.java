@@ -67,7 +67,7 @@ public final class SqlServer implements AutoCloseable {
             limits.writeTimeout(),
             server.memoryBudget,
             new SharedBudget("unread rows", 2 * limits.sharedMemoryBytes()),
-            new SharedBudget("connection buffers", limits.sharedMemoryBytes()),
+            server.clientMemory.connectionBuffers,
             new CursorStorage(
                 Path.of(System.getProperty("java.io.tmpdir")),
                 MAX_CURSOR_BYTES,
@@ -230,11 +230,11 @@ public final class SqlServer implements AutoCloseable {
     if (!server.descriptors.tryAcquire()) {
       return server.descriptors.describeLimit();
     }
-    if (!server.connectionPermits.tryAcquire()) {
+    String problem = server.clientMemory.acquireConnection();
+    if (problem != null) {
       server.descriptors.release();
-      return "the limit is " + server.options.limits().maxConnections();
     }
-    return null;
+    return problem;
   }
 
   /** Repeats, since the connections to nodes are opened as they are needed. */

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parsed statements and their plans, shared by all connections and bounded by size. */
 final class StatementCache {
-  private static final long CAPACITY_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 16, 1 << 28);
+  private static final long CAPACITY_BYTES = RouterMemory.PROCESS.getStatementCacheBytes();
 
   /** Estimates of the memory of a syntax tree and its plans. */
   private static final int ENTRY_OVERHEAD_BYTES = 4096;

@@ -7,6 +7,7 @@ import io.cellgate.router.cluster.PrimaryProbe;
 import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.router.session.ClientGate;
 import io.cellgate.router.session.RouterLinks;
+import io.cellgate.router.session.RouterMemory;
 import io.cellgate.router.session.RouterPeers;
 import io.cellgate.router.session.SessionLimits;
 import io.cellgate.router.session.SqlLoop;
@@ -86,14 +87,15 @@ public final class RouterProcess {
             "sql",
             threadCount > 0 ? threadCount : Runtime.getRuntime().availableProcessors(),
             ProcessContext::haltProcess);
+    RouterMemory memory = RouterMemory.PROCESS;
+    LOGGER.info("Memory budgets: {}", memory.createTree().formatBudgets());
     long cacheBytes =
-        Math.min(
-            (long) config.getSettings().routerCacheMebibytes() << 20,
-            Runtime.getRuntime().maxMemory() / 4);
+        memory.getReadCacheBytes((long) config.getSettings().routerCacheMebibytes() << 20);
     ResultStore results = new ResultStore(config.getTopology().getShardCount(), cacheBytes);
     List<SqlLoop> sqlLoops = new ArrayList<>();
     List<RoutedCluster> clients = new ArrayList<>();
-    var networkFactory = NettyNetwork.createFactoryWithReplyLimit(context.credentials());
+    var networkFactory =
+        NettyNetwork.createFactoryWithReplyLimit(context.credentials(), memory.getReplyBytes());
     for (NettyEventLoop loop : loops.getLoops()) {
       NettyNetwork network = networkFactory.apply(loop);
       networks.put(loop, network);

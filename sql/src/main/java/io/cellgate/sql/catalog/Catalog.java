@@ -34,6 +34,9 @@ public final class Catalog {
   /** Starts the name of the unlisted database of one temporary table. No identifier has this. */
   public static final String PRIVATE_DATABASE_PREFIX = "\0";
 
+  /** The highest measured ratio of a decoded definition to its entry, which a large ENUM has. */
+  private static final int HEAP_BYTES_PER_ENTRY_BYTE = 11;
+
   /** The temporary tables of one connection, under the names that it uses. */
   private final Map<TableName, Optional<TableDefinition>> temporaryTables;
 
@@ -43,6 +46,9 @@ public final class Catalog {
   private final ForeignKeyGraph foreignKeys;
   private final Map<SchemaJob, Long> doneRowCounts;
   private final Map<String, NavigableMap<String, TableDefinition>> tablesByDatabase;
+
+  /** 0 until it is first needed. Threads that race compute the same value. */
+  private volatile long heapBytes;
 
   /** Takes ownership of {@code objects}. */
   Catalog(long generation, long position, CatalogObjects objects) {
@@ -288,6 +294,14 @@ public final class Catalog {
 
   public @Nullable TableStatistics findStatistics(long tableId) {
     return objects.statistics.get(tableId);
+  }
+
+  /** Returns an upper estimate of the memory that the decoded objects take. */
+  public long estimateHeapBytes() {
+    if (heapBytes == 0) {
+      heapBytes = HEAP_BYTES_PER_ENTRY_BYTE * CatalogChange.countBytes(objects.toEntries());
+    }
+    return heapBytes;
   }
 
   public boolean isReadOnly() {

@@ -67,7 +67,7 @@ final class CatalogChange {
     previous.tables.forEach((id, table) -> compareTable(table.definition(), after));
   }
 
-  private static long countBytes(NavigableMap<byte[], byte[]> entries) {
+  static long countBytes(NavigableMap<byte[], byte[]> entries) {
     return entries.values().stream().mapToLong(value -> value.length).sum();
   }
 

@@ -11,7 +11,6 @@ import java.util.function.LongSupplier;
 /** The page sizes and the query memory of one router. Thread-safe. */
 public final class QueryResources {
   private static final long DEFAULT_QUERY_MEMORY_BYTES = 256L << 20;
-  private static final int HEAP_BYTES_PER_QUERY_BYTE = 3;
 
   /** Pages get smaller as shards get more, so that a batch is at most this part of the limit. */
   private static final int BATCHES_PER_QUERY_MEMORY = 16;
@@ -23,7 +22,6 @@ public final class QueryResources {
   private final PageLimits primaryPages;
   private final long queryMemoryBytes;
   private final SharedBudget budget;
-  private final long totalMemoryBytes;
   private Path spillDirectory = Path.of(System.getProperty("java.io.tmpdir"));
   private long statementSpillBytes = 16L << 30;
   private SharedBudget spillBudget = createSpillBudget(statementSpillBytes);
@@ -34,20 +32,31 @@ public final class QueryResources {
       PageLimits primaryPages,
       long queryMemoryBytes,
       long totalMemoryBytes) {
+    this(
+        replicaPages,
+        primaryPages,
+        queryMemoryBytes,
+        new SharedBudget("query memory", totalMemoryBytes));
+  }
+
+  private QueryResources(
+      PageLimits replicaPages,
+      PageLimits primaryPages,
+      long queryMemoryBytes,
+      SharedBudget budget) {
     this.replicaPages = replicaPages;
     this.primaryPages = primaryPages;
     this.queryMemoryBytes = queryMemoryBytes;
-    this.totalMemoryBytes = totalMemoryBytes;
-    this.budget = new SharedBudget("query memory", totalMemoryBytes);
+    this.budget = budget;
   }
 
-  public static QueryResources createDefault() {
-    long totalBytes = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_QUERY_BYTE;
+  /** All statements together reserve their memory from {@code budget}. */
+  public static QueryResources createDefault(SharedBudget budget) {
     return new QueryResources(
         PageLimits.ON_REPLICAS,
         PageLimits.ON_PRIMARIES,
-        Math.min(DEFAULT_QUERY_MEMORY_BYTES, totalBytes / 2),
-        totalBytes);
+        Math.min(DEFAULT_QUERY_MEMORY_BYTES, budget.getCapacityBytes() / 2),
+        budget);
   }
 
   /** Returns the memory that running statements hold. */
@@ -76,7 +85,7 @@ public final class QueryResources {
 
   /** Returns whether statements should spill, so that others can still get memory. */
   public boolean isMemoryShort() {
-    return getUsedBytes() > totalMemoryBytes / 2;
+    return getUsedBytes() > budget.getUsableBytes() / 2;
   }
 
   public Path getSpillDirectory() {

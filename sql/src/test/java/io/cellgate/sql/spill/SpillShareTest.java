@@ -16,7 +16,8 @@ class SpillShareTest {
   private static final int SHARE_BYTES =
       2 * STATEMENT_BYTES / SharedBudget.SMALL_SHARES_PER_CAPACITY;
 
-  private final QueryResources resources = QueryResources.createDefault();
+  private final QueryResources resources =
+      QueryResources.createDefault(new SharedBudget("query memory", 1L << 30));
   private final List<QueryMemory> statements = new ArrayList<>();
 
   @Test
