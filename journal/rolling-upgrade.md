@@ -24,8 +24,29 @@ spread that to a cluster that has not finalized it.
 
 ## Rules for a later change
 
-- Raise `ClusterVersion.NEWEST` once per release. Read both forms always, and write the new one only if its version is active. This covers files, log entries, messages, shard programs and function names. `Version7FormsTest` detects a missing check in an encoder, but not a new message, function name or enum constant that is sent too early ([K74](bugs/K74-encoders-are-unchecked.md)).
+- Raise `ClusterVersion.NEWEST` once per release. Read both forms always, and write the new one only if its version is active. This covers files, log entries, messages, shard programs and function names. `Version8FormsTest` detects a missing check in an encoder, but not a new message, function name or enum constant that is sent too early ([K74](bugs/K74-encoders-are-unchecked.md)).
 - A stored enum is a `CodedEnum`, with its bytes in `StoredEnumTest`. Enums that occur only in messages still use ordinals, so their new constants go last.
+
+## Ending a version's protocol
+
+Version 7's branches were 32 checks in 29 files, and every change of the request path would have had to keep three forms. `ClusterVersion.OLDEST` is now 8: the oldest version that the build writes, and so the oldest at which a peer may run.
+Stored formats are read back to `FIRST` and before.
+
+Raising `OLDEST` alone would have refused every unfinalized directory and all data from before versions existed. The options, compared by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Refuse, and require the release in between | Stored data must open with today's release |
+| Raise the directory to `OLDEST` at any start | The first node of a mistaken rolling upgrade is cut off and cannot be rolled back |
+| A separate command for a stopped cluster | One more step on every host, and it needs the same check |
+| **Raise it at the start, unless a process still answers at an earlier version** | Chosen. `OlderProcess` asks with a version range of its own, so neither end adopts anything |
+
+A process that is cut off from all older ones raises its directory. That is safe, since the handshake refuses the two versions to each other, but it ends that node's rollback.
+
+`identity.json` now has a format version for each cluster version, so 1750bcff refuses a directory of version 9 even without `version.json`.
+
+Removed with their subject: `LogGapTest.replicaSkipsNothingAtVersion7` and its mutant, the three `unfinalizedCluster...` tests of SQL, the two `...BeforeVersion8` tests of `ProgramBoundsTest`, and the two tests of a restore at version 7.
+`VersionFileTest.releaseCannotBeSkipped` became two tests of the raise. In the released forms, only `ClockProbe.Response` differs between versions 7 and 8.
 
 ## The test
 

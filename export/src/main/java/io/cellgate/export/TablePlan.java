@@ -1,7 +1,6 @@
 package io.cellgate.export;
 
 import io.cellgate.core.shard.KeyRange;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.Expression;
@@ -175,11 +174,6 @@ record TablePlan(ExportProgram program, Map<Integer, List<KeySpan>> spansByShard
       throw createIncrementalError("a column was dropped or moved between the cuts");
     } else if (!getKeyNames(older).stream().map(table::findColumn).toList().equals(keyColumns)) {
       throw createIncrementalError("its primary key was changed between the cuts");
-    } else if (!table.getDeclaredPrimaryKey().columns().equals(keyColumns)
-        && !ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
-      // A node of cluster version 7 compares only the prefix.
-      throw createIncrementalError(
-          "its primary key has a prefix, which needs 'cluster finalize-upgrade'");
     }
   }
 

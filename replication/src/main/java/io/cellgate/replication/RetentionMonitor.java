@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.EventLoop;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.replication.health.HealthMonitor;
 import io.cellgate.replication.health.PeerNode;
 import io.cellgate.replication.log.EntryLog;
@@ -147,11 +146,9 @@ final class RetentionMonitor {
     EntryLog entryLog = raftLog.getEntryLog();
     entryLog.setMemberCommitIndex(
         peers.stream().mapToLong(peer -> peer.getStoredIndex(shard)).min().orElse(0));
-    if (ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
-      peers.stream()
-          .filter(peer -> peer.hasReported() && !peer.isReachable())
-          .forEach(peer -> entryLog.sampleEntriesAfter(peer.getStoredIndex(shard)));
-    }
+    peers.stream()
+        .filter(peer -> peer.hasReported() && !peer.isReachable())
+        .forEach(peer -> entryLog.sampleEntriesAfter(peer.getStoredIndex(shard)));
   }
 
   private void updateExpiredNodes() {

@@ -13,7 +13,6 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.catalog.RestorePrograms;
 import io.cellgate.sql.catalog.RestorePrograms.ShardState;
 import io.cellgate.sql.catalog.RestoredCatalog;
@@ -36,10 +35,6 @@ import org.jspecify.annotations.Nullable;
  * #publishChanges} commits the catalog that names their tables.
  */
 final class RestoreWriter {
-  private static final String UNFINALIZED_MESSAGE =
-      "the cluster may not store the formats of version %d yet; run 'cellgate cluster finalize-upgrade' first"
-          .formatted(ClusterVersion.VERSION_8);
-
   private static final long MAX_PENDING_BYTES = 16 << 20;
   private static final int MAX_RANGES_PER_TRANSACTION = 256;
 
@@ -69,15 +64,6 @@ final class RestoreWriter {
    * there must be an earlier restore. Otherwise the shards have equal progress.
    */
   List<ShardState> beginRestore(boolean onlyEnds) throws InterruptedException {
-    if (!isTargetFinalized()) {
-      if (!onlyEnds) {
-        throw new BackupException(UNFINALIZED_MESSAGE);
-      }
-      return decodeVersion7States(
-          target.commitIfValid(
-              createRequests(shard -> RestorePrograms.createVersion7TakeoverRequest(shard, step)),
-              pages -> findVersion7EndError(decodeVersion7States(pages))));
-    }
     List<ShardState> states =
         decodeStates(
             target.commitIfValid(
@@ -89,42 +75,12 @@ final class RestoreWriter {
 
   /** Returns the progress that an earlier restore has published, and does not exclude that one. */
   byte @Nullable [] readProgress() throws InterruptedException {
-    if (!isTargetFinalized()) {
-      return null;
-    }
     ShardRequest request = RestorePrograms.createBeginRequest(0, step, /* onlyEnds= */ true);
     return decodeStates(target.executeAndRollBack(List.of(request))).getFirst().progress();
   }
 
-  private boolean isTargetFinalized() throws InterruptedException {
-    // The first request also tells this process the cluster version.
-    var _ = target.readCatalog();
-    return ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
-  }
-
   private static List<ShardState> decodeStates(List<Page> pages) {
     return pages.stream().map(page -> ShardState.decode(page.output())).toList();
-  }
-
-  private static List<ShardState> decodeVersion7States(List<Page> pages) {
-    List<ShardState> states = new ArrayList<>();
-    for (Page page : pages) {
-      byte[] progress = new ByteReader(page.output()).readNullableBytes();
-      states.add(
-          new ShardState(
-              /* hasMarker= */ true, /* hasDataLoss= */ false, progress == null, progress));
-    }
-    return states;
-  }
-
-  /**
-   * Only the end of a standby needs no program of version 8: emptying a cluster does, and so does
-   * the detection of a forced recovery.
-   */
-  static @Nullable DatabaseException findVersion7EndError(List<ShardState> states) {
-    return states.getFirst().progress() != null && hasEqualProgress(states)
-        ? null
-        : ClusterError.UNSUPPORTED.toException(UNFINALIZED_MESSAGE);
   }
 
   private static boolean hasEqualProgress(List<ShardState> states) {

@@ -24,15 +24,6 @@ class RestoreWriterTest {
   }
 
   @Test
-  void onlyAStandbyCanEndBeforeItsUpgradeIsFinalized() {
-    assertThat(RestoreWriter.findVersion7EndError(List.of(PUBLISHED, PUBLISHED))).isNull();
-    for (ShardState other : List.of(PUBLISHED, LOADING)) {
-      assertThat(RestoreWriter.findVersion7EndError(List.of(LOADING, other)))
-          .hasMessageContaining("finalize-upgrade");
-    }
-  }
-
-  @Test
   void onlyAnInterruptedRestoreCanEnd() {
     assertThat(RestoreWriter.findBeginError(List.of(UNUSED, UNUSED), /* onlyEnds= */ true))
         .hasMessageContaining("no interrupted restore");

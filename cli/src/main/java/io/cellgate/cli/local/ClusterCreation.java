@@ -1,11 +1,8 @@
 package io.cellgate.cli.local;
 
 import io.cellgate.core.version.ClusterVersion;
-import io.cellgate.core.version.VersionState;
 import io.cellgate.server.CommandException;
-import io.cellgate.server.admin.ClusterAdmin;
-import io.cellgate.server.admin.PlacementExchange;
-import io.cellgate.server.admin.PlacementView;
+import io.cellgate.server.admin.OlderProcess;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.DurableFiles;
@@ -31,20 +28,12 @@ public final class ClusterCreation {
     if (localId == null) {
       return;
     }
-    try (ClusterAdmin admin =
-        new ClusterAdmin(new PlacementView(config), config.createCredentials(localId))) {
-      admin
-          .getProcessStatuses(PlacementExchange.selectWitnessIds(config))
-          .forEach((id, status) -> {
-            VersionState versions = status.versions();
-            if (versions.active() != VersionState.UNKNOWN
-                && versions.active() < ClusterVersion.PROCESS.getState().newest()) {
-              throw new CommandException(
-                  "%s already runs this cluster at version %d; a cluster is created only once, and 'cluster start' rebuilds an empty node"
-                      .formatted(id, versions.active()));
-            }
-          });
-    }
+    OlderProcess.findProcess(config, localId, ClusterVersion.PROCESS.getState().newest())
+        .ifPresent(process -> {
+          throw new CommandException(
+              "%s already runs this cluster at version %d; a cluster is created only once, and 'cluster start' rebuilds an empty node"
+                  .formatted(process.id(), process.activeVersion()));
+        });
   }
 
   /** Lets the nodes among {@code ids} form new shards at their next start. */

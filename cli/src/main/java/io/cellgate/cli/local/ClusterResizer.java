@@ -201,11 +201,6 @@ public final class ClusterResizer {
     if (reports.values().stream().noneMatch(report -> report.primaryShards().contains(0))) {
       obstacles.add("shard 0 has no primary, so no controller runs");
     }
-    if (config.getPlacementMap().shards().values().stream()
-        .anyMatch(shard -> !shard.canAddLearner())) {
-      obstacles.add(
-          "a shard that had a forced recovery moves only after 'cluster finalize-upgrade', which needs every node; give one that is lost an empty disk with 'cluster replace-node'");
-    }
     if (!reports.keySet().containsAll(leavingIds)) {
       DeletionRules.findUnheldCutIds(config, reports)
           .forEach(id ->

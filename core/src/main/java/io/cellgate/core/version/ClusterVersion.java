@@ -13,17 +13,20 @@ import java.io.IOException;
  * ClusterVersion.PROCESS.isActive(version)}.
  */
 public final class ClusterVersion {
-  /** The first version that negotiates. Data of earlier releases starts at it. */
+  /**
+   * The first version that negotiates. Data of earlier releases starts at it, and this build reads
+   * the stored formats of every version since.
+   */
   public static final int FIRST = 7;
 
-  /** The version after that of release 7db1afcd. */
+  /** The version of release 1750bcff. */
   public static final int VERSION_8 = 8;
 
   /** The version after that of release 1750bcff. */
   public static final int VERSION_9 = 9;
 
-  /** The oldest version that this build can write. */
-  public static final int OLDEST = 7;
+  /** The oldest version that this build can write, and so the oldest at which a peer may run. */
+  public static final int OLDEST = VERSION_8;
 
   /** The newest version that this build can read. */
   public static final int NEWEST = 9;

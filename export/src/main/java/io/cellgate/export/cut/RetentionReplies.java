@@ -58,10 +58,6 @@ final class RetentionReplies {
     return holdersByShard.stream().map(this::createShard).toList();
   }
 
-  void waitForReplies() {
-    replies.values().forEach(CompletableFuture::join);
-  }
-
   boolean hasTooOldReply() {
     return replies.values().stream()
         .anyMatch(reply -> reply.isDone() && reply.join() instanceof Reply.TooOld);

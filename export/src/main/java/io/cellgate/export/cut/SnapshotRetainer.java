@@ -7,7 +7,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.topology.ReplicaSpec;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.export.ExportException;
 import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.PendingCutName;
@@ -101,7 +100,6 @@ public final class SnapshotRetainer {
       if (isNamed) {
         namedCutIds.findUnreleasedIds(roles.values()).forEach(client::releaseCut);
       }
-      boolean isPending = isNamed && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
       LongConsumer recordFailure = retentionTimeout::recordOutage;
       DurableCut cut;
       try {
@@ -116,9 +114,7 @@ public final class SnapshotRetainer {
                 ? namedCutIds.createId(
                     computeCutTime(options, isExact, requestTime), roles.values())
                 : new SecureRandom().nextLong();
-        cut =
-            attemptRetention(
-                holdersByShard, options, createRetention(snapshotId, isPending), isExact);
+        cut = attemptRetention(holdersByShard, options, createRetention(snapshotId), isExact);
       } catch (ExportException e) {
         recordFailure.accept(System.nanoTime());
         if (retentionTimeout.isExpired()) {
@@ -127,19 +123,19 @@ public final class SnapshotRetainer {
         Thread.sleep(RETRY_DELAY);
         continue;
       }
-      if (isPending) {
+      if (isNamed) {
         new CutPublication(client, owner, cut.snapshotId()).publishName(timeout);
       }
       return cut;
     }
   }
 
-  private RetentionOptions createRetention(long snapshotId, boolean isPending) {
+  private RetentionOptions createRetention(long snapshotId) {
     return new RetentionOptions(
         snapshotId,
         kind,
         "",
-        isPending ? PendingCutName.addSuffix(owner) : owner,
+        kind == SnapshotKind.NAMED ? PendingCutName.addSuffix(owner) : owner,
         lease.toNanos(),
         diskBudgetBytes);
   }
@@ -155,10 +151,6 @@ public final class SnapshotRetainer {
     try {
       return new DurableCut(retention.snapshotId(), options.position(), replies.confirmShards());
     } catch (ExportException e) {
-      if (!ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
-        // A node of release 7db1afcd serves a request even after the release of its cut.
-        replies.waitForReplies();
-      }
       client.releaseCut(retention.snapshotId());
       if (isExact && replies.hasTooOldReply()) {
         throw ClusterError.SNAPSHOT_UNAVAILABLE.toException(

@@ -10,7 +10,6 @@ import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.node.service.BulkTransactions;
 import io.cellgate.node.service.Call;
 import io.cellgate.node.service.NodeContext;
@@ -31,10 +30,9 @@ final class BatchRun {
   /** Repeated probes find the few cycles that no new wait or grant reveals. The delay doubles. */
   private static final long MIN_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
-  /** From cluster version 8 on, the router's wait-for graph takes over after this delay. */
+  /** The router's wait-for graph takes over after this delay. */
   private static final long LAST_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
-  private static final long MAX_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(800);
   private static final String NO_QUORUM_CAUSE = "has no primary with a quorum";
 
   /** After so many lock waits a batch keeps every lock that it got, so that it makes progress. */
@@ -517,11 +515,8 @@ final class BatchRun {
     if (getRemainingNanos() == 0) {
       failLockWait();
     } else {
-      boolean isLeftToRouter =
-          elapsedDelayNanos >= LAST_PROBE_DELAY_NANOS
-              && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
-      scheduleProbe(
-          isLeftToRouter ? Long.MAX_VALUE : Math.min(2 * elapsedDelayNanos, MAX_PROBE_DELAY_NANOS));
+      boolean isLeftToRouter = elapsedDelayNanos >= LAST_PROBE_DELAY_NANOS;
+      scheduleProbe(isLeftToRouter ? Long.MAX_VALUE : 2 * elapsedDelayNanos);
       term.getDeadlockDetector().startProbe(transaction);
     }
   }

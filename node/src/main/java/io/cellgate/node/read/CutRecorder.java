@@ -1,7 +1,6 @@
 package io.cellgate.node.read;
 
 import io.cellgate.core.topology.ReplicaSpec;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.state.Command;
 import io.cellgate.node.state.CutRecords;
@@ -33,8 +32,7 @@ final class CutRecorder {
   }
 
   private boolean isUnrecorded(long id) {
-    return context.state().getCutRecords().findRecord(id) == null
-        && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
+    return context.state().getCutRecords().findRecord(id) == null;
   }
 
   List<Command.RecordCut> listLiveRecords() {

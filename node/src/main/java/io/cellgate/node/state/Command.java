@@ -218,7 +218,7 @@ public sealed interface Command {
   }
 
   /**
-   * Replaces the entry of the named cut {@code id} in {@link CutRecords}. Needs cluster version 8.
+   * Replaces the entry of the named cut {@code id} in {@link CutRecords}.
    *
    * @param holderNodeIds the nodes that had the cut when they last answered the primary
    */

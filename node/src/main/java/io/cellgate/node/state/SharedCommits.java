@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyValueReader;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.RecoveryEpoch;
@@ -70,8 +69,7 @@ public final class SharedCommits {
     if ((next.term() != previous.term()
             || next.position() - previous.position() >= MIN_GAP_IN_TERM_NANOS)
         && RecoveryEpoch.fromTerm(previous.term()) == RecoveryEpoch.fromTerm(next.term())
-        && previous.index() > 0
-        && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+        && previous.index() > 0) {
       gaps.add(new LogGap(previous.position(), next.position()));
       if (gaps.size() > MAX_GAP_COUNT) {
         gaps.removeFirst();
@@ -84,8 +82,7 @@ public final class SharedCommits {
 
   /** Adds to {@code metadata} the write that stores what the {@code deleted} outcomes show. */
   void recordOutcomes(List<LoggedOutcome> deleted, List<Write> metadata) {
-    if (deleted.stream().noneMatch(LoggedOutcome::isCommitted)
-        || !ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+    if (deleted.stream().noneMatch(LoggedOutcome::isCommitted)) {
       return;
     }
     deleted.forEach(outcome -> mergeOutcome(lastCommitsByShard, outcome));

@@ -2,7 +2,6 @@ package io.cellgate.replication.clock;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.transport.Message;
 
 /** The messages with which two processes compare their monotonic clocks. */
@@ -10,10 +9,7 @@ public sealed interface ClockProbe extends Message {
   static ClockProbe readFrom(ByteReader reader) {
     return reader.readBoolean()
         ? new Request(reader.readLong(), Reading.readFrom(reader))
-        : new Response(
-            reader.readLong(),
-            Reading.readFrom(reader),
-            reader.getRemaining() > 0 ? reader.readLong() : Response.NO_PROOF);
+        : new Response(reader.readLong(), Reading.readFrom(reader), reader.readLong());
   }
 
   /** A time on the monotonic clock {@code clockId}. A process's readings of it ascend. */
@@ -41,7 +37,7 @@ public sealed interface ClockProbe extends Message {
    * Answers the request whose {@code sendTime} was {@code requestTime}.
    *
    * @param lastProofTime when the sender last had proof that the clock of {@code reading} had
-   *     missed time, on that clock. Needs cluster version 8.
+   *     missed time, on that clock.
    */
   record Response(long requestTime, Reading reading, long lastProofTime) implements ClockProbe {
     static final long NO_PROOF = Long.MIN_VALUE;
@@ -49,9 +45,7 @@ public sealed interface ClockProbe extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       reading.writeTo(writer.writeBoolean(false).writeLong(requestTime));
-      if (ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
-        writer.writeLong(lastProofTime);
-      }
+      writer.writeLong(lastProofTime);
     }
   }
 }

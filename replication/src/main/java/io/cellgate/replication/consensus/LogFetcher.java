@@ -3,7 +3,6 @@ package io.cellgate.replication.consensus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.consensus.RaftMessage.LogRequest;
 import io.cellgate.replication.consensus.RaftMessage.LogResponse;
@@ -92,7 +91,6 @@ final class LogFetcher {
   /** After an acceptance of data loss, the log must stay what the operator has seen. */
   private boolean canFetch() {
     RecoveryState state = replica.getPreVoteState();
-    return (state == RecoveryState.EMPTY || state == RecoveryState.UNVERIFIED)
-        && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
+    return state == RecoveryState.EMPTY || state == RecoveryState.UNVERIFIED;
   }
 }

@@ -1,6 +1,5 @@
 package io.cellgate.replication.consensus;
 
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.replication.EntryId;
 import io.cellgate.replication.ShardConfiguration;
 import io.cellgate.replication.log.EntryLog;
@@ -30,9 +29,7 @@ final class SkipPolicy {
   /** Sends each lagging voter an offer, if one is due and possible. */
   void sendOffers(long now) {
     for (FollowerProgress follower : followers) {
-      if (follower.takeSkipOfferTurn(now)
-          && replica.getMembership().isVoter(follower.index)
-          && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+      if (follower.takeSkipOfferTurn(now) && replica.getMembership().isVoter(follower.index)) {
         EntryId skipped = findSkippableEntry(follower.index, now);
         if (skipped != null) {
           follower.offerSkip(skipped);

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.transport.protocol.LockWaitGroup;
 import io.cellgate.transport.protocol.NodeLink;
@@ -79,9 +78,8 @@ final class DeadlockMonitor {
 
   private void checkWaits() {
     long maxStartNanoTime = loop.nanoTime() - ROUND_INTERVAL_NANOS;
-    if (ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)
-        && transactions.values().stream()
-            .anyMatch(transaction -> hasWaitedSince(transaction, maxStartNanoTime))) {
+    if (transactions.values().stream()
+        .anyMatch(transaction -> hasWaitedSince(transaction, maxStartNanoTime))) {
       new Round().start();
     } else {
       isScheduled = false;

@@ -17,7 +17,6 @@ import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
 import io.cellgate.core.topology.ReplicaSpec;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.StrongCut;
 import io.cellgate.router.commit.Batch.Ending;
@@ -436,11 +435,9 @@ public final class PrimaryTransaction implements Transaction {
       return false;
     }
     int doublingCount =
-        ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)
-            ? Math.min(
-                previousAttempt.attemptCount() - MIN_CONFLICTS_FOR_RESERVATION,
-                MAX_RESERVATION_DOUBLINGS)
-            : 0;
+        Math.min(
+            previousAttempt.attemptCount() - MIN_CONFLICTS_FOR_RESERVATION,
+            MAX_RESERVATION_DOUBLINGS);
     Runnable next = batch.delayStart(() -> batch.startInTurn(minPosition));
     primary.call(
         new PrimaryRequest.ReserveRow(id, key, 1 << doublingCount),

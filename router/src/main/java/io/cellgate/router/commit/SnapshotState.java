@@ -2,7 +2,6 @@ package io.cellgate.router.commit;
 
 import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.IsolationLevel;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.router.cluster.StrongCut;
 import io.cellgate.transport.protocol.StatementOptions;
 import java.util.Map;
@@ -48,9 +47,7 @@ final class SnapshotState {
     locksRows = footprint.locks();
     readsWithoutLocks = !locksRows;
     hasLaterReads = footprint.scope() == Footprint.Scope.CLUSTER;
-    // Under such ranges, a node of version 7 keeps rows locked that do not match, makes SKIP LOCKED
-    // lock all that it scans, and misses the commits of a lock's previous holders.
-    if (hasLaterReads && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+    if (hasLaterReads) {
       tryMarkPaged();
     }
   }
@@ -80,10 +77,7 @@ final class SnapshotState {
   }
 
   void deferMove() {
-    defersMove =
-        isRepeatable()
-            && snapshotBatch < statementBatch
-            && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
+    defersMove = isRepeatable() && snapshotBatch < statementBatch;
   }
 
   void recordCurrentPosition(long position) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Callback;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.DdlStatement.ChangeTableLocks.Action;
@@ -120,8 +119,7 @@ final class HeldTableLocks {
     return tables.size() == 1
         && (loadPhase == LoadPhase.NONE || loadPhase == LoadPhase.LOADING)
         && state.transaction.canCommitPart()
-        && state.namedLocks.isEmpty()
-        && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
+        && state.namedLocks.isEmpty();
   }
 
   /** Stores the open transaction's writes, if its rollback can still undo them afterwards. */

@@ -1,9 +1,7 @@
 package io.cellgate.server.admin;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.annotation.Nulls;
 import io.cellgate.replication.EntryId;
 import io.cellgate.server.config.Faults;
 import io.cellgate.server.config.PlacementMap;
@@ -45,7 +43,7 @@ public sealed interface AdminRequest {
    * has taken the lock since.
    */
   sealed interface UnderLock extends AdminRequest {
-    /** Returns null if the sender has no lock, or is of cluster version 7. */
+    /** Returns null if the sender has no lock. */
     @Nullable Long lockOwnerId();
   }
 
@@ -70,15 +68,13 @@ public sealed interface AdminRequest {
   /**
    * Permits the deletion of those of {@code ids} that the node knows to be retired.
    *
-   * @param conflictingIds retired replicas that must stop with a conflict marker instead; null from
-   *     a controller of cluster version 7
+   * @param conflictingIds retired replicas that must stop with a conflict marker instead
    */
-  record DeleteReplicas(Set<String> ids, @Nullable Set<String> conflictingIds)
-      implements FromAnyMember {}
+  record DeleteReplicas(Set<String> ids, Set<String> conflictingIds) implements FromAnyMember {}
 
   /**
    * Asks the node's primaries whether each retired replica of their shards has a commit that they
-   * lack. Needs cluster version 8.
+   * lack.
    */
   record CompareHistories(List<PlacementReport.History> histories) implements FromAnyMember {}
 
@@ -122,13 +118,12 @@ public sealed interface AdminRequest {
   /**
    * Applies to those shards that the node hosts. Each has the end of its newest listed log.
    *
-   * @param completeLastByShard the newest entry whose whole history a listed log holds; absent
-   *     before version 8
+   * @param completeLastByShard the newest entry whose whole history a listed log holds
    */
   record AcceptDataLoss(
       Map<Integer, EntryId> newestLastByShard,
       long minRecoveryEpoch,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, EntryId> completeLastByShard,
+      Map<Integer, EntryId> completeLastByShard,
       @Nullable Long lockOwnerId)
       implements UnderLock {}
 }

@@ -120,10 +120,11 @@ public final class DataDirectory {
   }
 
   /**
-   * Makes releases before cluster version 8 refuse this directory, also without its version file.
+   * Makes releases before {@code clusterVersion} refuse this directory, also without its version
+   * file.
    */
-  public void markFinalized() {
-    getIdentityFile().writeFinalized(createIdentity());
+  public void markFinalized(int clusterVersion) {
+    getIdentityFile().writeFinalized(createIdentity(), clusterVersion);
   }
 
   private Identity createIdentity() {
@@ -179,7 +180,7 @@ public final class DataDirectory {
 
   /** Throws a {@link CommandException} if the directory is that of another cluster's process. */
   public void requireSameCluster() {
-    Identity stored = getIdentityFile().read();
+    Identity stored = getIdentityFile().readAnyVersion();
     String clusterId = config.getSettings().formatClusterId();
     if (stored != null && !stored.clusterId().equals(clusterId)) {
       throw new CommandException(

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.cellgate.core.topology.ReplicaSpec;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.replication.ShardConfiguration;
 import java.util.Collection;
 import java.util.Collections;
@@ -97,14 +96,6 @@ public record PlacementMap(Map<String, Change> processes, Map<Integer, Shard> sh
     /** Orders a shard's configurations. A replica has the number of the one that added it. */
     public long computeSerialNumber() {
       return recoveryEpoch * VERSIONS_PER_EPOCH + version;
-    }
-
-    /**
-     * Returns whether a learner may be added. After a forced recovery its serial number exceeds an
-     * int, at which a process of cluster version 7 exits.
-     */
-    public boolean canAddLearner() {
-      return recoveryEpoch == 0 || ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
     }
 
     Shard merge(Shard other) {

@@ -160,7 +160,6 @@ final class MoveScheduler {
     String sourceId = primaryNodesByShard.get(shard);
     String targetId = move.target().id();
     return sourceId != null
-        && config.getShard(shard).canAddLearner()
         && !movingShards.contains(shard)
         && hasCapacity(sourceId, isRepair(move) ? repairSendCounts : sendCounts)
         && hasCapacity(targetId, receiveCounts)

@@ -3,7 +3,6 @@ package io.cellgate.server.placement;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.topology.ReplicaSpec;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.server.admin.AdminRequest;
 import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.PlacementExchange;
@@ -13,7 +12,6 @@ import io.cellgate.server.config.PlacementMap;
 import io.cellgate.server.config.ProcessConfig;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -118,14 +116,11 @@ public final class PlacementController {
    */
   private Map<String, Boolean> compareHistories(
       List<ReplicaSpec> retired, PlacementExchange.Round round) {
-    Map<String, Boolean> conflictsById = new HashMap<>();
     List<PlacementReport.History> histories = new ArrayList<>();
     for (ReplicaSpec replica : retired) {
       PlacementReport.History history =
           requireNonNull(round.reports().get(replica.nodeId())).findHistory(replica);
-      if (!ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
-        conflictsById.put(replica.id(), false);
-      } else if (history != null) {
+      if (history != null) {
         histories.add(history);
       }
     }
@@ -136,8 +131,7 @@ public final class PlacementController {
             .filter(report -> !Collections.disjoint(shards, report.getValue().primaryShards()))
             .map(Map.Entry::getKey)
             .toList();
-    conflictsById.putAll(admin.compareHistories(primaryNodeIds, histories));
-    return conflictsById;
+    return admin.compareHistories(primaryNodeIds, histories);
   }
 
   private void finishRemovals(PlacementExchange.Round round) {

@@ -84,12 +84,11 @@ final class NodePlacement {
     Survey survey = loop.callAndWait(() -> collectSurvey(isComplete, specs));
     ClusterConfig config = view.getConfig();
     Map<Integer, PlacementMap.Shard> changed = new HashMap<>(survey.primaryShards());
-    // A controller of cluster version 7 that learned a recovery epoch would add a learner.
     changed
         .entrySet()
         .removeIf(shard ->
             shard.getValue().version() == 0
-                && (shard.getValue().recoveryEpoch() == 0 || !shard.getValue().canAddLearner())
+                && shard.getValue().recoveryEpoch() == 0
                 && !config.getPlacementMap().shards().containsKey(shard.getKey()));
     view.merge(new PlacementMap(Map.of(), changed));
     return survey;
@@ -190,13 +189,9 @@ final class NodePlacement {
     if (replica == null || replica.findCommittedConfiguration() == null) {
       return;
     }
-    if (proposal.move() != null && !proposal.canAddLearner()) {
+    if (replica.getRecoveryEpoch() != proposal.recoveryEpoch()) {
       LOGGER.warn(
-          "Shard {} has had a forced recovery, so its replicas move only after 'cluster finalize-upgrade'",
-          spec.shard());
-    } else if (replica.getRecoveryEpoch() != proposal.recoveryEpoch()) {
-      LOGGER.warn(
-          "Shard {} has recovery epoch {}, and ignores a move that was proposed for epoch {}; in an upgrade, run 'cluster finalize-upgrade'",
+          "Shard {} has recovery epoch {}, and ignores a move that was proposed for epoch {}",
           spec.shard(),
           replica.getRecoveryEpoch(),
           proposal.recoveryEpoch());

@@ -8,6 +8,7 @@ import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.OlderProcess;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.ProcessConfig;
@@ -51,7 +52,10 @@ record ProcessContext(
     DataDirectory directory = new DataDirectory(config, id);
     directory.acquire();
     VersionFile.attachVersion(
-        ClusterVersion.PROCESS, directory, CheckedFiles.isPresent(directory.getCreationMarker()));
+        ClusterVersion.PROCESS,
+        directory,
+        CheckedFiles.isPresent(directory.getCreationMarker()),
+        () -> OlderProcess.findProcess(config, id, ClusterVersion.OLDEST));
     PlacementStore placement = new PlacementStore(config, id);
     PeerRegistry addresses = new PeerRegistry(config, id);
     placement.getView().addListener(addresses::addPeers);

@@ -131,9 +131,7 @@ final class ProcessController {
       }
       case AdminRequest.DeleteReplicas deletion -> {
         requireNode().placement().permitDeletion(deletion.ids());
-        requireNode()
-            .placement()
-            .stopConflicting(Objects.requireNonNullElse(deletion.conflictingIds(), Set.of()));
+        requireNode().placement().stopConflicting(deletion.conflictingIds());
         return createPlacementReply(null);
       }
       case AdminRequest.CompareHistories(List<PlacementReport.History> histories) -> {

@@ -4,10 +4,13 @@ import io.cellgate.core.error.CheckedFiles;
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.core.version.VersionState;
 import io.cellgate.server.CommandException;
+import io.cellgate.server.admin.OlderProcess;
 import io.cellgate.server.config.ChecksummedFile;
 import io.cellgate.server.config.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,13 +29,19 @@ final class VersionFile implements ClusterVersion.Store {
   }
 
   /**
-   * Loads {@code version} from {@code dataDirectory}, and stores its later changes there.
+   * Loads {@code version} from {@code dataDirectory}, and stores its later changes there. A
+   * directory below the oldest version that this build writes is raised to that version, which
+   * needs a cluster in which no process runs at the earlier one.
    *
    * @param isNewCluster whether this is a node's first start after the creation of its cluster
+   * @param findOlderProcess returns a running process below this build's oldest version
    * @throws CommandException if this build must not open {@code dataDirectory}
    */
   static void attachVersion(
-      ClusterVersion version, DataDirectory dataDirectory, boolean isNewCluster)
+      ClusterVersion version,
+      DataDirectory dataDirectory,
+      boolean isNewCluster,
+      Supplier<Optional<OlderProcess>> findOlderProcess)
       throws IOException {
     Path directory = dataDirectory.getPath();
     VersionFile store = new VersionFile(dataDirectory);
@@ -52,9 +61,15 @@ final class VersionFile implements ClusterVersion.Store {
               .formatted(directory, stored.required(), build));
     }
     if (stored.active() != VersionState.UNKNOWN && stored.active() < build.oldest()) {
-      throw new CommandException(
-          "%s is at cluster version %d, and this release supports %s; upgrade to the release between them, and run 'cluster finalize-upgrade'"
-              .formatted(directory, stored.active(), build));
+      Optional<OlderProcess> older = findOlderProcess.get();
+      if (older.isPresent()) {
+        throw new CommandException(
+            "%s runs at cluster version %d, and this release supports %s. %s is unchanged. Either run 'cluster finalize-upgrade' with the previous release first, or stop every process before starting this release"
+                .formatted(older.get().id(), older.get().activeVersion(), build, directory));
+      }
+      LOGGER.info(
+          "Raising {} from cluster version {} to {}", directory, stored.active(), build.oldest());
+      stored = new Versions(Math.max(stored.required(), build.oldest()), build.oldest());
     }
     version.raiseVersions(stored.required(), stored.active());
     store.writeState(version.getState());
@@ -66,13 +81,13 @@ final class VersionFile implements ClusterVersion.Store {
     try {
       file.writeIfChanged(new Versions(state.required(), state.active()));
       if (state.required() >= ClusterVersion.VERSION_8) {
-        directory.markFinalized();
+        directory.markFinalized(state.required());
       }
     } catch (CommandException e) {
-      if (state.required() > state.oldest()) {
+      if (state.required() != VersionState.UNKNOWN) {
         throw new IOException(e.getMessage(), e);
       }
-      // The oldest version enables no format, so a full disk need not stop the process.
+      // A directory without a version has no data yet, so a full disk need not stop the process.
       LOGGER.warn("Cannot store the cluster version: {}", e.getMessage());
     }
   }

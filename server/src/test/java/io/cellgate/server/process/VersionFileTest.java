@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.core.version.VersionState;
+import io.cellgate.server.admin.OlderProcess;
 import io.cellgate.server.config.DataDirectory;
 import io.cellgate.server.config.TestConfigs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 class VersionFileTest {
   private DataDirectory dataDirectory;
   private Path directory;
+  private Optional<OlderProcess> olderProcess = Optional.empty();
 
   @BeforeEach
   void createDirectory(@TempDir Path root) throws IOException {
@@ -24,7 +27,7 @@ class VersionFileTest {
     directory = Files.createDirectories(dataDirectory.getPath());
   }
 
-  /** 7db1afcd refuses a file of a version above 2. */
+  /** 7db1afcd refuses a file of a version above 2, and 1750bcff one above 3. */
   @Test
   void requiredVersionIsAlsoInTheIdentityFile() throws IOException {
     dataDirectory.acquire();
@@ -34,6 +37,14 @@ class VersionFileTest {
     version.raiseVersions(8, VersionState.UNKNOWN);
 
     assertThat(directory.resolve("identity.json")).content().contains("\"version\" : 3");
+    dataDirectory.requireSameCluster();
+
+    startBuild(8, 9, false).raiseVersions(9, VersionState.UNKNOWN);
+    Files.delete(directory.resolve("version.json"));
+    Files.createDirectory(directory.resolve("state"));
+    startBuild(8, 9, false);
+
+    assertThat(directory.resolve("identity.json")).content().contains("\"version\" : 4");
     dataDirectory.requireSameCluster();
   }
 
@@ -68,11 +79,27 @@ class VersionFileTest {
   }
 
   @Test
-  void releaseCannotBeSkipped() throws IOException {
+  void dataWithoutAVersionFileIsRaisedToTheOldestVersion() throws IOException {
     Files.createDirectory(directory.resolve("state"));
 
+    assertThat(startBuild(8, 9, false).getState()).isEqualTo(new VersionState(8, 9, 8, 8));
+  }
+
+  @Test
+  void unfinalizedDirectoryIsRaisedOnlyOnceNoProcessRunsAtItsVersion() throws IOException {
+    startBuild(7, 7, true);
+    olderProcess = Optional.of(new OlderProcess("node-b-0", 7));
+
     assertThatThrownBy(() -> startBuild(8, 9, false))
-        .hasMessageContaining("is at cluster version 7");
+        .hasMessageContaining("node-b-0 runs at cluster version 7");
+    assertThat(startBuild(7, 7, false).getState()).isEqualTo(new VersionState(7, 7, 7, 7));
+
+    olderProcess = Optional.empty();
+
+    assertThat(startBuild(8, 9, false).getState()).isEqualTo(new VersionState(8, 9, 8, 8));
+    assertThatThrownBy(() -> startBuild(7, 7, false))
+        .hasMessageContaining("finalized at cluster version 8");
+    assertThat(startBuild(7, 8, false).isActive(8)).isTrue();
   }
 
   @Test
@@ -89,7 +116,7 @@ class VersionFileTest {
   private ClusterVersion startBuild(int oldest, int newest, boolean isNewCluster)
       throws IOException {
     ClusterVersion version = new ClusterVersion(oldest, newest);
-    VersionFile.attachVersion(version, dataDirectory, isNewCluster);
+    VersionFile.attachVersion(version, dataDirectory, isNewCluster, () -> olderProcess);
     return version;
   }
 }

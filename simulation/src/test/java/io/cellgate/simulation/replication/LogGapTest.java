@@ -12,7 +12,6 @@ import io.cellgate.simulation.fault.GapFaults;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -599,17 +598,5 @@ final class LogGapTest {
     fillGaps();
     assertThat(shard.invariants.isCommitted(entry)).isTrue();
     assertThat(shard.getReplica(0).log.getCommitted().index()).isGreaterThan(entry.index());
-  }
-
-  @Test
-  @Tag("oldestClusterVersion")
-  void replicaSkipsNothingAtVersion7() {
-    createShard(/* archivesLog= */ false, NO_DELAY);
-    shard.getReplica(4).wipe();
-    shard.getReplica(4).start();
-    shard.waitUntilHealthy();
-
-    assertThat(shard.getReplica(4).getCounter(INSTALLED_IMAGES)).isEqualTo(1);
-    assertThat(shard.getReplica(4).getCounter("replication_log_skips_total")).isZero();
   }
 }

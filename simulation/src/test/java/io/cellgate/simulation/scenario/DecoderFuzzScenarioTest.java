@@ -61,7 +61,7 @@ final class DecoderFuzzScenarioTest extends Scenario {
   /** These include copy messages, health reports, log records, shard programs and the catalog. */
   @Test
   void mutatedReleasedFormIsDecodedOrRefusedWithBoundedMemory() throws IOException {
-    for (ReleasedForm form : ReleasedForm.listVersion7Forms()) {
+    for (ReleasedForm form : ReleasedForm.listVersion8Forms()) {
       recordSample(form.decodeValue(new ByteReader(form.bytes())), form.bytes(), form::decodeValue);
     }
 

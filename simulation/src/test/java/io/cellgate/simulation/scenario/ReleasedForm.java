@@ -19,8 +19,8 @@ import java.util.List;
  * @param typeName the simple name of the decoded value's class
  */
 record ReleasedForm(Method decoder, String typeName, byte[] bytes) {
-  static List<ReleasedForm> listVersion7Forms() throws IOException {
-    try (InputStream input = ReleasedForm.class.getResourceAsStream("/version-7-forms.txt")) {
+  static List<ReleasedForm> listVersion8Forms() throws IOException {
+    try (InputStream input = ReleasedForm.class.getResourceAsStream("/version-8-forms.txt")) {
       return new String(input.readAllBytes(), UTF_8)
           .lines()
           .filter(line -> !line.startsWith("#"))

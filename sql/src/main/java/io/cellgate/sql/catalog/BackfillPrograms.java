@@ -9,7 +9,6 @@ import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.program.PageBudget;
 import io.cellgate.sql.program.PageLimits;
@@ -128,7 +127,7 @@ final class BackfillPrograms {
     }
     PageBudget budget = new PageBudget(PageLimits.ON_REPLICAS);
     while (reader.getRemaining() > 0) {
-      if (mustEndPage(budget)) {
+      if (budget.isExhausted()) {
         return new ByteWriter().writeVarInt(reader.getOffset()).toByteArray();
       }
       byte[] key = reader.readBytes();
@@ -175,7 +174,7 @@ final class BackfillPrograms {
     List<byte[]> primaryKeys = reader.readList(ByteReader::readBytes);
     PageBudget budget = new PageBudget(PageLimits.ON_PRIMARIES);
     for (int keyIndex = 0; keyIndex < primaryKeys.size(); keyIndex++) {
-      if (keyIndex > 0 && mustEndPage(budget)) {
+      if (keyIndex > 0 && budget.isExhausted()) {
         return new ByteWriter().writeVarInt(keyIndex).toByteArray();
       }
       byte[] primaryKey = primaryKeys.get(keyIndex);
@@ -209,11 +208,6 @@ final class BackfillPrograms {
     return continuation == null
         ? List.of()
         : primaryKeys.subList(new ByteReader(continuation).readVarInt(), primaryKeys.size());
-  }
-
-  /** A router of version 7 would ignore a continuation, and leave its index incomplete. */
-  private static boolean mustEndPage(PageBudget budget) {
-    return budget.isExhausted() && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
   }
 
   private static void copyRow(ShardView view, TableDefinition table, Row row, ByteWriter output) {

@@ -13,7 +13,6 @@ import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.TransactionOptions;
-import io.cellgate.core.version.ClusterVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -226,7 +225,7 @@ public final class CatalogCache {
    */
   public void loadPriorCatalog(Cluster cluster, EventLoop loop, Runnable onCompletion) {
     List<Integer> shards = chooseShards(cluster, loop, false, 1);
-    if (shards.isEmpty() || !ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+    if (shards.isEmpty()) {
       onCompletion.run();
       return;
     }

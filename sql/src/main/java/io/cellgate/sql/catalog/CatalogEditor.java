@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -76,7 +75,7 @@ final class CatalogEditor {
   }
 
   long allocateTableId() {
-    if (objects.nextTableId == 1 && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+    if (objects.nextTableId == 1) {
       objects.originId = generation;
     }
     return objects.nextTableId++;

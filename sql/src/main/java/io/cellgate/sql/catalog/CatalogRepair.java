@@ -10,7 +10,6 @@ import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.core.shard.Transaction;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.ArrayList;
@@ -244,8 +243,7 @@ final class CatalogRepair {
     List<LostCopy> copies = new ArrayList<>();
     for (int shard = 0; shard < shardCount; shard++) {
       Catalog stored = requireNonNull(catalogsByGeneration.get(generations.get(shard)));
-      if (stored.getGeneration() < newest.getGeneration()
-          && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+      if (stored.getGeneration() < newest.getGeneration()) {
         for (CatalogTable table : newest.copyObjects().tables.values()) {
           copies.addAll(LostCopy.listLostCopies(shard, stored, table));
         }

@@ -3,7 +3,6 @@ package io.cellgate.sql.catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.DdlStatement.ColumnSpec;
@@ -239,12 +238,6 @@ final class ColumnBuilder {
     conversions = previous.conversions();
     SqlType sourceType = previous.type();
     if (ColumnConversion.needsTextStep(sourceType, type)) {
-      // The jobs of version 7 apply only the last conversion of a statement.
-      if (!ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
-        throw SqlError.unsupported(
-            "changing the integer column '%s' to an ENUM of numbers before 'cluster finalize-upgrade'; change it to VARCHAR first"
-                .formatted(previous.name()));
-      }
       appendConversion(sourceType, ColumnConversion.INTEGER_TEXT, allocateStorageIndex);
       sourceType = ColumnConversion.INTEGER_TEXT;
     }

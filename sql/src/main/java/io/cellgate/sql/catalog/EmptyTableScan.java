@@ -14,7 +14,7 @@ import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.Keys;
 import org.jspecify.annotations.Nullable;
 
-/** Finds whether a table has no committed row. Needs cluster version 8. */
+/** Finds whether a table has no committed row. */
 public final class EmptyTableScan {
   private EmptyTableScan() {}
 

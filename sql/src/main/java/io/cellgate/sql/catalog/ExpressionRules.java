@@ -1,7 +1,6 @@
 package io.cellgate.sql.catalog;
 
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.Expression;
 import io.cellgate.sql.ast.Predicates;
@@ -163,11 +162,6 @@ final class ExpressionRules {
                 throw SqlError.GENERATED_HAS_SUBQUERY.toException(message + ".");
               }
             });
-    if (!ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
-      // A router of version 7 binds it as a condition too, and so could not update a JSON value's
-      // row.
-      column.getGeneration().bind(table.columns(), null, _ -> {});
-    }
     boolean isStored = column.defaultKind() == DefaultKind.STORED;
     if (!isStored && !column.isHidden() && table.getPrimaryKey().columns().contains(index)) {
       throw createUnsupportedActionError("Defining a virtual generated column as primary key");

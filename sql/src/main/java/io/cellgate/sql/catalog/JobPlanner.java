@@ -2,7 +2,6 @@ package io.cellgate.sql.catalog;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.schema.CheckConstraint;
@@ -13,7 +12,6 @@ import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.PendingDefinition;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.SqlType;
-import io.cellgate.sql.type.TypeFamily;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Optional;
@@ -113,7 +111,6 @@ final class JobPlanner {
   SchemaJob startJob(
       CatalogEditor editor, @Nullable String currentDatabase, LocalDateTime statementTime) {
     refuseInstant();
-    refuseUncheckedUniqueKey();
     if (copiesRows && !links.isEmpty()) {
       throw SqlError.unsupported(
           "adding a foreign key while changing the primary key or shard key; use two statements");
@@ -216,16 +213,6 @@ final class JobPlanner {
   private Optional<ColumnDefinition> findSource(ColumnDefinition alteredColumn) {
     int source = table.definition().findColumnById(alteredColumn.getId());
     return source < 0 ? Optional.empty() : Optional.of(table.definition().columns().get(source));
-  }
-
-  /** A node of version 7 accepts a row whose expression exceeds the key by trailing spaces. */
-  private void refuseUncheckedUniqueKey() {
-    if (!ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)
-        && findUniqueExpressions(altered.findIndexesAddedTo(table))
-            .anyMatch(column -> column.type().getFamily() == TypeFamily.STRING)) {
-      throw SqlError.unsupported(
-          "building a unique key on a text expression before 'cluster finalize-upgrade'");
-    }
   }
 
   /** Returns the expressions of the unique keys among {@code indexes} of the altered table. */

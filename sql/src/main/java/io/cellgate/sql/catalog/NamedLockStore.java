@@ -13,7 +13,6 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.core.shard.Transaction;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.sql.type.SqlType;
@@ -235,7 +234,7 @@ public record NamedLockStore(
       StartedJob job,
       Callback<Boolean> callback) {
     List<Key> keys = ownersByName.keySet().stream().map(this::getKey).toList();
-    if (keys.isEmpty() || !ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
+    if (keys.isEmpty()) {
       callback.onSuccess(true);
       return;
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the catalog that preceded DDL in doubt, which blocks {@link CatalogReader}. The result is
- * what a router that ran before that DDL has cached, and as outdated. Needs cluster version 8.
+ * what a router that ran before that DDL has cached, and as outdated.
  */
 final class PriorCatalogReader {
   private static final long NO_DDL_IN_DOUBT = 0;

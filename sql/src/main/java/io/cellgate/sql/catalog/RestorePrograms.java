@@ -178,17 +178,9 @@ public final class RestorePrograms {
    * onlyEnds}, it fails unless the shard has an interrupted restore, or never had a table.
    */
   public static ShardRequest createBeginRequest(int shard, Step step, boolean onlyEnds) {
+    // The last argument asks a node of release 1750bcff for the whole state.
     return CatalogPrograms.Kind.BEGIN_RESTORE.createRequest(
         shard, step.startArguments().writeBoolean(onlyEnds).writeBoolean(true).toByteArray());
-  }
-
-  /**
-   * Like {@link #createBeginRequest} with {@code onlyEnds}, in the form of cluster version 7. It
-   * fails on a shard without a marker, and outputs only the nullable progress.
-   */
-  public static ShardRequest createVersion7TakeoverRequest(int shard, Step step) {
-    return CatalogPrograms.Kind.BEGIN_RESTORE.createRequest(
-        shard, step.startArguments().writeBoolean(true).toByteArray());
   }
 
   /**
@@ -290,11 +282,6 @@ public final class RestorePrograms {
     Step step = Step.readFrom(reader);
     Marker marker = Marker.decode(view.getForUpdate(CatalogKeys.RESTORE_KEY));
     boolean onlyEnds = reader.readBoolean();
-    // A command of version 7 sends no further argument. It compares no states, so the shard checks.
-    boolean outputsState = reader.getRemaining() > 0;
-    if (!outputsState && onlyEnds && marker == null) {
-      throw ClusterError.UNSUPPORTED.toException("the cluster has no interrupted restore");
-    }
     boolean isEmpty =
         progress == null
             && CatalogKeys.decodeNumber(nextTableId) <= 1
@@ -306,13 +293,11 @@ public final class RestorePrograms {
           "the cluster is not empty: a restore needs one that has no accounts and has never had a table");
     }
     Marker.storeStep(view, step);
-    if (outputsState) {
-      output
-          .writeBoolean(marker != null)
-          .writeBoolean(marker != null && marker.recoveryEpoch != view.getRecoveryEpoch())
-          .writeBoolean(isEmpty);
-    }
-    output.writeNullableBytes(progress);
+    output
+        .writeBoolean(marker != null)
+        .writeBoolean(marker != null && marker.recoveryEpoch != view.getRecoveryEpoch())
+        .writeBoolean(isEmpty)
+        .writeNullableBytes(progress);
     return null;
   }
 

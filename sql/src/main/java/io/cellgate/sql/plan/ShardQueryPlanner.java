@@ -1,6 +1,5 @@
 package io.cellgate.sql.plan;
 
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.expression.Aggregate;
 import io.cellgate.sql.expression.Binder;
 import io.cellgate.sql.expression.BoundExpression;
@@ -104,11 +103,10 @@ final class ShardQueryPlanner {
     return createQuery(route, join, aggregation, nodeOutputs, having, projection);
   }
 
-  /** A node of version 7 takes sort keys from inner tables, and a self-join shares its locks. */
+  /** The scans of a self-join share their locks. */
   private static boolean canUnlockOuterRows(List<TableScan> scans) {
     long outerTableId = scans.getFirst().getDefinition().id();
-    return ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)
-        && scans.stream().skip(1).noneMatch(scan -> scan.getDefinition().id() == outerTableId);
+    return scans.stream().skip(1).noneMatch(scan -> scan.getDefinition().id() == outerTableId);
   }
 
   private Operation.Query createQuery(

@@ -7,7 +7,6 @@ import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardView;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.catalog.TableGuard;
 import io.cellgate.sql.type.ValueBudget;
 import java.util.ArrayList;
@@ -139,12 +138,9 @@ public record EntryProgram(GuardedTable table) implements ShardProgram {
     StepKind[] kinds = StepKind.values();
     RangeScanner scanner = new RangeScanner(view);
     boolean assumptionsHold = true;
-    // A router of version 7 expects the output of every read, so only the value budget bounds
-    // those.
-    boolean canOmitReads = ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       StepKind kind = reader.readEnum(kinds);
-      if (kind != StepKind.WRITE && canOmitReads && store.isPageFull()) {
+      if (kind != StepKind.WRITE && store.isPageFull()) {
         return WriteResult.COMMIT_DEFERRED;
       }
       switch (kind) {

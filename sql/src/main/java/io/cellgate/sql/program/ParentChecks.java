@@ -3,7 +3,6 @@ package io.cellgate.sql.program;
 import static java.util.Objects.requireNonNull;
 
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.schema.ForeignKeyLink;
 import io.cellgate.sql.schema.GlobalEntry;
@@ -76,9 +75,7 @@ final class ParentChecks {
     }
     RemoteStore store = shards.getStore(entry.shardHash());
     store.requireVersion(parent);
-    boolean locksRowShard =
-        requireNonNull(edge.link().parentKey()).shardKeyPart() < 0
-            && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
+    boolean locksRowShard = requireNonNull(edge.link().parentKey()).shardKeyPart() < 0;
     byte[] value = store.lockParentEntry(entry.key(), locksRowShard);
     if (locksRowShard && value != null && value.length > 0) {
       lockOnRowShard(edge, parent, values, GlobalEntry.RowLocation.decode(value));

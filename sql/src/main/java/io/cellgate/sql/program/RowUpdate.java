@@ -3,7 +3,6 @@ package io.cellgate.sql.program;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.schema.ColumnConversion;
@@ -136,18 +135,16 @@ public record RowUpdate(
 
   /**
    * Like {@link #addAssignedId}, for an update that has locked the new value and not stored it. It
-   * adds the negated value, which a router of version 7 does not know.
+   * adds the negated value.
    */
   static void addLockedId(
       TableDefinition table,
       @Nullable Object[] oldValues,
       @Nullable Object[] newValues,
       List<Long> ids) {
-    if (ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
-      List<Long> assignedIds = new ArrayList<>(1);
-      addAssignedId(table, oldValues, newValues, assignedIds);
-      assignedIds.forEach(id -> ids.add(-id));
-    }
+    List<Long> assignedIds = new ArrayList<>(1);
+    addAssignedId(table, oldValues, newValues, assignedIds);
+    assignedIds.forEach(id -> ids.add(-id));
   }
 
   void writeTo(ByteWriter writer) {

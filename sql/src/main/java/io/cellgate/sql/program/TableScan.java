@@ -3,7 +3,6 @@ package io.cellgate.sql.program;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.Locking;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.schema.TableDefinition;
@@ -76,8 +75,7 @@ public record TableScan(
     boolean isReferenced =
         indexId != getDefinition().getDeclaredPrimaryKey().id()
             && foreignKeys.getEdgesToChildren(getDefinition()).stream()
-                .anyMatch(edge -> edge.getParentIndex().id() == indexId)
-            && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8);
+                .anyMatch(edge -> edge.getParentIndex().id() == indexId);
     return new TableScan(
         table, firstSlot, path, indexOnly, outer, joinConditions, filters, locking, isReferenced);
   }

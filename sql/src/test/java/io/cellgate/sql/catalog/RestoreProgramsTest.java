@@ -101,18 +101,6 @@ class RestoreProgramsTest {
         .containsExactly(CatalogKeys.GENERATION_KEY, CatalogKeys.RESTORE_KEY);
   }
 
-  @Test
-  void commandOfVersion7GetsOnlyTheProgressAndEndsOnlyARestore() {
-    ShardRequest begin =
-        CatalogPrograms.Kind.BEGIN_RESTORE.createRequest(
-            0, new ByteWriter().writeLong(1).writeLong(0).writeBoolean(true).toByteArray());
-    assertThat(commitRequest(begin))
-        .isEqualTo(new ByteWriter().writeNullableBytes(new byte[1]).toByteArray());
-
-    commitRequest(createEndRequest(STEP));
-    assertThatThrownBy(() -> commitRequest(begin)).hasMessageContaining("no interrupted restore");
-  }
-
   private long readRepairedEpoch() {
     return RestorePrograms.decodeRepairedEpoch(
         commitRequest(RestorePrograms.createRepairedEpochRequest(0)));

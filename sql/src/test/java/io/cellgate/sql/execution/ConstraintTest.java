@@ -9,7 +9,6 @@ import io.cellgate.sql.program.PageLimits;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -161,13 +160,5 @@ class ConstraintTest {
       assertThat(((DatabaseException) job.exceptionNow()).getCode()).isEqualTo(jobErrorCode);
       database.assertStorageIsConsistent();
     }
-  }
-
-  @Test
-  @Tag("oldestClusterVersion")
-  void unfinalizedClusterRefusesAGeneratedJsonValue() {
-    new TestDatabase(1, PageLimits.ON_PRIMARIES)
-        .assertFails(
-            "CREATE TABLE documents (id INT PRIMARY KEY, j JSON, o JSON AS (j->'$.o'))", 1235);
   }
 }

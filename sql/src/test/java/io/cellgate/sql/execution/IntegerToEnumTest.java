@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.sql.program.PageLimits;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class IntegerToEnumTest {
@@ -25,14 +24,5 @@ class IntegerToEnumTest {
     assertThat(database.run("SELECT score FROM t ORDER BY id")).containsExactly("1", "2");
     assertThat(database.run("SELECT id FROM t FORCE INDEX (score) WHERE score = '1'"))
         .containsExactly("1");
-  }
-
-  @Test
-  @Tag("oldestClusterVersion")
-  void unfinalizedClusterRefusesOnlyNumericMembers() {
-    database.assertFails(ALTERATION, 1235);
-
-    database.run("ALTER TABLE t MODIFY score ENUM('mp3', 'wav')");
-    assertThat(database.run("SELECT score FROM t ORDER BY id")).containsExactly("mp3", "wav");
   }
 }

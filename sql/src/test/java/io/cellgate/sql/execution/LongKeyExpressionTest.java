@@ -3,7 +3,6 @@ package io.cellgate.sql.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.sql.program.PageLimits;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The index of a string expression holds 768 characters. MySQL refuses such an index. */
@@ -52,20 +51,6 @@ class LongKeyExpressionTest {
     database.assertFails("UPDATE t SET url = CONCAT(url, 'b')", 1406);
     database.run("UPDATE t SET url = TRIM(url)");
     database.run("ALTER TABLE t ADD UNIQUE ((LOWER(url)))");
-    database.assertStorageIsConsistent();
-  }
-
-  @Test
-  @Tag("oldestClusterVersion")
-  void unfinalizedClusterBuildsNoUniqueKeyOnATextExpression() {
-    database.run("CREATE TABLE t (id INT PRIMARY KEY, url VARCHAR(2048), UNIQUE ((UPPER(url))))");
-    database.run("INSERT INTO t VALUES (1, 'a')");
-
-    database.assertFails("ALTER TABLE t ADD UNIQUE ((LOWER(url)))", 1235);
-    database.run("ALTER TABLE t ADD KEY ((LOWER(url))), ADD UNIQUE ((id + 1), url(10))");
-    database.assertFails("CREATE UNIQUE INDEX by_url ON t ((LOWER(url)))", 1235);
-    database.assertFails("ALTER TABLE t ADD UNIQUE ((LOWER(url))), DROP PRIMARY KEY", 1235);
-    database.run("ALTER TABLE t DROP PRIMARY KEY");
     database.assertStorageIsConsistent();
   }
 

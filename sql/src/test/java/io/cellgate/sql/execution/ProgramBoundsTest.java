@@ -22,7 +22,6 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -133,29 +132,6 @@ final class ProgramBoundsTest {
     database.run("CREATE INDEX by_digest ON t (digest)");
 
     database.assertStorageIsConsistent();
-  }
-
-  /** A router of version 7 would take a shortened page for a whole one. */
-  @Test
-  @Tag("oldestClusterVersion")
-  void nodeShortensNoPageBeforeVersion8() {
-    createSmallRows(100);
-    database.run("ALTER TABLE t ADD digest CHAR(32) AS (MD5(REPEAT(id, 100000)))");
-    cluster.startRecording();
-
-    database.run("CREATE INDEX by_digest ON t (digest)");
-
-    assertThat(listKinds().filter("WRITE_INDEX_ENTRIES"::equals)).hasSize(cluster.getShardCount());
-  }
-
-  @Test
-  @Tag("oldestClusterVersion")
-  void priorCatalogIsNotRequestedBeforeVersion8() {
-    cluster.startRecording();
-
-    loadPriorCatalog();
-
-    assertThat(listKinds()).isEmpty();
   }
 
   @Test

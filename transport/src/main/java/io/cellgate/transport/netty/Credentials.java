@@ -54,6 +54,10 @@ public record Credentials(
     return new Credentials(clusterId, localId, peers, secret, tls, links, newGeneration, version);
   }
 
+  public Credentials withVersion(ClusterVersion newVersion) {
+    return new Credentials(clusterId, localId, peers, secret, tls, links, generation, newVersion);
+  }
+
   /**
    * Returns whether {@code peerId} may connect in {@code peerState}. The operator reaches every
    * generation.

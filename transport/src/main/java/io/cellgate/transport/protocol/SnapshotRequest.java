@@ -106,7 +106,7 @@ public sealed interface SnapshotRequest extends Request {
 
   /**
    * Durably replaces the {@link PendingCutName} of a named cut by its name. Answered by {@link
-   * Reply.Reached}. Needs cluster version 8.
+   * Reply.Reached}.
    */
   record PublishSnapshot(long snapshotId) implements SnapshotRequest {
     static final int TAG = 24;

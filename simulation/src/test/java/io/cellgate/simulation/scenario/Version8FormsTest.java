@@ -13,15 +13,15 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Fails for an encoder that changes its form without a check of the cluster version, and for a
  * decoder that no longer reads the released form.
  */
-final class Version7FormsTest {
+final class Version8FormsTest {
   private static final String FORMS =
-      "io.cellgate.simulation.scenario.ReleasedForm#listVersion7Forms";
+      "io.cellgate.simulation.scenario.ReleasedForm#listVersion8Forms";
 
   @ParameterizedTest
   @MethodSource(FORMS)
   @Tag("oldestClusterVersion")
-  void formIsWrittenUnchangedAtVersion7(ReleasedForm form) {
-    assertThat(ClusterVersion.PROCESS.getActiveVersion()).isEqualTo(7);
+  void formIsWrittenUnchangedAtVersion8(ReleasedForm form) {
+    assertThat(ClusterVersion.PROCESS.getActiveVersion()).isEqualTo(ClusterVersion.VERSION_8);
 
     byte[] bytes = form.encodeValue(form.decodeValue(new ByteReader(form.bytes())));
 
