@@ -40,3 +40,18 @@ Each of these leaves X unverified, as before:
 ## Cost
 
 One small file and two syncs at such a stop, and two messages of cluster version 8. The shard commits nothing while X is down. If both witnesses are lost while X is stopped, and the absent site returns instead, X counts only 11 minutes after its start ([R173](bugs/R173-stop-record-delays-restart.md)).
+
+## Deletion
+
+The stop records are deleted, in favor of a spare voter. They covered one fault, a SIGTERM 30 s or more into a site loss, cost 510 lines, and caused R173. A spare votes by then, and also covers a power loss, a suspension and a dead host.
+Two things lose their protection: a clean reboot as a third fault, and one in a cluster that has not finalized version 9.
+
+A node deletes the records that release 1750bcff left, and starts unverified once. Witnesses that still run that release would otherwise confirm an image of the stopped disk, after the replica had counted with its rollback-detection record alone.
+A node ignores that release's requests for a confirmation, so their sender waits as it does for a witness that is down.
+
+| Test | Change |
+|---|---|
+| `StopRecordsTest`; the nine cases of `CleanRebootTest` about confirmations | Removed with their subject |
+| The other cases of `CleanRebootTest` | Now `RestartDuringSiteLossTest`, where R173's case passes. Its random test no longer requires that a rebooted replica rejoins without a quorum |
+| `RandomFaultsTest.keepsInvariantsAndRecoversWithCleanStops` | Renamed to `…WithSurvivorRestarts`, with the same faults |
+| The two clean reboots in `SiteLossMaintenanceIT` | Removed with their subject |

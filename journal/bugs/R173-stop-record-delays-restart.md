@@ -1,6 +1,8 @@
 # R173: After a clean stop during a site loss, a replica does not count without its witnesses
 
-Verdict: partly fixed. Test: `CleanRebootTest.sitesThatStopInTurnRestartWithoutTheLastOne`, `replicaCountsWithoutItsWitnessesOnlyOnceTheyNoLongerConfirmItsRecord`; `replicaThatStoppedDuringASiteLossRestartsAtOnceWithoutItsWitnesses` is expected to fail
+Verdict: fixed. Test: `RestartDuringSiteLossTest.sitesThatStopInTurnRestartWithoutTheLastOne`
+
+The stop records are [deleted](../clean-reboots.md#deletion), so no replica waits for a witness. The rest of this file describes release 1750bcff.
 
 Found by a model tester of the fix of [B2](B2-reboot-during-site-loss.md), which caused it. The sites a, c and b were stopped 5 s apart, and only a and c started again. The shard had no primary; release 7db1afcd serves.
 

@@ -116,7 +116,7 @@ Of 640 files, 524 are fixed, 43 partly fixed, 27 are open, 8 were not reproduced
 | [C21](C21-abandoned-index-build.md) | A unique index whose rebuild fails refuses new keys until an operator acts | fixed | `CatalogRepairTest` |
 | [C22](C22-lost-client-with-unread-result.md) | A lost client with an unread result holds its locks for 5 minutes | fixed | `PeerLivenessTest`, `StalledClientTest` |
 | [C23](C23-native-heap-aborts.md) | Two aborts with a corrupted native heap | breaks no promise |  |
-| [B2](B2-reboot-during-site-loss.md) | A reboot during a site loss stops shards until the site returns | partly fixed | `CleanRebootTest`, `RandomFaultsTest`, `SiteLossMaintenanceIT`, `UndetectableFaultTest` |
+| [B2](B2-reboot-during-site-loss.md) | A reboot during a site loss stops shards until the site returns | partly fixed | `RestartDuringSiteLossTest`, `RandomFaultsTest`, `SiteLossMaintenanceIT`, `UndetectableFaultTest` |
 | [B3](B3-power-loss-with-missing-host.md) | After a power loss everywhere, one missing host stops its shards | open | `UndetectableFaultTest` |
 | [B5](B5-cut-off-router-keeps-clients.md) | A router that is cut off keeps its clients | fixed | `CutOffRouterTest` |
 | [B6](B6-rolling-restart-closes-connections.md) | A rolling restart gives clients connection errors | breaks no promise |  |
@@ -576,7 +576,7 @@ Of 640 files, 524 are fixed, 43 partly fixed, 27 are open, 8 were not reproduced
 | [R170](R170-late-wide-batch-is-not-paced.md) | Locking statements whose first batch is narrow are not paced | partly fixed | `WideBurstScenarioTest` |
 | [R171](R171-slow-draining-follower-oscillates.md) | In a partition, a primary oscillates between a slow, draining replica and the others | fixed | `SiteLinkScenarioTest` |
 | [R172](R172-detection-misses-close-copies.md) | The detection of a split transaction misses disk copies that are seconds apart | fixed | `RestoredShardScenarioTest` |
-| [R173](R173-stop-record-delays-restart.md) | After a clean stop during a site loss, a replica does not count without its witnesses | partly fixed | `CleanRebootTest` |
+| [R173](R173-stop-record-delays-restart.md) | After a clean stop during a site loss, a replica does not count without its witnesses | fixed | `RestartDuringSiteLossTest` |
 | [R174](R174-foreign-keys-use-uncommitted-parts.md) | Foreign keys of other connections use the uncommitted parts of a dump's load | fixed | `TableLoadForeignKeyTest` |
 | [R175](R175-name-resolves-to-failed-attempt.md) | Readers of one named cut disagree if an attempt of `cuts create` fails | fixed | `NamedCutRetryIT`, `NamedCutScenarioTest` |
 | [R176](R176-stopped-node-accepts-lost-range.md) | A node that was down from a cold copy to its restore accepts a lost id range | fixed | `RestoredCounterIT` |
@@ -625,8 +625,8 @@ Of 640 files, 524 are fixed, 43 partly fixed, 27 are open, 8 were not reproduced
 | [R203](R203-suspended-peers-refute-revert.md) | Two suspended peers refute the alarm of a reverted machine | partly fixed | `RevertedMachineTest`, `UndetectableFaultTest` |
 | [R204](R204-parameter-beside-json-in-arithmetic.md) | In arithmetic, a parameter beside a JSON operand is parsed as a document | fixed | `values.txt` |
 | [R211](R211-forced-recovery-times-out-during-copy.md) | `force-recovery` fails after 60 s if the first commit needs a longer copy | fixed | `RecoveryPlanTest` |
-| [R205](R205-alarm-before-start-ignores-stop-record.md) | After a clean stop during a site loss, a wall clock step keeps a replica unverified | fixed | `CleanRebootTest` |
-| [R206](R206-crash-restores-removed-stop-records.md) | A crash restores the stop records of replicas that have rejoined | fixed | `StopRecordsTest` |
+| [R205](R205-alarm-before-start-ignores-stop-record.md) | After a clean stop during a site loss, a wall clock step keeps a replica unverified | fixed | `RestartDuringSiteLossTest` |
+| [R206](R206-crash-restores-removed-stop-records.md) | A crash restores the stop records of replicas that have rejoined | fixed | None: the stop records are deleted |
 | [R207](R207-standby-does-not-resume-behind-full-backup.md) | A killed standby does not resume while the newest backup has no stream | fixed | `StandbyIT` |
 | [R208](R208-root-takes-topology-lock.md) | One command as root takes the topology file and its lock from their owner | fixed | `TopologyFileTest` |
 | [R209](R209-get-lock-ignores-timeout-without-quorum.md) | GET_LOCK waits 40 s without a quorum, whatever its timeout | fixed | `NamedLockTest` |

@@ -7,7 +7,6 @@ import io.cellgate.core.runtime.Counters;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.Topology;
-import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.replication.clock.ClockAlarm;
 import io.cellgate.replication.clock.ClockMonitor;
 import io.cellgate.replication.copy.NodeCopies;
@@ -16,8 +15,6 @@ import io.cellgate.replication.health.HealthMonitor;
 import io.cellgate.replication.log.ReaderLeases;
 import io.cellgate.replication.log.RollbackRecord;
 import io.cellgate.replication.log.SharedLog;
-import io.cellgate.replication.log.StopRecord;
-import io.cellgate.replication.log.StopRecords;
 import io.cellgate.replication.peer.ClosedPositionExchange;
 import io.cellgate.replication.peer.NodeRoutes;
 import io.cellgate.transport.Network;
@@ -58,7 +55,6 @@ public final class NodeReplication {
   final SharedLog log;
   final PollScheduler scheduler;
   final RollbackRecord rollbackRecord;
-  final StopRecords stopRecords;
   final ClockMonitor clockMonitor;
   final NodeRoutes routes = new NodeRoutes();
   final NodeCopies copies = new NodeCopies();
@@ -154,7 +150,7 @@ public final class NodeReplication {
     log.recover(createCluster);
     readerLeases = new ReaderLeases(loop, environment.clock(), environment.logDisk());
     readerLeases.recover();
-    stopRecords = new StopRecords(environment.rollbackRecordDisk(), environment.logDisk());
+    rollbackRecord.discardStopRecords(environment.logDisk());
     // Before the monitor starts, which would take this jump for a suspension.
     environment.clock().observe(log.getLastPosition());
     clockMonitor =
@@ -258,25 +254,6 @@ public final class NodeReplication {
     pendingAlarmsByShard.remove(shard);
     rollbackRecord.setVerified(shard, false);
     rollbackRecord.update(environment.loop().nanoTime(), clockMonitor);
-    stopRecords.removeRecord(shard);
-  }
-
-  /**
-   * Precedes the exit of the process. Stops the logs whose shards need them for a quorum, and
-   * stores what verifies them after a reboot. It waits for the disk.
-   */
-  public void recordCleanStop() {
-    if (!ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_8)) {
-      return;
-    }
-    for (RaftLog raftLog : List.copyOf(raftLogsByShard.values())) {
-      StopRecord record = raftLog.createStopRecord();
-      if (record != null) {
-        suspendShard(record.shard());
-        stopRecords.addRecord(record);
-      }
-    }
-    stopRecords.writeFiles();
   }
 
   /**

@@ -55,14 +55,10 @@ final class RevertGuard {
     }
   }
 
-  /**
-   * Opens the alarm {@code pending} of a starting, unverified replica.
-   *
-   * @param isVerifiedByRefutation whether it is verified again if its peers refute the alarm
-   */
-  void resumeWithAlarm(ClockAlarm pending, boolean isVerifiedByRefutation) {
+  /** Opens the alarm {@code pending} of a starting replica, which was verified before it. */
+  void resumeWithAlarm(ClockAlarm pending) {
     alarm = pending;
-    wasVerified = isVerifiedByRefutation;
+    wasVerified = true;
   }
 
   /** Acts on the latest evidence, and returns whether the replica may take part in consensus. */

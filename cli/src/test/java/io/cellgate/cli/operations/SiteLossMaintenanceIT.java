@@ -4,13 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellgate.cli.harness.DataLoss;
 import io.cellgate.cli.harness.TestCluster;
-import io.cellgate.cli.harness.Waiting;
 import io.cellgate.core.topology.ReplicaSpec;
-import io.cellgate.server.config.DataDirectory;
-import io.cellgate.server.config.DurableFiles;
 import io.cellgate.server.config.ProcessConfig;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,26 +26,12 @@ class SiteLossMaintenanceIT {
               .toList();
       cluster.runCommand("cluster", "drain", "--id", String.join(",", spareIds)).requireSuccess();
       cluster.killSite("a");
-      long lossNanoTime = System.nanoTime();
 
       // B2: one of the last three replicas is stopped and started.
       String lastId = replicas.getLast().nodeId();
       cluster.runCommand("cluster", "down", "--id", lastId).requireSuccess();
       cluster.runCommand("cluster", "start", "--id", lastId).requireSuccess();
       Notes.assertServing(() -> cluster.connect("b"));
-
-      Waiting.waitUntil(
-          "the site counts as lost",
-          () -> System.nanoTime() - lossNanoTime > Duration.ofSeconds(31).toNanos());
-      // A reboot loses the rollback-detection record and the instance number.
-      for (ReplicaSpec survivor : replicas.subList(3, 5)) {
-        cluster.runCommand("cluster", "down", "--id", survivor.nodeId()).requireSuccess();
-        DataDirectory directory = new DataDirectory(cluster.getConfig(), survivor.nodeId());
-        directory.deleteRollbackRecord();
-        DurableFiles.deleteTree(directory.getInstanceMarker());
-        cluster.runCommand("cluster", "start", "--id", survivor.nodeId()).requireSuccess();
-        Notes.assertServing(() -> cluster.connect("b"));
-      }
 
       assertThat(cluster.runCommand("cluster", "repair").requireFailure())
           .contains("the shards [0]", "spare is drained");

@@ -209,10 +209,6 @@ public final class LocalReplica {
             .formatted(requiredLast.index(), requiredLast.term());
   }
 
-  public long getIncarnation() {
-    return incarnation;
-  }
-
   public boolean isVerified() {
     return recoveryState == RecoveryState.VERIFIED;
   }

@@ -28,6 +28,7 @@ public final class RollbackRecord {
   private static final Logger LOGGER = LoggerFactory.getLogger(RollbackRecord.class);
   private static final String FILE_NAME = "mirror";
   private static final String SAMPLES_FILE_NAME = "samples";
+  private static final String STOP_RECORDS_FILE_NAME = "stopped";
   private static final int FORMAT_VERSION = 3;
   private static final int MAX_FILE_BYTES = 64 << 10;
 
@@ -65,6 +66,24 @@ public final class RollbackRecord {
     previousFrameFound |= previous != null && previous.frameId() == id;
     frameId = id;
     changed = true;
+  }
+
+  /**
+   * Deletes the stop records that release 1750bcff leaves here and on {@code logDisk}. Peers of
+   * that release would verify a copy of the stopped disk, so this record then verifies nothing.
+   */
+  public void discardStopRecords(Disk logDisk) {
+    for (Disk candidate : List.of(disk, logDisk)) {
+      try {
+        if (candidate.listFiles().contains(STOP_RECORDS_FILE_NAME)) {
+          previous = null;
+          clear();
+          candidate.deleteFile(STOP_RECORDS_FILE_NAME);
+        }
+      } catch (IOException error) {
+        LOGGER.warn("Cannot delete the stop records of an earlier release: {}", error.toString());
+      }
+    }
   }
 
   /**

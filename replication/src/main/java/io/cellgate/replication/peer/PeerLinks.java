@@ -49,8 +49,6 @@ public final class PeerLinks {
 
     void onPing(int sender, Ping ping);
 
-    void onRejoinMessage(int sender, RejoinMessage message);
-
     void onDisconnected();
 
     /** The link to {@code peer} has opened, and has carried no message yet. */
@@ -63,6 +61,7 @@ public final class PeerLinks {
     HEALTH_REPORT,
     CLOSED_POSITIONS,
     PING,
+    /** Only release 1750bcff sends it, and needs no answer. */
     REJOIN
   }
 
@@ -79,7 +78,6 @@ public final class PeerLinks {
             case HealthReport _ -> Kind.HEALTH_REPORT;
             case ClosedPositionBatch _ -> Kind.CLOSED_POSITIONS;
             case Ping _ -> Kind.PING;
-            case RejoinMessage _ -> Kind.REJOIN;
             default -> Kind.CONSENSUS;
           };
       message.writeTo(writer.writeEnum(kind));
@@ -281,8 +279,7 @@ public final class PeerLinks {
         case HEALTH_REPORT ->
             receiver.onHealthReport(sender, readBody(message, HealthReport::readFrom, position));
         case PING -> receiver.onPing(sender, readBody(message, Ping::readFrom, position));
-        case REJOIN ->
-            receiver.onRejoinMessage(sender, readBody(message, RejoinMessage::readFrom, position));
+        case REJOIN -> {}
         case CLOSED_POSITIONS ->
             closedPositions.receiveBatch(readBody(message, closedPositions::readBatch, position));
       }

@@ -55,16 +55,16 @@ final class RandomFaultsTest {
   }
 
   @Test
-  void keepsInvariantsAndRecoversWithCleanStops() {
-    runSeeds(40, run -> run.enableCleanStops().execute());
-    runSeeds(20, run -> run.enableCleanStops().enableMoves().execute());
+  void keepsInvariantsAndRecoversWithSurvivorRestarts() {
+    runSeeds(40, run -> run.enableSurvivorRestarts().execute());
+    runSeeds(20, run -> run.enableSurvivorRestarts().enableMoves().execute());
   }
 
   @Test
   void keepsInvariantsAndRecoversWhileLogsHaveGaps() {
     runSeeds(100, run -> run.enableLastingGaps().execute());
     runSeeds(30, run -> run.enableLastingGaps().enableMoves().execute());
-    runSeeds(20, run -> run.enableLastingGaps().enableCleanStops().execute());
+    runSeeds(20, run -> run.enableLastingGaps().enableSurvivorRestarts().execute());
     runSeeds(20, run -> run.enableLastingGaps().enableReverts(new LongAdder()).execute());
   }
 
@@ -103,7 +103,7 @@ final class RandomFaultsTest {
     private SimulatedController controller;
     private boolean proposing = true;
     private boolean movesReplicas;
-    private boolean stopsCleanly;
+    private boolean restartsSurvivors;
     private PrimaryReverts reverts;
     private Cancellable slowGaps = Cancellable.NONE;
 
@@ -131,8 +131,8 @@ final class RandomFaultsTest {
       return this;
     }
 
-    Run enableCleanStops() {
-      stopsCleanly = true;
+    Run enableSurvivorRestarts() {
+      restartsSurvivors = true;
       return this;
     }
 
@@ -158,8 +158,8 @@ final class RandomFaultsTest {
         if (reverts != null && corrupted.isEmpty()) {
           reverts.tryRevertPrimary();
         }
-        if (stopsCleanly && random.nextInt(5) == 0) {
-          stopSurvivorCleanly();
+        if (restartsSurvivors && random.nextInt(5) == 0) {
+          restartSurvivor();
         }
         int primary = shard.getPrimaryIndex();
         int target =
@@ -276,7 +276,7 @@ final class RandomFaultsTest {
     }
 
     /** Cuts off two replicas, stops a third, and keeps a copy of its disk for later restores. */
-    private void stopSurvivorCleanly() {
+    private void restartSurvivor() {
       List<SimulatedReplica> running =
           new ArrayList<>(shard.replicas.stream().filter(SimulatedReplica::isAlive).toList());
       if (running.size() < 3) {
@@ -285,12 +285,10 @@ final class RandomFaultsTest {
       Collections.shuffle(running, random);
       Cancellable partition = shard.isolate(running.subList(0, 2));
       SimulatedReplica survivor = running.getLast();
-      // A process that has never heard from two voters need not wait to take them for lost.
       survivor.restart();
       shard.runFor(random.nextInt(2000, 6000));
       stopAndRestart(
-          survivor,
-          random.nextBoolean() ? SimulatedReplica::stopCleanly : SimulatedReplica::shutDown);
+          survivor, random.nextBoolean() ? SimulatedReplica::kill : SimulatedReplica::powerOff);
       backups.put(survivor, survivor.createBackup());
       shard.scheduler.schedule(drawDuration() + drawDuration(), partition::cancel);
     }

@@ -207,19 +207,6 @@ final class SimulatedReplica {
     }
   }
 
-  /** Ends the process as SIGTERM does. */
-  void stopCleanly() {
-    if (hasProcess() && machine.getProcess().isRunning() && replication != null) {
-      replication.recordCleanStop();
-    }
-    kill();
-  }
-
-  void shutDown() {
-    stopCleanly();
-    powerOff();
-  }
-
   void restart() {
     kill();
     start();

@@ -204,7 +204,7 @@ final class UndetectableFaultTest {
     shard.getReplicas(3, 4).forEach(SimulatedReplica::powerOff);
     shard.runFor(35_000);
     assertThat(shard.getPrimaryIndex()).as("the primary before the reboot").isNotNegative();
-    shard.getReplica(2).shutDown();
+    shard.getReplica(2).powerOff();
     shard.getReplica(1).machine.stepWallClock(2_000_000_000L);
     shard.runFor(3000);
     shard.getReplica(2).start();
