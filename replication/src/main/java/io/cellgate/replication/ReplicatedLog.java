@@ -43,11 +43,8 @@ public interface ReplicatedLog {
   /** Returns whether this replica is primary and no other replica can write yet. */
   boolean hasLease();
 
-  /**
-   * Returns whether this replica counts toward quorums, and its log has no gap. Otherwise it
-   * answers no read.
-   */
-  boolean isVerified();
+  /** Returns whether this replica is verified, and its log has no gap. */
+  boolean canServeReads();
 
   long getTerm();
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A replica's view of its shard, for operators.
  *
  * @param primaryIndex an index into the shard's replicas, or -1
- * @param verified see {@link ReplicatedLog#isVerified}
+ * @param verified see {@link ReplicatedLog#canServeReads}
  * @param emptyDisk whether the replica started on an empty disk, and has not been verified since
  * @param lastTerm the term of the entry {@code lastIndex}
  * @param problem why this replica or its shard cannot make progress; empty if nothing is wrong

@@ -171,7 +171,7 @@ public final class SnapshotReads {
     return new Reply.SnapshotList(
         primary,
         reads.isReadable(),
-        context.log().isVerified(),
+        context.log().canServeReads(),
         RecoveryEpoch.fromTerm(context.log().getLastAppended().term()),
         getStatuses(),
         cuts.getEndedCuts(),

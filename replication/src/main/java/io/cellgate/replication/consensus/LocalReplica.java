@@ -10,6 +10,7 @@ import io.cellgate.replication.LogEntry;
 import io.cellgate.replication.RecoveryEpoch;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.replication.consensus.Verification.Evidence;
 import io.cellgate.replication.log.EntryLog;
 import io.cellgate.replication.log.LogGap;
 import java.util.ArrayDeque;
@@ -52,7 +53,8 @@ public final class LocalReplica {
   /** The first committed entry known to have been created after this process started. */
   private long verifyingIndex = Long.MAX_VALUE;
 
-  private RecoveryState recoveryState;
+  /** Only {@link #applyEvent} changes it. */
+  private Verification verification;
 
   /** The recovery epoch in which an operator accepted data loss, or -1. */
   private long lossEpoch = -1;
@@ -99,7 +101,9 @@ public final class LocalReplica {
     this.clock = clock;
     this.host = host;
     this.listener = listener;
-    this.recoveryState = log.isInitialized() ? RecoveryState.UNVERIFIED : RecoveryState.EMPTY;
+    this.verification =
+        new Verification.Trusted(
+            log.isInitialized() ? RecoveryState.UNVERIFIED : RecoveryState.EMPTY);
     clock.observe(log.getLast().position());
   }
 
@@ -171,17 +175,17 @@ public final class LocalReplica {
    * recovery epoch, so that no entry is discarded without a change of the epoch.
    */
   RecoveryState getRecoveryState() {
-    return RecoveryEpoch.fromTerm(log.getTerm()) > lossEpoch ? getPreVoteState() : recoveryState;
+    return RecoveryEpoch.fromTerm(log.getTerm()) > lossEpoch ? getPreVoteState() : getDiskState();
   }
 
   /** Returns how this replica counts in a pre-vote, whose winner can start a recovery epoch. */
   RecoveryState getPreVoteState() {
-    return lossEpoch >= 0 ? RecoveryState.LOSS_ACCEPTED : recoveryState;
+    return lossEpoch >= 0 ? RecoveryState.LOSS_ACCEPTED : getDiskState();
   }
 
   /** Returns how this replica counts without an acceptance of data loss. */
   RecoveryState getDiskState() {
-    return recoveryState;
+    return verification.diskState();
   }
 
   /** Returns whether an operator has accepted continuing from a log that ends at {@code last}. */
@@ -209,14 +213,27 @@ public final class LocalReplica {
             .formatted(requiredLast.index(), requiredLast.term());
   }
 
-  public boolean isVerified() {
-    return recoveryState == RecoveryState.VERIFIED;
+  public Verification getVerification() {
+    return verification;
   }
 
-  public void markVerified() {
-    recoveryState = RecoveryState.VERIFIED;
-    lossEpoch = -1;
-    log.markInitialized();
+  /** Returns whether {@link #getDiskState} is {@link RecoveryState#VERIFIED}. */
+  boolean isVerified() {
+    return getDiskState() == RecoveryState.VERIFIED;
+  }
+
+  /** Applies {@code event} to the verification state, and ends what the new state invalidates. */
+  public void applyEvent(Verification.Event event) {
+    boolean wasVerified = isVerified();
+    verification = verification.applyEvent(event);
+    if (event instanceof Verification.AlarmRaised) {
+      // A revert can restore an acceptance of data loss whose recovery has already ended.
+      withdrawAcceptance();
+    }
+    if (isVerified() && !wasVerified) {
+      lossEpoch = -1;
+      log.markInitialized();
+    }
   }
 
   /** Withdraws all trust in the disk, as a restart without a rollback-detection record does. */
@@ -224,18 +241,7 @@ public final class LocalReplica {
     incarnation = host.getRandom().nextLong();
     pendingProofs.clear();
     verifyingIndex = Long.MAX_VALUE;
-    if (isVerified()) {
-      recoveryState = RecoveryState.UNVERIFIED;
-    }
-  }
-
-  /** Follows {@link #startIncarnation}, and lasts until this replica is verified or restarts. */
-  void markForked() {
-    recoveryState = RecoveryState.FORKED;
-  }
-
-  public boolean isForked() {
-    return recoveryState == RecoveryState.FORKED;
+    applyEvent(Evidence.INCARNATION_STARTED);
   }
 
   /** Converts the present monotonic time {@code now} to {@link PositionClock#getProofTime}. */
@@ -275,7 +281,7 @@ public final class LocalReplica {
     }
   }
 
-  public void withdrawAcceptance() {
+  private void withdrawAcceptance() {
     acceptanceDeadline = Long.MIN_VALUE;
     lossEpoch = -1;
   }
@@ -335,7 +341,7 @@ public final class LocalReplica {
   void abandonGap() {
     log.abandonGap();
     committed = log.getLast();
-    recoveryState = RecoveryState.EMPTY;
+    applyEvent(Evidence.GAP_ABANDONED);
     lastProof = new PendingProof(lastProof.time(), Math.min(lastProof.index(), committed.index()));
   }
 
@@ -489,7 +495,7 @@ public final class LocalReplica {
       // The disk must stop counting as empty first, or a power loss could find three empty ones.
       log.markInitialized();
       if (log.isInitialized()) {
-        markVerified();
+        applyEvent(Evidence.DISK_IS_CURRENT);
       }
     }
     announceApplicable();

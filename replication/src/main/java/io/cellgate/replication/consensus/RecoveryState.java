@@ -1,7 +1,7 @@
 package io.cellgate.replication.consensus;
 
 /** How far a replica's disk can be trusted to hold everything that the replica has promised. */
-enum RecoveryState {
+public enum RecoveryState {
   /** Started on an empty disk, and not verified since. */
   EMPTY("has an empty disk"),
   /** Has found, as primary, a branch of the log that may have been committed. Counts as empty. */

@@ -135,7 +135,8 @@ public final class RollbackRecord {
     return verifiedShards.stream().boxed().toList();
   }
 
-  public boolean isVerified(int shard) {
+  /** Returns whether the replica of {@code shard} starts verified. */
+  public boolean startsVerified(int shard) {
     return verifiedShards.get(shard);
   }
 

@@ -157,7 +157,7 @@ final class ForkedPrimaryTest {
     acknowledgeEntry(node.log.getLast(), RecoveryState.VERIFIED, 1, 2);
     reportFork("1", state, 3, 4);
     assertThat(node.takeSent(DiscardBranch.class)).isEmpty();
-    assertThat(node.replica.isForked()).isEqualTo(expectedStop);
+    assertThat(node.replica.getDiskState() == RecoveryState.FORKED).isEqualTo(expectedStop);
     assertThat(isPrimary()).isEqualTo(!expectedStop);
     assertThat(node.hasReportedRevert).isFalse();
   }

@@ -123,8 +123,8 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean isVerified() {
-    return log.isVerified();
+  public boolean canServeReads() {
+    return log.canServeReads();
   }
 
   @Override

@@ -92,7 +92,7 @@ final class SimulatedReplica {
   }
 
   boolean isVerified() {
-    return isAlive() && log.isVerified();
+    return isAlive() && log.canServeReads();
   }
 
   boolean hasGap() {
