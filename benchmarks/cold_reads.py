@@ -23,7 +23,7 @@ HOT_ROW_COUNT = 2000
 HISTORY_SECONDS = 10
 # The latencies of these first seconds, in which other clients still connect, are not reported.
 START_SECONDS = 2
-# A host with a fifth of the data as memory gives a quarter of that to the block cache.
+# A host with a fifth of the data as memory gives a quarter of that to the caches.
 DATA_MB_PER_CACHE_MIB = 21
 
 

@@ -104,12 +104,12 @@ class Cellgate(Server):
             self.stop_processes()
         settings = {**self.default_settings, "tls": configuration.tls}
         if configuration.small_caches:
-            settings.update(node_cache_mib=4, router_cache_mib=0)
+            settings.update(node_cache_mib=24, router_cache_mib=0)
         self.config_file.write_text(json.dumps(settings))
         if configuration.tls:
             self.run_command("certificates", f"--config={self.config_file}")
         if configuration.small_caches:
-            # A node's row cache is an eighth of its heap: 16 MiB.
+            # A small heap keeps few recent versions.
             node_ids = ",".join(node["id"] for node in settings["nodes"])
             self.run_cluster_command("start", f"--id={node_ids}", java_options="-Xmx128m")
         self.run_cluster_command("up")

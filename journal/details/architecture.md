@@ -91,7 +91,6 @@ B is 1/16 of the heap: 256 MiB by default, and 128 MiB on a node with one replic
 | Outcomes of single-shard commits | B/2 | The oldest expire before their 20 s |
 | Outcomes of cross-shard commits, at 192 bytes each for about 25 s | B; 1.5 B with those that wait for a lost shard | Writes wait, and then get error 9002 |
 | Reads that wait, at 4 KiB each | B/2 | Error 9002 |
-| Row cache | B | The oldest rows are dropped |
 | Requests that wait, for example for a lock, and results that wait for a commit | B | Large ones get error 9002 |
 | Arriving requests over 64 KiB | B/2, or one request; per router half of that, or one request; B/4 more for those up to B/64 or from the same site | Their connections wait in FIFO order, small requests included. Other routers pass a router that is at its limit |
 | Replies queued for routers | B/2, or one reply | A result over 64 KiB gets error 9002 |
@@ -118,7 +117,7 @@ again, with all its checks. It keeps the loaded rows until it ends, and corrects
 | Read-write transactions: single keys; scans and many keys | 2 to 16; 2 to 4 | 2 s |
 
 Each holds 8,192 reads. A read that takes over 20 ms halves its queue's threads, so that the log's syncs do not wait behind many reads. Old log entries
-are read on four other threads. A loaded row enters the row cache only when it is read again, so rows that are read once evict no others.
+are read on four other threads. A loaded row enters a full [row cache](../row-cache.md) only when it is read again, so rows that are read once evict no others.
 
 A few reads of one record can still wait for the disk on the loop: a replica's metadata when it starts or installs a copy; the position of
 a log entry that has left the cache; and, if no cache holds it, the table version of a committing transaction that is older than the history or used that table only on another shard.

@@ -9,8 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param historyNanos how far below its closed position a replica can read
  * @param maxPinnedHistoryNanos how far open read-write transactions can extend that on a primary
  * @param historyBytes recent versions in memory, of all replicas; above it bulk writes wait, above
- *     twice it all do. The row cache, the unanswered requests and the open transactions may each
- *     use as much again
+ *     twice it all do. The unanswered requests and the open transactions may each use as much again
  * @param maxTransactionBytes one transaction's writes and locks on this shard, as held in memory
  * @param maxEntryBytes a larger commit or PREPARE is logged as several entries
  * @param outcomeRetentionNanos the least time for which a commit's outcome can be asked for

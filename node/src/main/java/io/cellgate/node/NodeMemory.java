@@ -66,7 +66,6 @@ public record NodeMemory(
     MemoryTree evictable =
         createGroup(
             "evictable",
-            HeapShare.ROW_CACHE.createLeaf(historyBytes),
             HeapShare.SINGLE_SHARD_OUTCOMES.createLeaf(historyBytes),
             HeapShare.COMMAND_FRAGMENTS.createLeaf(historyBytes));
     MemoryTree free = createLeaf("free", heapBytes / HEAP_BYTES_PER_FREE_BYTE);

@@ -44,7 +44,8 @@ public final class EngineResources implements AutoCloseable {
   /**
    * Creates the resources for {@code engineCount} engines.
    *
-   * @param cacheBytes the block cache's size, from which that of the write buffers follows
+   * @param cacheBytes the block cache's size, from which those of the write buffers and whole
+   *     indexes follow
    */
   public EngineResources(long cacheBytes, int engineCount) {
     this(cacheBytes, engineCount, DiskDelay.NONE);
@@ -79,7 +80,11 @@ public final class EngineResources implements AutoCloseable {
   }
 
   Options createEngineOptions() {
-    return RocksOptions.create(cache, sizes.getWriteBufferBytes(), sizes.getDescriptorsPerEngine())
+    return RocksOptions.create(
+            cache,
+            sizes.getWriteBufferBytes(),
+            sizes.getDescriptorsPerEngine(),
+            /* cachesWholeIndexes= */ false)
         .setCreateIfMissing(true);
   }
 
@@ -87,7 +92,8 @@ public final class EngineResources implements AutoCloseable {
     return RocksOptions.create(
             checkpointCache,
             EngineSizes.MIN_WRITE_BUFFER_BYTES,
-            OpenCheckpoints.DESCRIPTORS_PER_CHECKPOINT)
+            OpenCheckpoints.DESCRIPTORS_PER_CHECKPOINT,
+            /* cachesWholeIndexes= */ true)
         // Otherwise the old MANIFEST is deleted after the open, while its files are listed.
         .setAvoidUnnecessaryBlockingIO(false)
         .setDisableAutoCompactions(true);

@@ -57,6 +57,14 @@ record EngineSizes(long cacheBytes, int engineCount, int coreCount, long descrip
         totalBytes / Math.max(2, engineCount), MIN_WRITE_BUFFER_BYTES, MAX_WRITE_BUFFER_BYTES);
   }
 
+  /**
+   * Returns the memory for the whole indexes and filters of one engine, outside the block cache.
+   * Further tables get partitioned ones, which cost a read two lookups in that cache.
+   */
+  long getWholeIndexBytes() {
+    return cacheBytes / 2 / engineCount;
+  }
+
   int getFlushThreadCount() {
     return Math.min(engineCount, MAX_FLUSH_THREADS);
   }

@@ -90,10 +90,6 @@ public final class LoadedRows implements KeyValueReader {
     return new RecordingCursor(range, descending);
   }
 
-  boolean hasPointRead(byte[] key) {
-    return pointReads.containsKey(new ByteKey(key));
-  }
-
   /** Returns a reader of what was loaded, which reads the rest from {@code fallback}. */
   KeyValueReader createReader(KeyValueReader fallback) {
     return new KeyValueReader() {

@@ -62,6 +62,7 @@ final class RocksDatabase implements TieredReader {
   private final RocksReader reader;
   private volatile boolean obsolete;
   private long tableBytes = EngineSizes.MIN_TABLE_BYTES;
+  private boolean writesWholeIndexes;
 
   /** Opens the database with one reference, and takes ownership of {@code options}. */
   RocksDatabase(
@@ -180,9 +181,22 @@ final class RocksDatabase implements TieredReader {
     return database.getLiveFilesMetaData().size();
   }
 
-  /** Sets the size of new tables, so that all can stay open. It blocks. */
-  synchronized void resizeTables(EngineSizes sizes) {
+  /** Returns the memory that the open tables hold outside the block cache. */
+  long getTableReaderBytes() throws RocksDBException {
+    return database.getLongProperty("rocksdb.estimate-table-readers-mem");
+  }
+
+  /**
+   * Sets the size of new tables, so that all can stay open, and the form of their indexes, so that
+   * the whole ones fit their budget. It blocks.
+   */
+  synchronized void configureNewTables(EngineSizes sizes) {
     try {
+      boolean hasIndexMemory = getTableReaderBytes() < sizes.getWholeIndexBytes();
+      if (hasIndexMemory != writesWholeIndexes) {
+        database.setOptions(RocksOptions.createIndexChange(hasIndexMemory));
+        writesWholeIndexes = hasIndexMemory;
+      }
       long newTableBytes =
           sizes.computeTableBytes(database.getLongProperty("rocksdb.live-sst-files-size"));
       if (newTableBytes != tableBytes) {
@@ -194,7 +208,7 @@ final class RocksDatabase implements TieredReader {
         tableBytes = newTableBytes;
       }
     } catch (RocksDBException e) {
-      LOGGER.warn("Cannot change the size of the tables in {}: {}", path, e.getMessage());
+      LOGGER.warn("Cannot change the options of the tables in {}: {}", path, e.getMessage());
     }
   }
 

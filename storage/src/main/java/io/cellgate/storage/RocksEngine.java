@@ -110,7 +110,7 @@ public final class RocksEngine implements Engine {
             handles,
             resources.getDiskDelay(),
             RocksDatabase.Mode.GENERATION);
-    database.resizeTables(resources.getSizes());
+    database.configureNewTables(resources.getSizes());
     return database;
   }
 
@@ -175,7 +175,7 @@ public final class RocksEngine implements Engine {
     RocksDatabase database = retainActive();
     try {
       database.flush();
-      database.resizeTables(resources.getSizes());
+      database.configureNewTables(resources.getSizes());
     } finally {
       database.release();
     }

@@ -81,24 +81,47 @@ final class RocksReader implements TieredReader, AutoCloseable {
      */
     private static final int PROBES_AFTER_MISS = 8;
 
+    /** A hit saves about twice what a miss costs, since the disk read repeats the search. */
+    private static final int HIT_CREDIT = 2;
+
+    private static final int MAX_CREDIT = 32;
+
+    /** Without credit, one read in this many still searches, to detect when hits return. */
+    private static final int SAMPLE_INTERVAL = 8;
+
     private int remainingProbeCount;
+
+    /** Hits add to it and misses subtract from it, so it is 0 while most reads miss. */
+    private int credit = MAX_CREDIT;
+
+    private int skippedCount;
 
     @Override
     public byte @Nullable [] get(byte[] key) {
       requireOpen();
+      if (credit == 0 && ++skippedCount % SAMPLE_INTERVAL != 0) {
+        throw new CacheMissException(new CacheMissException.Get(key));
+      }
       try {
-        if (remainingProbeCount > 0) {
-          remainingProbeCount--;
-          byte[] value = database.probeMemory(memoryOptions, key);
-          if (value != null) {
-            return value;
-          }
-        }
-        return database.get(memoryOptions, key);
+        byte[] value = searchMemory(key);
+        credit = Math.min(MAX_CREDIT, credit + HIT_CREDIT);
+        return value;
       } catch (CacheMissException miss) {
+        credit = Math.max(0, credit - 1);
         remainingProbeCount = PROBES_AFTER_MISS;
         throw miss;
       }
+    }
+
+    private byte @Nullable [] searchMemory(byte[] key) {
+      if (remainingProbeCount > 0) {
+        remainingProbeCount--;
+        byte[] value = database.probeMemory(memoryOptions, key);
+        if (value != null) {
+          return value;
+        }
+      }
+      return database.get(memoryOptions, key);
     }
 
     @Override

@@ -67,6 +67,28 @@ final class MemoryTierTest {
     }
   }
 
+  @Test
+  void stopsSearchingWhileMostReadsMissAndResumesAfterHits() {
+    try (EngineResources resources = new EngineResources(8 << 20, 1);
+        Engine engine = RocksEngine.open(root, resources)) {
+      writeKeys(engine, 0, KEY_COUNT, 1, 1);
+      engine.flush();
+      Function<KeyValueReader, Object> readCachedKey =
+          reader -> Arrays.toString(reader.get(encodeKey(0)));
+      for (int key = 0; key < KEY_COUNT; key += 200) {
+        byte[] uncachedKey = encodeKey(key);
+        compareRead(engine, reader -> Arrays.toString(reader.get(uncachedKey)));
+      }
+      compareRead(engine, readCachedKey);
+      assertThat(hitCount).isZero();
+
+      for (int count = 0; count < 100; count++) {
+        compareRead(engine, readCachedKey);
+      }
+      assertThat(hitCount).isGreaterThan(90);
+    }
+  }
+
   private void compareRead(Engine engine, Function<KeyValueReader, Object> read) {
     Object result;
     try {

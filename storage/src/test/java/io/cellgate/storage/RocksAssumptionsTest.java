@@ -4,15 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellgate.core.codec.ByteWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.CompactionJobInfo;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** Checks the behavior of RocksDB that the engine's options rely on. */
 final class RocksAssumptionsTest {
@@ -30,6 +33,39 @@ final class RocksAssumptionsTest {
     assertThat(RocksDB.rocksdbVersion().toString())
         .as("RocksCursor calls key() on an invalid iterator; check that DBIter still allows that")
         .startsWith("11.14.");
+  }
+
+  @Test
+  void wholeIndexesStayWithinTheirBudgetAsTheDataGrows() throws RocksDBException {
+    EngineSizes sizes = new EngineSizes(512 << 10, 1, 1, 20_000);
+    RocksDatabase database =
+        new RocksDatabase(
+            directory,
+            resources.createEngineOptions(),
+            Runnable::run,
+            new OpenHandles(),
+            DiskDelay.NONE,
+            RocksDatabase.Mode.GENERATION);
+    try {
+      // The filters of all keys take five times the budget.
+      int tableKeyCount = 50_000;
+      for (int start = 0; start < 20 * tableKeyCount; start += tableKeyCount) {
+        database.configureNewTables(sizes);
+        database.writeBlocking(
+            IntStream.range(start, start + tableKeyCount)
+                .mapToObj(key -> new Write(new ByteWriter().writeInt(key).toByteArray(), KEY))
+                .toList(),
+            List.of());
+        database.flush();
+      }
+      assertThat(database.getTableReaderBytes())
+          .isBetween(sizes.getWholeIndexBytes(), 2 * sizes.getWholeIndexBytes());
+      for (int key = 0; key < 20 * tableKeyCount; key += 997) {
+        assertThat(database.get(new ByteWriter().writeInt(key).toByteArray())).isEqualTo(KEY);
+      }
+    } finally {
+      database.release();
+    }
   }
 
   @Test

@@ -53,6 +53,21 @@ class VersionStoreTest {
     assertThat(hotStore.get(toBytes(0), 0)).isEqualTo(toBytes(7));
   }
 
+  @Test
+  void rowOfADiscardedRangeIsNotCached() {
+    VersionStore store = new VersionStore(new MemoryEngine(), 0, 0, new RowCache(1 << 10));
+    Version version = new Version(new Write(toBytes(1), toBytes(7)), 1, 1);
+    store.add(new VersionStore.Change(1, 1, 1, List.of(version), List.of(), List.of()));
+    store.add(
+        new VersionStore.Change(
+            1, 2, 2, List.of(), List.of(), List.of(KeyRange.ofKey(toBytes(1)))));
+    Eviction eviction = store.startEviction(2, _ -> MARKER);
+    store.finishEviction(eviction, eviction.tryWrite());
+    store.releaseStored();
+
+    assertThat(store.get(toBytes(1), 2)).isNull();
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {0, 0.2, 1})
   void matchesFullCopiesOfEveryPosition(double missRate) {

@@ -15,7 +15,6 @@ public enum HeapShare {
 
   /** From 32 MiB, over twice the visits that wide steps make in the 2 s for which they are kept. */
   DEADLOCK_PROBES(0.25, 1 << 20),
-  ROW_CACHE(1, 0),
   SINGLE_SHARD_OUTCOMES(0.5, 1 << 20),
   COMMAND_FRAGMENTS(0.5, 0);
 

@@ -14,7 +14,7 @@ public final class CacheSize {
 
   private CacheSize() {}
 
-  /** Returns the size of the block cache of the node {@code nodeId}, which is this process. */
+  /** Returns the total size of the caches of the node {@code nodeId}, which is this process. */
   public static long computeBytes(ClusterConfig config, String nodeId) {
     // In a container, this is the container's limit.
     long memoryBytes =

@@ -27,7 +27,7 @@ public record Placement(List<ProcessConfig> processes, List<ReplicaSpec> replica
 
   /** Returns a local cluster's {@code node_cache_mib}, which grows with the replicas per node. */
   public int computeLocalCacheMebibytes() {
-    return Math.min(254 + 2 * Math.ceilDiv(replicas.size(), getNodes().size()), 1024);
+    return 3 * Math.min(254 + 2 * Math.ceilDiv(replicas.size(), getNodes().size()), 1024);
   }
 
   /**

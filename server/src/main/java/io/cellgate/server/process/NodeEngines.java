@@ -13,9 +13,11 @@ import io.cellgate.storage.Engine;
 import io.cellgate.storage.EngineCorruptedException;
 import io.cellgate.storage.EngineResources;
 import io.cellgate.storage.RocksEngine;
+import io.cellgate.storage.RowCache;
 import io.cellgate.storage.UnknownEngineFormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -44,17 +46,28 @@ final class NodeEngines implements AutoCloseable {
   private final Path stateDirectory;
   private final long clusterId;
   private final EngineResources resources;
+  private final long rowCacheBytes;
+  private final Arena rowCacheArena = Arena.ofShared();
   private final Map<ReplicaSpec, Engine> engines = new ConcurrentHashMap<>();
   private final Map<ReplicaSpec, QuarantineDirectory> quarantines = new ConcurrentHashMap<>();
   private final Set<ReplicaSpec> unownedSpecs = ConcurrentHashMap.newKeySet();
   private final Set<ReplicaSpec> createdSpecs = ConcurrentHashMap.newKeySet();
 
-  /** {@code replicaCount} sizes the write buffers. */
+  /**
+   * Rows get half of {@code cacheBytes}, blocks a third, and whole indexes a sixth. {@code
+   * replicaCount} sizes the write buffers.
+   */
   NodeEngines(
       Path stateDirectory, long clusterId, int replicaCount, long cacheBytes, DiskDelay diskDelay) {
     this.clusterId = clusterId;
     this.stateDirectory = stateDirectory;
-    this.resources = new EngineResources(cacheBytes, replicaCount, diskDelay);
+    this.resources = new EngineResources(cacheBytes / 3, replicaCount, diskDelay);
+    this.rowCacheBytes = cacheBytes / 2;
+  }
+
+  /** Returns the row cache of one of {@code loopCount} event loops, valid until {@link #close}. */
+  RowCache createRowCache(int loopCount) {
+    return new RowCache(rowCacheBytes / loopCount, rowCacheArena);
   }
 
   /** A replica that has its node's id keeps the path of format 1. */
@@ -315,5 +328,6 @@ final class NodeEngines implements AutoCloseable {
   public void close() {
     engines.values().forEach(Engine::close);
     resources.close();
+    rowCacheArena.close();
   }
 }

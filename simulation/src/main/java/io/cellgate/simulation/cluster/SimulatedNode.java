@@ -12,6 +12,7 @@ import io.cellgate.simulation.runtime.SimulatedDisk;
 import io.cellgate.simulation.runtime.SimulatedProcess;
 import io.cellgate.simulation.workload.CounterProgram;
 import io.cellgate.storage.EngineCorruptedException;
+import io.cellgate.storage.RowCache;
 import io.cellgate.transport.Network;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -152,6 +153,8 @@ public final class SimulatedNode extends Member {
             clock,
             CounterProgram::decodeProgram,
             cluster.getConfig().nodeLimits(),
+            // Room for a few rows, so that others are evicted and read from the disk.
+            new RowCache(1 << 10),
             cluster.getCounters());
     NodeReplication replication =
         NodeReplication.openWithShards(

@@ -1,5 +1,7 @@
 package io.cellgate.simulation.runtime;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -15,8 +17,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The mutable fields and array elements of an object graph, which it restores in place. The JVM
- * needs {@code --add-opens} for each of {@link #OPEN_PACKAGES}.
+ * The mutable fields, array elements and memory segments of an object graph, which it restores in
+ * place. The JVM needs {@code --add-opens} for each of {@link #OPEN_PACKAGES}.
  */
 final class HeapSnapshot {
   private static final Set<String> OPEN_PACKAGES =
@@ -43,8 +45,11 @@ final class HeapSnapshot {
 
   private record ArrayValue(Object array, Object copy) {}
 
+  private record SegmentValue(MemorySegment segment, byte[] copy) {}
+
   private final List<FieldValue> fieldValues = new ArrayList<>();
   private final List<ArrayValue> arrayValues = new ArrayList<>();
+  private final List<SegmentValue> segmentValues = new ArrayList<>();
 
   /**
    * Records what {@code roots} reach without passing an object for which {@code isShared} holds.
@@ -57,6 +62,8 @@ final class HeapSnapshot {
       if (visited.add(object) && !isShared.test(object)) {
         if (object.getClass().isArray()) {
           recordArray(object, pending);
+        } else if (object instanceof MemorySegment segment) {
+          segmentValues.add(new SegmentValue(segment, segment.toArray(ValueLayout.JAVA_BYTE)));
         } else {
           recordFields(object, pending);
         }
@@ -101,5 +108,6 @@ final class HeapSnapshot {
     for (ArrayValue saved : arrayValues) {
       System.arraycopy(saved.copy(), 0, saved.array(), 0, Array.getLength(saved.copy()));
     }
+    segmentValues.forEach(saved -> saved.segment().copyFrom(MemorySegment.ofArray(saved.copy())));
   }
 }
