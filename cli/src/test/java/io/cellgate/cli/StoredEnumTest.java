@@ -43,6 +43,7 @@ class StoredEnumTest {
           sql.type.Collation, BINARY=00 AI_CI_1400=01 GENERAL_CI=02 UNICODE_CI=03 BIN=04 BIN_0900=05
           sql.type.Collation, AI_CI_0900=06 UTF8MB3_GENERAL_CI=07 UTF8MB3_UNICODE_CI=08 UTF8MB3_BIN=09
           sql.type.Collation, ASCII_GENERAL_CI=0a ASCII_BIN=0b
+          sql.ast.ReplicationPrivilege, SLAVE=00 CLIENT=01
           sql.schema.DefaultKind, NONE=00 VALUE=01 CURRENT_TIMESTAMP=02 DROPPED=03 EXPRESSION=04 VIRTUAL=05 STORED=06
           sql.schema.ForeignKey$Action, NO_ACTION=00 RESTRICT=01 CASCADE=02 SET_NULL=03
           sql.catalog.StatementJob$State, RUNNING=00 COMPLETED=01 FAILED=02

@@ -184,7 +184,13 @@ final class LogDecoder {
 
   private Logged createLogged(TransactionId id, Command.WriteSet writeSet, long position) {
     return new Logged(
-        new ShardChange(position, id, shard, writeSet.writes(), writeSet.discardedRanges()),
+        new ShardChange(
+            position,
+            id,
+            shard,
+            writeSet.writes(),
+            writeSet.discardedRanges(),
+            writeSet.beforeImages()),
         commandEndIndex);
   }
 
@@ -195,7 +201,12 @@ final class LogDecoder {
       committed.add(
           new Logged(
               new ShardChange(
-                  position, change.id(), shard, change.writes(), change.discardedRanges()),
+                  position,
+                  change.id(),
+                  shard,
+                  change.writes(),
+                  change.discardedRanges(),
+                  change.beforeImages()),
               logged.resumeIndex));
       committedBytes += change.getMemoryBytes();
     }

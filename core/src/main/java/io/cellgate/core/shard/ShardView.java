@@ -64,6 +64,12 @@ public interface ShardView extends KeyValueReader {
         "Cannot execute statement in a READ ONLY transaction");
   }
 
+  /**
+   * Makes the log entry of this transaction carry the previous value of each key that starts with
+   * {@code keyPrefix} and that this run of the program writes. Needs cluster version 9.
+   */
+  default void keepBeforeImages(byte[] keyPrefix) {}
+
   /** Locks and writes {@code key}. The node keeps both arrays. */
   void put(byte[] key, byte[] value);
 

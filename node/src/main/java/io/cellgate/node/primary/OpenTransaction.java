@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteKey;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.LockMode;
+import io.cellgate.node.state.BeforeImages;
 import io.cellgate.node.state.Command;
 import io.cellgate.node.state.RangeLock;
 import io.cellgate.storage.Write;
@@ -13,6 +14,7 @@ import io.cellgate.transport.protocol.StatementOptions;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -88,6 +90,9 @@ final class OpenTransaction {
 
   /** Locks that the running batch got by waiting, and has not asked for again. */
   private final Set<ByteKey> unclaimedKeys = new LinkedHashSet<>(0);
+
+  /** By key, the write that would undo this transaction's. Null while the binlog is off. */
+  private @Nullable Map<ByteKey, Write> beforeImages;
 
   private int statementRangeIndex;
   private long writeBytes;
@@ -224,6 +229,19 @@ final class OpenTransaction {
             .anyMatch(write -> Arrays.equals(write.key(), key) && passes.test(write));
   }
 
+  /** An image counts toward the size limit until the transaction ends, even if it is not used. */
+  void setBeforeImage(Write image) {
+    if (beforeImages == null) {
+      beforeImages = new HashMap<>();
+    }
+    writeBytes += getValueBytes(image);
+    writeBytes -= getValueBytes(beforeImages.put(new ByteKey(image.key()), image));
+  }
+
+  private static int getValueBytes(@Nullable Write write) {
+    return write == null || write.value() == null ? 0 : write.value().length;
+  }
+
   void addDiscardedRange(int batch, KeyRange range) {
     discardedRanges.add(new Batched<>(batch, range));
   }
@@ -283,7 +301,14 @@ final class OpenTransaction {
         discardedRanges.isEmpty()
             ? List.of()
             : discardedRanges.stream().map(Batched::value).toList();
-    return new Command.WriteSet(new ArrayList<>(writes.values()), ranges);
+    List<Write> ordered = new ArrayList<>(writes.values());
+    Map<ByteKey, Write> images = beforeImages;
+    return new Command.WriteSet(
+        ordered,
+        ranges,
+        images == null
+            ? BeforeImages.NONE
+            : BeforeImages.encode(ordered, key -> images.get(new ByteKey(key))));
   }
 
   private static <T> void removeFrom(List<Batched<T>> entries, int batch, Consumer<T> onRemoved) {

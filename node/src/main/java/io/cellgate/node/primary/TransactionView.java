@@ -41,6 +41,7 @@ final class TransactionView implements ShardView {
   private final CurrentReader current;
   private final List<Supplier<KeyRange>> reads = new ArrayList<>();
   private final Map<ByteKey, byte[]> guards = new LinkedHashMap<>(2);
+  private List<byte[]> imagePrefixes = List.of();
   private long requiredSnapshot;
 
   TransactionView(NodeContext context, PrimaryTerm term, OpenTransaction transaction) {
@@ -188,6 +189,24 @@ final class TransactionView implements ShardView {
   }
 
   @Override
+  public void keepBeforeImages(byte[] keyPrefix) {
+    if (!needsBeforeImage(keyPrefix)) {
+      imagePrefixes = new ArrayList<>(imagePrefixes);
+      imagePrefixes.add(keyPrefix);
+    }
+  }
+
+  private boolean needsBeforeImage(byte[] key) {
+    for (byte[] prefix : imagePrefixes) {
+      if (key.length >= prefix.length
+          && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
   public void put(byte[] key, byte[] value) {
     addWrite(new Write(key, value));
   }
@@ -207,6 +226,7 @@ final class TransactionView implements ShardView {
   }
 
   private void addWrite(Write write) {
+    boolean needsImage = needsBeforeImage(write.key()) && writes.find(write.key()) == null;
     writes.add(write);
     long transactionBytes = writes.getTransactionBytes();
     boolean isBulk = transactionBytes > WriteAdmission.BULK_BYTES;
@@ -215,6 +235,10 @@ final class TransactionView implements ShardView {
       throw new Suspension.OnMemory(isBulk);
     }
     current.lockKey(new LockRequest(write.key(), LockMode.EXCLUSIVE, write.value() != null));
+    if (needsImage) {
+      // The lock keeps this value current. After a rollback, the next write records it again.
+      transaction.setBeforeImage(new Write(write.key(), current.getLatest(write.key())));
+    }
   }
 
   /** A medium transaction counts as small, at a rate that cannot starve large ones. */

@@ -39,14 +39,17 @@ public sealed interface Command {
     }
     int tag = header & ((1 << TAG_BITS) - 1);
     return switch (tag) {
-      case Commit.TAG ->
-          new Commit(TransactionId.readFrom(reader), WriteSet.readFrom(reader), reader.readBytes());
-      case Prepare.TAG, Prepare.TAG_WITHOUT_RANGES ->
+      case Commit.TAG, Commit.TAG_WITH_IMAGES ->
+          new Commit(
+              TransactionId.readFrom(reader),
+              WriteSet.readFrom(reader, tag == Commit.TAG_WITH_IMAGES),
+              reader.readBytes());
+      case Prepare.TAG, Prepare.TAG_WITHOUT_RANGES, Prepare.TAG_WITH_IMAGES ->
           new Prepare(
               TransactionId.readFrom(reader),
-              WriteSet.readFrom(reader),
+              WriteSet.readFrom(reader, tag == Prepare.TAG_WITH_IMAGES),
               reader.readList(ByteReader::readBytes),
-              tag == Prepare.TAG ? reader.readList(RangeLock::readFrom) : List.of(),
+              tag == Prepare.TAG_WITHOUT_RANGES ? List.of() : reader.readList(RangeLock::readFrom),
               reader.readList(ByteReader::readVarInt));
       case Resolve.TAG -> new Resolve(TransactionId.readFrom(reader), reader.readLong());
       case RecordCut.TAG ->
@@ -64,14 +67,34 @@ public sealed interface Command {
     };
   }
 
-  /** What a transaction changes on one shard, with at most one write per key, in key order. */
-  record WriteSet(List<Write> writes, List<KeyRange> discardedRanges, long memoryBytes) {
+  /**
+   * What a transaction changes on one shard, with at most one write per key, in key order.
+   *
+   * @param beforeImages see {@link BeforeImages}. Only readers of the log use them
+   */
+  record WriteSet(
+      List<Write> writes, List<KeyRange> discardedRanges, byte[] beforeImages, long memoryBytes) {
     public WriteSet(List<Write> writes, List<KeyRange> discardedRanges) {
-      this(writes, discardedRanges, Write.sumMemoryBytes(writes));
+      this(writes, discardedRanges, BeforeImages.NONE);
+    }
+
+    public WriteSet(List<Write> writes, List<KeyRange> discardedRanges, byte[] beforeImages) {
+      this(
+          writes,
+          discardedRanges,
+          beforeImages,
+          Write.sumMemoryBytes(writes) + beforeImages.length);
+    }
+
+    boolean hasImages() {
+      return beforeImages.length > 0;
     }
 
     void writeTo(ByteWriter writer) {
       writer.writeList(writes, Write::writeTo).writeList(discardedRanges, KeyRange::writeTo);
+      if (hasImages()) {
+        writer.writeBytes(beforeImages);
+      }
     }
 
     int estimateBytes() {
@@ -80,8 +103,11 @@ public sealed interface Command {
       return Math.toIntExact(byteCount + 256);
     }
 
-    static WriteSet readFrom(ByteReader reader) {
-      return new WriteSet(reader.readList(Write::readFrom), reader.readList(KeyRange::readFrom));
+    static WriteSet readFrom(ByteReader reader, boolean hasImages) {
+      return new WriteSet(
+          reader.readList(Write::readFrom),
+          reader.readList(KeyRange::readFrom),
+          hasImages ? reader.readBytes() : BeforeImages.NONE);
     }
   }
 
@@ -93,6 +119,9 @@ public sealed interface Command {
   record Commit(TransactionId id, WriteSet writeSet, byte[] output) implements Command {
     static final int TAG = 1;
 
+    /** Needs cluster version 9, as the binlog does. */
+    static final int TAG_WITH_IMAGES = 19;
+
     @Override
     public int estimateBytes() {
       return writeSet.estimateBytes() + output.length;
@@ -100,7 +129,7 @@ public sealed interface Command {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      id.writeTo(writer.writeByte(TAG));
+      id.writeTo(writer.writeByte(writeSet.hasImages() ? TAG_WITH_IMAGES : TAG));
       writeSet.writeTo(writer);
       writer.writeBytes(output);
     }
@@ -120,6 +149,9 @@ public sealed interface Command {
       List<Integer> participants)
       implements Command {
     static final int TAG = 8;
+
+    /** Needs cluster version 9, as the binlog does. */
+    static final int TAG_WITH_IMAGES = 20;
 
     /** The first layout, which is only read. */
     static final int TAG_WITHOUT_RANGES = 2;
@@ -160,7 +192,7 @@ public sealed interface Command {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      id.writeTo(writer.writeByte(TAG));
+      id.writeTo(writer.writeByte(writeSet.hasImages() ? TAG_WITH_IMAGES : TAG));
       writeSet.writeTo(writer);
       writer.writeList(lockedKeys, (key, output) -> output.writeBytes(key));
       writer.writeList(rangeLocks, RangeLock::writeTo);

@@ -13,6 +13,7 @@ import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.DdlChecks;
+import io.cellgate.sql.catalog.LoggedDdl;
 import io.cellgate.sql.metadata.SelectedColumns;
 import io.cellgate.sql.parser.ParsedStatement;
 import io.cellgate.sql.plan.Plan;
@@ -71,6 +72,9 @@ final class StagedTableCreation {
               .anyMatch(DdlStatement.AddForeignKey.class::isInstance)) {
         throw SqlError.unsupported(
             "a foreign key in CREATE TABLE ... SELECT; add it with ALTER TABLE");
+      }
+      if (!isTemporary && catalog.findBinlog() != null) {
+        throw LoggedDdl.createStagedTableError();
       }
       StatementTemplate query = createTemplate(select.query());
       StatementTemplate.CompiledPlan compiled =

@@ -4,7 +4,9 @@ import io.cellgate.sql.catalog.TableStatistics;
 import io.cellgate.sql.schema.ForeignKey;
 import io.cellgate.sql.schema.IndexOptions;
 import io.cellgate.sql.type.Collation;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that changes the catalog. CREATE INDEX and DROP INDEX arrive as ALTER TABLE. */
@@ -126,12 +128,27 @@ public sealed interface DdlStatement extends Statement {
 
   record DropUsers(List<String> users, boolean ifExists) implements DdlStatement {}
 
-  /** Raises the account to at least {@code level}. */
-  record Grant(String user, GrantScope scope, AccessLevel level) implements DdlStatement {}
-
-  /** Lowers the account to at most {@code remainingLevel}. A null {@code scope} means all. */
-  record Revoke(String user, @Nullable GrantScope scope, AccessLevel remainingLevel)
+  /** Raises the account to at least {@code level}, and adds {@code privileges}. */
+  record Grant(
+      String user, GrantScope scope, AccessLevel level, Set<ReplicationPrivilege> privileges)
       implements DdlStatement {}
+
+  /**
+   * Lowers the account to at most {@code remainingLevel}, and removes {@code privileges}. A null
+   * {@code scope} means all.
+   */
+  record Revoke(
+      String user,
+      @Nullable GrantScope scope,
+      AccessLevel remainingLevel,
+      Set<ReplicationPrivilege> privileges)
+      implements DdlStatement {}
+
+  /** Enables the binlog, or disables it if {@code retention} is null. No SQL text gives this. */
+  record SetBinlog(@Nullable Duration retention) implements DdlStatement {}
+
+  /** SET GLOBAL super_read_only, which applies to the whole cluster. */
+  record SetReadOnly(boolean isReadOnly) implements DdlStatement {}
 
   /** FLUSH PRIVILEGES, which only reloads the catalog. */
   record FlushPrivileges() implements DdlStatement {}

@@ -5,6 +5,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.sql.ast.AccessLevel;
+import io.cellgate.sql.ast.ReplicationPrivilege;
 import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,9 +26,10 @@ public record Account(
 
   /**
    * Version 1 ends after the level, without a version byte. Its accounts have id 0. Version 2 has
-   * no defaults, and version 3 no grants on databases or tables.
+   * no defaults, version 3 no grants on databases or tables, and version 4 no replication
+   * privileges.
    */
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   public Account(String user, long id, PasswordHash passwordHash, AccessLevel level) {
     this(user, id, passwordHash, Grants.ofGlobalLevel(level), Collections.emptySortedMap());
@@ -38,13 +40,17 @@ public record Account(
         .writeString(user)
         .writeString(passwordHash.encode())
         .writeByte(grants.getGlobalLevel().getStoredCode());
-    // An account that version 3 can describe keeps its bytes.
-    boolean hasScopes = !grants.getScopedLevels().isEmpty();
-    writer.writeByte(hasScopes ? FORMAT_VERSION : 3).writeVarLong(id);
+    // An account that an older version can describe keeps its bytes.
+    int version =
+        !grants.getPrivileges().isEmpty() ? 5 : grants.getScopedLevels().isEmpty() ? 3 : 4;
+    writer.writeByte(version).writeVarLong(id);
     writer.writeVarInt(defaults.size());
     defaults.forEach((name, value) -> writer.writeString(name).writeString(value));
-    if (hasScopes) {
+    if (version >= 4) {
       grants.writeScopedLevels(writer);
+    }
+    if (version >= 5) {
+      writer.writeList(grants.getPrivileges(), (privilege, output) -> output.writeEnum(privilege));
     }
   }
 
@@ -67,6 +73,11 @@ public record Account(
     }
     Grants grants =
         version < 4 ? Grants.ofGlobalLevel(level) : Grants.readScopedLevels(reader, level);
+    if (version >= 5) {
+      grants =
+          grants.withPrivileges(
+              reader.readList(input -> input.readEnum(ReplicationPrivilege.values())));
+    }
     return new Account(user, id, passwordHash, grants, defaults);
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the statements that manage accounts. */
@@ -88,9 +89,18 @@ final class AccountEditor {
     if (!scope.table().isEmpty() && !hasTableOrView(scope)) {
       throw Catalog.createUnknownTableError(scope.database(), scope.table());
     }
-    if (!account.grants().getGrantedLevel(scope).includes(grant.level())) {
-      setGrants(account, account.grants().withLevel(scope, grant.level()));
+    Grants grants = account.grants();
+    if (!grant.privileges().isEmpty()) {
+      CatalogEditor.requireVersion9("replication privileges");
+      grants =
+          grants.withPrivileges(
+              Stream.concat(grants.getPrivileges().stream(), grant.privileges().stream()).toList());
     }
+    setGrants(
+        account,
+        grants.getGrantedLevel(scope).includes(grant.level())
+            ? grants
+            : grants.withLevel(scope, grant.level()));
   }
 
   void revokeLevel(DdlStatement.Revoke revoke) {
@@ -106,11 +116,18 @@ final class AccountEditor {
       throw SqlError.UNKNOWN_GRANT.toException(
           "There is no such grant defined for user '" + account.user() + "'; see SHOW GRANTS");
     }
-    setGrants(
-        account,
+    Grants remaining =
         account
             .grants()
-            .withLevel(scope, Collections.min(List.of(granted, revoke.remainingLevel()))));
+            .withLevel(scope, Collections.min(List.of(granted, revoke.remainingLevel())))
+            .withPrivileges(
+                account.grants().getPrivileges().stream()
+                    .filter(privilege -> !revoke.privileges().contains(privilege))
+                    .toList());
+    if (revoke.privileges().stream().anyMatch(remaining::hasPrivilege)) {
+      throw SqlError.unsupported("revoking a part of ALL on *.*; revoke ALL, and grant the rest");
+    }
+    setGrants(account, remaining);
   }
 
   private boolean hasTableOrView(GrantScope scope) {

@@ -171,6 +171,9 @@ final class BackfillPrograms {
     if (!links.stream().allMatch(link -> hasBothIndexes(view, guarded, link))) {
       throw StagedIndexes.createChangedError(guarded);
     }
+    if (job.rewritesRows() && view.get(CatalogKeys.BINLOG_KEY) != null) {
+      view.keepBeforeImages(Keys.getIndexPrefix(table.id(), IndexDefinition.PRIMARY_ID));
+    }
     List<byte[]> primaryKeys = reader.readList(ByteReader::readBytes);
     PageBudget budget = new PageBudget(PageLimits.ON_PRIMARIES);
     for (int keyIndex = 0; keyIndex < primaryKeys.size(); keyIndex++) {

@@ -237,7 +237,10 @@ public final class Catalog {
 
   /** Returns the guard of {@code table}, which came from this catalog. */
   public TableGuard getGuard(TableDefinition table) {
-    return requireNonNull(findTableById(table.id())).getGuard();
+    return new TableGuard(
+        table.id(),
+        requireNonNull(findTableById(table.id())).version(),
+        objects.binlog != null && !isTemporary(table.id()));
   }
 
   /** Returns the AUTO_INCREMENT option of {@code table}, which came from this catalog. */
@@ -308,8 +311,26 @@ public final class Catalog {
     return objects.isReadOnly;
   }
 
-  /** Throws error 1290 while a restore applies another cluster's changes to the tables. */
+  /** Returns null while the binlog is disabled. */
+  public @Nullable BinlogSetting findBinlog() {
+    return objects.binlog;
+  }
+
+  /** Returns whether {@code SET GLOBAL super_read_only} has stopped all writes. */
+  public boolean areWritesStopped() {
+    return objects.areWritesStopped;
+  }
+
+  static DatabaseException createStoppedWritesError() {
+    return SqlError.READ_ONLY_SERVER.toException(
+        "The cluster is running with super_read_only, so it cannot execute this statement");
+  }
+
+  /** Throws error 1290 while writes are stopped, or a restore applies another cluster's changes. */
   public void requireWritable() {
+    if (objects.areWritesStopped) {
+      throw createStoppedWritesError();
+    }
     if (objects.isReadOnly) {
       throw RestorePrograms.createReadOnlyError();
     }

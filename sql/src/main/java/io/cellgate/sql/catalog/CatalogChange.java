@@ -40,6 +40,7 @@ final class CatalogChange {
   private final long expectedGeneration;
 
   private final boolean isEmpty;
+  private @Nullable LoggedDdl loggedDdl;
 
   CatalogChange(Catalog before, CatalogEditor editor) {
     expectedGeneration = before.getGeneration();
@@ -88,21 +89,41 @@ final class CatalogChange {
     writes.put(CatalogKeys.getCounterKey(tableId), CatalogKeys.encodeNumber(highestReserved));
   }
 
+  void setLoggedDdl(@Nullable LoggedDdl loggedDdl) {
+    this.loggedDdl = loggedDdl;
+  }
+
   List<ShardRequest> createRequests(IntStream shards) {
-    byte[] arguments =
-        new ByteWriter()
-            .writeVarLong(expectedGeneration)
-            .writeList(violationKeys, (key, writer) -> writer.writeBytes(key))
-            .writeList(counterResets, (reset, writer) -> writer.writeBytes(reset))
-            .writeList(
-                writes.entrySet(),
-                (write, writer) ->
-                    writer.writeBytes(write.getKey()).writeNullableBytes(write.getValue()))
-            .writeList(discardedRanges, KeyRange::writeTo)
-            .toByteArray();
+    byte[] arguments = encodeArguments(writes);
     return shards
-        .mapToObj(shard -> CatalogPrograms.Kind.WRITE.createRequest(shard, arguments))
+        .mapToObj(shard ->
+            CatalogPrograms.Kind.WRITE.createRequest(
+                shard,
+                shard == LoggedTables.SHARD && loggedDdl != null
+                    ? encodeArgumentsWith(loggedDdl)
+                    : arguments))
         .toList();
+  }
+
+  private byte[] encodeArgumentsWith(LoggedDdl ddl) {
+    NavigableMap<byte[], byte @Nullable []> allWrites = new TreeMap<>(writes);
+    ByteWriter value = CatalogKeys.startValue();
+    ddl.writeTo(value);
+    allWrites.put(CatalogKeys.LOGGED_DDL_KEY, value.toByteArray());
+    return encodeArguments(allWrites);
+  }
+
+  private byte[] encodeArguments(NavigableMap<byte[], byte @Nullable []> shardWrites) {
+    return new ByteWriter()
+        .writeVarLong(expectedGeneration)
+        .writeList(violationKeys, (key, writer) -> writer.writeBytes(key))
+        .writeList(counterResets, (reset, writer) -> writer.writeBytes(reset))
+        .writeList(
+            shardWrites.entrySet(),
+            (write, writer) ->
+                writer.writeBytes(write.getKey()).writeNullableBytes(write.getValue()))
+        .writeList(discardedRanges, KeyRange::writeTo)
+        .toByteArray();
   }
 
   /** The shard program. */

@@ -1,10 +1,17 @@
 package io.cellgate.sql.catalog;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.metadata.SchemaDifference;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +37,7 @@ final class CatalogEditor {
   private final Map<Long, Long> counterSourceIds = new HashMap<>();
   private final Set<Long> resetCounterIds = new HashSet<>();
   private boolean isGrowthLimited;
+  private @Nullable Instant statementTime;
 
   /**
    * The new generation is above {@code highestGeneration}, and depends on {@code position}, which
@@ -165,6 +173,68 @@ final class CatalogEditor {
   /** Fails the plans and open transactions that rely on the present version of a table. */
   void raiseVersion(long tableId) {
     objects.putTable(requireNonNull(objects.tables.get(tableId)).withVersion(generation));
+  }
+
+  /** Enables the binlog or changes its retention, or disables it if {@code retention} is null. */
+  void setBinlog(@Nullable Duration retention) {
+    requireVersion9("the binlog");
+    BinlogSetting previous = objects.binlog;
+    objects.binlog =
+        retention == null
+            ? null
+            : new BinlogSetting(previous == null ? generation : previous.epoch(), retention);
+    if ((previous == null) != (retention == null)) {
+      // Guards ask for before images, so no transaction with an older guard may commit later.
+      raiseAllVersions();
+    }
+  }
+
+  /** Ends the binlog for its consumers, because this edit shows rows that have no events. */
+  void restartBinlog() {
+    if (objects.binlog != null) {
+      objects.binlog = new BinlogSetting(generation, objects.binlog.retention());
+    }
+  }
+
+  void setWritesStopped(boolean areStopped) {
+    if (areStopped != objects.areWritesStopped) {
+      requireVersion9("super_read_only");
+      objects.areWritesStopped = areStopped;
+      raiseAllVersions();
+    }
+  }
+
+  static void requireVersion9(String feature) {
+    if (!ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_9)) {
+      throw SqlError.unsupported(feature + " before 'cellgate cluster finalize-upgrade'");
+    }
+  }
+
+  private void raiseAllVersions() {
+    List.copyOf(objects.tables.keySet()).forEach(this::raiseVersion);
+  }
+
+  /** {@code time} is the value of NOW() in the statement, in UTC. */
+  void setStatementTime(LocalDateTime time) {
+    statementTime = time.toInstant(ZoneOffset.UTC);
+  }
+
+  /** Returns what the binlog says about this edit, or null if nothing. */
+  @Nullable LoggedDdl describeForBinlog() {
+    if (objects.binlog == null || original.findBinlog() == null) {
+      return null;
+    }
+    objects.tables.forEach((id, table) -> {
+      if (original.isTemporary(id) && !Catalog.isPrivateDatabase(table.definition().database())) {
+        throw LoggedDdl.createStagedTableError();
+      }
+    });
+    List<LoggedDdl.Statement> statements =
+        SchemaDifference.listStatements(
+            original, new Catalog(generation, position, objects.copy()));
+    return statements.isEmpty()
+        ? null
+        : new LoggedDdl(requireNonNullElseGet(statementTime, Instant::now), statements);
   }
 
   /** Returns the arguments of {@link IdCounter#reset} for each counter that this edit restarts. */

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * 00 'o' 'l' table id         table lock
  * 00 'o' 's' table id         table statistics
  * 00 'o' 'r'                  present while a restore has made the tables read-only
+ * 00 'o' 'b'                  the {@link BinlogSetting}, while the binlog is enabled
+ * 00 'o' 'p'                  present while SET GLOBAL super_read_only has stopped all writes
  * 00 'v' table id             the table's version, which programs guard
  * 00 'a' table id             the highest reserved AUTO_INCREMENT value, on one shard
  * 00 'r' table id             the last reset of that counter
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * 00 'b' table id, job id     this shard's {@link JobCheckpoint}
  * 00 'e'                      the last recovery epoch of this shard that {@link CatalogRepair} handled
  * 00 'l' name                 the holder of a lock of GET_LOCK, on one shard
+ * 00 'q'                      the last {@link LoggedDdl}, on one shard
+ * 00 'k' key                  the binlog's checkpoints, on one shard; see {@link BinlogPrograms}
  * 00 'x', 00 'y'              the marker and progress of a running restore; see {@link RestorePrograms}
  * </pre>
  *
@@ -40,6 +44,8 @@ final class CatalogKeys {
   static final int STATISTICS = 's';
   static final int TABLE_LOCK = 'l';
   static final int READ_ONLY = 'r';
+  static final int BINLOG = 'b';
+  static final int STOPPED_WRITES = 'p';
 
   private static final int OBJECT = 'o';
   private static final int FORMAT_VERSION = 1;
@@ -48,6 +54,10 @@ final class CatalogKeys {
   static final byte[] REPAIRED_EPOCH_KEY = startKey('e').toByteArray();
   static final byte[] RESTORE_KEY = startKey('x').toByteArray();
   static final byte[] READ_ONLY_KEY = startObjectKey(READ_ONLY).toByteArray();
+  static final byte[] BINLOG_KEY = startObjectKey(BINLOG).toByteArray();
+  static final byte[] STOPPED_WRITES_KEY = startObjectKey(STOPPED_WRITES).toByteArray();
+  static final byte[] LOGGED_DDL_KEY = startKey('q').toByteArray();
+  static final KeyRange BINLOG_FILE_RANGE = KeyRange.ofPrefix(startKey('k').toByteArray());
   static final KeyRange CHECKPOINT_RANGE = KeyRange.ofPrefix(startKey('b').toByteArray());
   static final KeyRange NAMED_LOCK_RANGE = KeyRange.ofPrefix(startKey('l').toByteArray());
   static final KeyRange OBJECT_RANGE = KeyRange.ofPrefix(startKey(OBJECT).toByteArray());
@@ -92,6 +102,10 @@ final class CatalogKeys {
 
   static byte[] getNamedLockKey(String name) {
     return startKey('l').writeString(name).toByteArray();
+  }
+
+  static byte[] getBinlogFileKey(byte[] suffix) {
+    return startKey('k').writeRaw(suffix).toByteArray();
   }
 
   static ByteWriter startValue() {

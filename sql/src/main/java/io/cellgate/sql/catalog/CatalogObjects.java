@@ -30,6 +30,9 @@ final class CatalogObjects {
   /** Only {@link RestorePrograms} write this, and no DDL commits while it is set. */
   boolean isReadOnly;
 
+  @Nullable BinlogSetting binlog;
+  boolean areWritesStopped;
+
   CatalogObjects copy() {
     CatalogObjects copy = new CatalogObjects();
     copy.databases.putAll(databases);
@@ -41,6 +44,8 @@ final class CatalogObjects {
     copy.nextTableId = nextTableId;
     copy.originId = originId;
     copy.isReadOnly = isReadOnly;
+    copy.binlog = binlog;
+    copy.areWritesStopped = areWritesStopped;
     return copy;
   }
 
@@ -66,6 +71,8 @@ final class CatalogObjects {
       case CatalogKeys.TABLE_LOCK -> putLock(TableLock.readFrom(reader));
       case CatalogKeys.STATISTICS -> putStatistics(TableStatistics.readFrom(reader));
       case CatalogKeys.READ_ONLY -> isReadOnly = true;
+      case CatalogKeys.BINLOG -> binlog = BinlogSetting.readFrom(reader);
+      case CatalogKeys.STOPPED_WRITES -> areWritesStopped = true;
       default ->
           throw ClusterError.INTERNAL.toException(
               "Unknown catalog key " + HexFormat.of().formatHex(key));
@@ -112,6 +119,12 @@ final class CatalogObjects {
         originId == 0
             ? CatalogKeys.encodeNumber(nextTableId)
             : encodeValue(writer -> writer.writeVarLong(nextTableId).writeVarLong(originId)));
+    if (binlog != null) {
+      entries.put(CatalogKeys.BINLOG_KEY, encodeValue(binlog::writeTo));
+    }
+    if (areWritesStopped) {
+      entries.put(CatalogKeys.STOPPED_WRITES_KEY, encodeValue(_ -> {}));
+    }
     databases.forEach((name, database) ->
         entries.put(
             CatalogKeys.startObjectKey(CatalogKeys.DATABASE).writeString(name).toByteArray(),

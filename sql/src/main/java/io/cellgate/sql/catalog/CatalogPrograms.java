@@ -35,7 +35,9 @@ public final class CatalogPrograms {
     FIND_ENTRIES(RestorePrograms::findEntries),
     REPEAT_LOST_COPY(LostCopy::copyPage),
     FIND_ROW(EmptyTableScan::scanPage),
-    READ_PRIOR_CATALOG(PriorCatalogReader::readPage);
+    READ_PRIOR_CATALOG(PriorCatalogReader::readPage),
+    READ_BINLOG_ENTRIES(BinlogPrograms::readEntries),
+    WRITE_BINLOG_ENTRIES(BinlogPrograms::writeEntries);
 
     @SuppressWarnings("ImmutableEnumChecker") // A ShardProgram is immutable by contract.
     private final ShardProgram program;

@@ -414,6 +414,7 @@ public final class DdlExecutor {
     try {
       result = edit.apply(editor);
       change = new CatalogChange(locked, editor);
+      change.setLoggedDdl(editor.describeForBinlog());
     } catch (DatabaseException error) {
       callback.onFailure(error);
       return;

@@ -183,8 +183,10 @@ public final class ForeignKeyGraph {
     Edge edge =
         new Edge(
             link,
-            new GuardedTable(child.definition(), child.getGuard()),
-            parent == null ? null : new GuardedTable(parent.definition(), parent.getGuard()),
+            new GuardedTable(child.definition(), catalog.getGuard(child.definition())),
+            parent == null
+                ? null
+                : new GuardedTable(parent.definition(), catalog.getGuard(parent.definition())),
             isPending);
     edgesByChildId.computeIfAbsent(child.definition().id(), _ -> new ArrayList<>()).add(edge);
     if (parent != null) {

@@ -4,9 +4,13 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.GrantScope;
+import io.cellgate.sql.ast.ReplicationPrivilege;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -20,7 +24,13 @@ public final class Grants {
   private final NavigableMap<GrantScope, AccessLevel> scopedLevels;
   private final AccessLevel sessionLevel;
 
-  private Grants(AccessLevel globalLevel, NavigableMap<GrantScope, AccessLevel> scopedLevels) {
+  private final Set<ReplicationPrivilege> privileges;
+
+  private Grants(
+      AccessLevel globalLevel,
+      NavigableMap<GrantScope, AccessLevel> scopedLevels,
+      Set<ReplicationPrivilege> privileges) {
+    this.privileges = privileges;
     this.globalLevel = globalLevel;
     this.scopedLevels = scopedLevels;
     this.sessionLevel =
@@ -30,7 +40,7 @@ public final class Grants {
   }
 
   public static Grants ofGlobalLevel(AccessLevel level) {
-    return new Grants(level, Collections.emptyNavigableMap());
+    return new Grants(level, Collections.emptyNavigableMap(), Set.of());
   }
 
   public AccessLevel getGlobalLevel() {
@@ -70,11 +80,24 @@ public final class Grants {
 
   Grants withLevel(GrantScope scope, AccessLevel level) {
     if (scope.equals(GrantScope.GLOBAL)) {
-      return new Grants(level, scopedLevels);
+      return new Grants(level, scopedLevels, privileges);
     }
     NavigableMap<GrantScope, AccessLevel> levels = new TreeMap<>(scopedLevels);
     levels.compute(scope, (_, _) -> level == AccessLevel.NONE ? null : level);
-    return new Grants(globalLevel, levels);
+    return new Grants(globalLevel, levels, privileges);
+  }
+
+  /** Returns those that were granted by name, in the order of their declaration. */
+  public List<ReplicationPrivilege> getPrivileges() {
+    return privileges.stream().sorted().toList();
+  }
+
+  public boolean hasPrivilege(ReplicationPrivilege privilege) {
+    return globalLevel == AccessLevel.ADMIN || privileges.contains(privilege);
+  }
+
+  Grants withPrivileges(Collection<ReplicationPrivilege> newPrivileges) {
+    return new Grants(globalLevel, scopedLevels, Set.copyOf(newPrivileges));
   }
 
   void writeScopedLevels(ByteWriter writer) {
@@ -93,6 +116,6 @@ public final class Grants {
           new GrantScope(reader.readString(), reader.readString()),
           AccessLevel.fromStoredCode(reader.readByte()));
     }
-    return new Grants(globalLevel, levels);
+    return new Grants(globalLevel, levels, Set.of());
   }
 }

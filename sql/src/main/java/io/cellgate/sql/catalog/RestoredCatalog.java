@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The entries under {@link CatalogKeys} that a restore has read from its source cluster, and which
- * of them the target cluster lacks. Named locks, job checkpoints and recovery epochs are not
- * restored, so a schema job that was running starts again. Not thread-safe.
+ * of them the target cluster lacks. Named locks, job checkpoints, the binlog and recovery epochs
+ * are not restored, so a schema job that was running starts again. Not thread-safe.
  */
 public final class RestoredCatalog {
   /** Holds how far a restore has come whose tables are visible already. */
@@ -192,7 +192,11 @@ public final class RestoredCatalog {
   private static boolean isClusterStateKey(byte[] key) {
     return CatalogKeys.NAMED_LOCK_RANGE.contains(key)
         || CatalogKeys.CHECKPOINT_RANGE.contains(key)
+        || CatalogKeys.BINLOG_FILE_RANGE.contains(key)
         || Stream.of(
+                CatalogKeys.BINLOG_KEY,
+                CatalogKeys.LOGGED_DDL_KEY,
+                CatalogKeys.STOPPED_WRITES_KEY,
                 CatalogKeys.REPAIRED_EPOCH_KEY,
                 CatalogKeys.RESTORE_KEY,
                 CatalogKeys.READ_ONLY_KEY,

@@ -42,6 +42,7 @@ final class StatementEditor {
     this.relatedTables = new RelatedTables(editor, checks.foreignKeys());
     this.statementTime = statementTime;
     this.editor = editor;
+    editor.setStatementTime(statementTime);
     this.objects = editor.getObjects();
     this.currentDatabase = currentDatabase;
     this.currentUser = currentUser;
@@ -61,6 +62,9 @@ final class StatementEditor {
         || statement instanceof DdlStatement.CreateView
         || statement instanceof DdlStatement.AlterTable) {
       editor.limitGrowth();
+    }
+    if (objects.areWritesStopped && !runsWhileWritesAreStopped(statement)) {
+      throw Catalog.createStoppedWritesError();
     }
     switch (statement) {
       case DdlStatement.CreateDatabase create -> createDatabase(create);
@@ -115,9 +119,34 @@ final class StatementEditor {
           TableLock.applyChange(change, this::getTable, editor);
       case DdlStatement.AnalyzeTables analyze ->
           analyze.statistics().forEach(objects::putStatistics);
+      case DdlStatement.SetBinlog set -> editor.setBinlog(set.retention());
+      case DdlStatement.SetReadOnly(boolean isReadOnly) -> editor.setWritesStopped(isReadOnly);
       case DdlStatement.FlushPrivileges _, DdlStatement.UpdateHistogram _ -> {}
     }
     return Optional.empty();
+  }
+
+  /** Returns whether {@code statement} leaves all permanent tables and views as they are. */
+  private boolean runsWhileWritesAreStopped(DdlStatement statement) {
+    return switch (statement) {
+      case DdlStatement.SetReadOnly _,
+          DdlStatement.SetBinlog _,
+          DdlStatement.CreateUser _,
+          DdlStatement.AlterUser _,
+          DdlStatement.SetUserDefault _,
+          DdlStatement.DropUsers _,
+          DdlStatement.Grant _,
+          DdlStatement.Revoke _,
+          DdlStatement.FlushPrivileges _,
+          DdlStatement.AnalyzeTables _,
+          DdlStatement.CancelJob _ ->
+          true;
+      case DdlStatement.ChangeTableLocks change -> change.tables().isEmpty();
+      case DdlStatement.DropTables drop ->
+          drop.tables().stream()
+              .allMatch(table -> Catalog.isPrivateDatabase(resolveDatabase(table.database())));
+      default -> false;
+    };
   }
 
   private void createDatabase(DdlStatement.CreateDatabase create) {

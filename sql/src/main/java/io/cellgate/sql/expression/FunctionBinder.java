@@ -1,5 +1,6 @@
 package io.cellgate.sql.expression;
 
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
@@ -118,6 +119,19 @@ final class FunctionBinder {
       case "REGEXP_LIKE" -> bindRegularExpression(arguments.requireCount(2, 3), 2);
       case "REGEXP_SUBSTR" -> bindRegularExpression(arguments.requireCount(2, 5), 2);
       case "REGEXP_REPLACE" -> bindRegularExpression(arguments.requireCount(3, 6), 3);
+      case "GTID_SUBTRACT" -> {
+        if (!ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_9)) {
+          throw SqlError.unsupported("GTID functions before 'cellgate cluster finalize-upgrade'");
+        }
+        yield new Call(Operator.GTID_SUBTRACT, SqlType.STRING, arguments.requireCount(2).values());
+      }
+      case "GTID_SUBSET" ->
+          Call.of(
+              Operator.NOT,
+              SqlType.TRUTH_VALUE,
+              bindCall(
+                  "LENGTH",
+                  List.of(bindCall("GTID_SUBTRACT", arguments.requireCount(2).values()))));
       case "RAND" -> bindVolatile(SqlType.DOUBLE, arguments.requireCount(0, 1));
       case "UUID" -> bindVolatile(SqlType.STRING, arguments.requireCount(0));
       case "HEX" -> bindHex(arguments.getOnly());

@@ -6,6 +6,7 @@ import static io.cellgate.sql.expression.Evaluator.propagateNull;
 import static io.cellgate.sql.expression.StringFunctions.acceptBytes;
 
 import io.cellgate.sql.schema.ColumnDefinition;
+import io.cellgate.sql.type.GtidSet;
 import io.cellgate.sql.type.JsonOrder;
 import io.cellgate.sql.type.JsonText;
 import io.cellgate.sql.type.Numbers;
@@ -216,6 +217,12 @@ public enum Operator {
   JSON_KEYS(propagateNull(JsonFunctions::listKeys)),
   /** Its operand as the value of an assignment to a JSON column. */
   JSON_DOCUMENT(propagateNull((_, values) -> new JsonText.Document((String) values[0]))),
+
+  GTID_SUBTRACT(
+      propagateNull((_, values) ->
+          GtidSet.parse(TextFormat.toText(values[0]))
+              .removeAll(GtidSet.parse(TextFormat.toText(values[1])))
+              .toString())),
 
   REGEXP_LIKE(propagateNull(RegularExpressions::matchPattern)),
   REGEXP_SUBSTR(propagateNull(RegularExpressions::getSubstring)),

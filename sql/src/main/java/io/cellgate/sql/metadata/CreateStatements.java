@@ -204,7 +204,7 @@ final class CreateStatements {
     return "/*!" + Keywords.EXTENSION_VERSION + " " + clause + " */";
   }
 
-  private static String formatCheck(CheckConstraint check) {
+  static String formatCheck(CheckConstraint check) {
     return "CONSTRAINT %s CHECK (%s)%s"
         .formatted(
             quoteIdentifier(check.name()),
@@ -212,7 +212,7 @@ final class CreateStatements {
             check.enforced() ? "" : " /*!80016 NOT ENFORCED */");
   }
 
-  private static String formatIndex(TableDefinition table, IndexDefinition index) {
+  static String formatIndex(TableDefinition table, IndexDefinition index) {
     String prefix =
         index.isDeclaredPrimary()
             ? "PRIMARY KEY"
@@ -228,7 +228,7 @@ final class CreateStatements {
         + (options.global() ? " " + formatExtension("GLOBAL") : "");
   }
 
-  private static String quoteString(String text) {
+  static String quoteString(String text) {
     return "'"
         + text.replace("\\", "\\\\")
             .replace("'", "''")

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.GrantScope;
+import io.cellgate.sql.ast.ReplicationPrivilege;
 import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.ShowStatement.Subject;
 import io.cellgate.sql.ast.TableName;
@@ -150,11 +151,23 @@ record ShowResults(
         result.addRow(
             "GRANT %s ON %s.%s TO %s@`%%`"
                 .formatted(
-                    level.getPrivileges(),
+                    formatPrivileges(
+                        level,
+                        scope.equals(GrantScope.GLOBAL)
+                            ? getGrants(user).getPrivileges()
+                            : List.of()),
                     formatScopePart(scope.database()),
                     formatScopePart(scope.table()),
                     CreateStatements.quoteIdentifier(user))));
     return result;
+  }
+
+  private static String formatPrivileges(AccessLevel level, List<ReplicationPrivilege> privileges) {
+    if (privileges.isEmpty() || level == AccessLevel.ADMIN) {
+      return level.getPrivileges();
+    }
+    return (level == AccessLevel.NONE ? "" : level.getPrivileges() + ", ")
+        + String.join(", ", privileges.stream().map(ReplicationPrivilege::toSql).toList());
   }
 
   private static String formatScopePart(String name) {

@@ -52,22 +52,29 @@ final class ViewTables {
     return result;
   }
 
-  /** Dump programs cut this text at "ALGORITHM" and "DEFINER", so it has MySQL's layout. */
-  static MetadataTable describeDefinition(View view) {
+  /**
+   * Returns what follows CREATE. Dump programs cut this text at "ALGORITHM" and "DEFINER", so it
+   * has MySQL's layout.
+   */
+  static String formatView(View view) {
     String columnList =
         view.getColumnNames().stream()
             .map(CreateStatements::quoteIdentifier)
             .collect(Collectors.joining(",", " (", ")"));
+    return "ALGORITHM=UNDEFINED DEFINER=%s@`%%` SQL SECURITY INVOKER VIEW %s%s AS %s"
+        .formatted(
+            CreateStatements.quoteIdentifier(view.definer()),
+            CreateStatements.quoteIdentifier(view.shape().name()),
+            view.hasColumnList() ? columnList : "",
+            view.queryText());
+  }
+
+  static MetadataTable describeDefinition(View view) {
     Collation collation = view.shape().collation();
     return MetadataTable.ofRow(
         List.of("View", "Create View", "character_set_client", "collation_connection"),
         view.shape().name(),
-        "CREATE ALGORITHM=UNDEFINED DEFINER=%s@`%%` SQL SECURITY INVOKER VIEW %s%s AS %s"
-            .formatted(
-                CreateStatements.quoteIdentifier(view.definer()),
-                CreateStatements.quoteIdentifier(view.shape().name()),
-                view.hasColumnList() ? columnList : "",
-                view.queryText()),
+        "CREATE " + formatView(view),
         Collation.DEFAULT.getCharacterSet(),
         collation.getName());
   }

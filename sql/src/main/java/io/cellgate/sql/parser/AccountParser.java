@@ -4,8 +4,12 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.GrantScope;
+import io.cellgate.sql.ast.ReplicationPrivilege;
 import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +53,40 @@ final class AccountParser {
       return new DdlStatement.FlushPrivileges();
     }
     throw tokens.createUnsupportedError(tokens.advance() + " ");
+  }
+
+  /** Returns whether the statement is SET GLOBAL of read_only or super_read_only. */
+  static boolean isAtReadOnlySetting(Tokens tokens) {
+    int nameIndex =
+        tokens.isAt("SET", "GLOBAL")
+            ? 2
+            : tokens.isAt("SET", "@@") && tokens.getWord(2).equals("GLOBAL") ? 4 : 0;
+    return nameIndex > 0
+        && Set.of("READ_ONLY", "SUPER_READ_ONLY").contains(tokens.getWord(nameIndex));
+  }
+
+  DdlStatement parseReadOnlySetting() {
+    tokens.expect("SET");
+    if (!tokens.accept("GLOBAL")) {
+      tokens.expect("@@");
+      tokens.advance();
+      tokens.expect(".");
+    }
+    String name = tokens.readLowerCaseName();
+    tokens.expectAny("=", ":=");
+    String value = tokens.getType() == TokenType.WORD ? tokens.advance() : parseValueText();
+    boolean isOn =
+        switch (value.toUpperCase(Locale.ROOT)) {
+          case "ON", "TRUE", "1" -> true;
+          case "OFF", "FALSE", "0", "DEFAULT" -> false;
+          default ->
+              throw SqlError.WRONG_VARIABLE_VALUE.toException(
+                  "Variable '%s' can't be set to the value of '%s'".formatted(name, value));
+        };
+    if (isOn && name.equals("read_only")) {
+      throw SqlError.unsupported("read_only, which exempts administrators; use super_read_only");
+    }
+    return new DdlStatement.SetReadOnly(isOn);
   }
 
   /** Returns null for the connection's own account. */
@@ -107,6 +145,7 @@ final class AccountParser {
     GrantScope scope = parseScope();
     tokens.expect("TO");
     String user = parseUser();
+    Set<ReplicationPrivilege> replication = removeGlobalPrivileges(privileges, scope);
     if (privileges.equals(ALL_PRIVILEGES)) {
       if (tokens.accept("WITH", "GRANT", "OPTION") && !scope.equals(GrantScope.GLOBAL)) {
         throw SqlError.unsupported("WITH GRANT OPTION on less than *.*");
@@ -115,13 +154,13 @@ final class AccountParser {
         throw SqlError.unsupported(
             "ALL on one table; grant SELECT, INSERT, UPDATE, DELETE, or ALL on its database");
       }
-      return new DdlStatement.Grant(user, scope, AccessLevel.ADMIN);
+      return new DdlStatement.Grant(user, scope, AccessLevel.ADMIN, replication);
     } else if (privileges.equals(READ_WRITE_PRIVILEGES)) {
-      return new DdlStatement.Grant(user, scope, AccessLevel.READ_WRITE);
+      return new DdlStatement.Grant(user, scope, AccessLevel.READ_WRITE, replication);
     } else if (privileges.equals(READ_PRIVILEGES)) {
-      return new DdlStatement.Grant(user, scope, AccessLevel.READ_ONLY);
-    } else if (privileges.equals(Set.of("USAGE"))) {
-      return new DdlStatement.Grant(user, scope, AccessLevel.NONE);
+      return new DdlStatement.Grant(user, scope, AccessLevel.READ_ONLY, replication);
+    } else if (privileges.equals(Set.of("USAGE")) || privileges.isEmpty()) {
+      return new DdlStatement.Grant(user, scope, AccessLevel.NONE, replication);
     }
     throw SqlError.unsupported(
         "this privilege list; grant SELECT, or SELECT, INSERT, UPDATE, DELETE, or ALL");
@@ -131,23 +170,46 @@ final class AccountParser {
     boolean all =
         tokens.accept("ALL", "PRIVILEGES", ",", "GRANT", "OPTION")
             || tokens.accept("ALL", ",", "GRANT", "OPTION");
-    Set<String> privileges = all ? ALL_PRIVILEGES : parsePrivileges();
+    Set<String> privileges = all ? new HashSet<>(ALL_PRIVILEGES) : parsePrivileges();
     GrantScope scope = all ? GrantScope.GLOBAL : parseScope();
     tokens.expect("FROM");
     String user = parseUser();
     if (privileges.equals(ALL_PRIVILEGES) && scope.equals(GrantScope.GLOBAL)) {
-      return new DdlStatement.Revoke(user, null, AccessLevel.NONE);
+      return new DdlStatement.Revoke(user, null, AccessLevel.NONE, Set.of());
+    }
+    Set<ReplicationPrivilege> replication = removeGlobalPrivileges(privileges, scope);
+    if (privileges.isEmpty()) {
+      return new DdlStatement.Revoke(user, scope, AccessLevel.ADMIN, replication);
     } else if (privileges.equals(WRITE_PRIVILEGES)) {
-      return new DdlStatement.Revoke(user, scope, AccessLevel.READ_ONLY);
+      return new DdlStatement.Revoke(user, scope, AccessLevel.READ_ONLY, replication);
     } else if (Set.of(ALL_PRIVILEGES, READ_WRITE_PRIVILEGES, READ_PRIVILEGES)
         .contains(privileges)) {
-      return new DdlStatement.Revoke(user, scope, AccessLevel.NONE);
+      return new DdlStatement.Revoke(user, scope, AccessLevel.NONE, replication);
     }
     throw SqlError.unsupported("this privilege list; revoke INSERT, UPDATE, DELETE, or ALL");
   }
 
   private Set<String> parsePrivileges() {
-    return Set.copyOf(tokens.readList(this::parsePrivilege));
+    return new HashSet<>(tokens.readList(this::parsePrivilege));
+  }
+
+  /**
+   * Also removes the privileges that SELECT on *.* includes here, which Debezium's manual lists.
+   */
+  private static Set<ReplicationPrivilege> removeGlobalPrivileges(
+      Set<String> privileges, GrantScope scope) {
+    Set<ReplicationPrivilege> removed = EnumSet.noneOf(ReplicationPrivilege.class);
+    if (scope.equals(GrantScope.GLOBAL)) {
+      for (ReplicationPrivilege privilege : ReplicationPrivilege.values()) {
+        if (privileges.remove(privilege.toSql())) {
+          removed.add(privilege);
+        }
+      }
+      if (privileges.contains("SELECT")) {
+        privileges.removeAll(Set.of("RELOAD", "SHOW DATABASES"));
+      }
+    }
+    return removed;
   }
 
   /** A wider grant than the one asked for is never made, so an underscore matches only itself. */

@@ -64,10 +64,11 @@ public final class Parser {
                   : new DdlParser(tokens, expressions).parseStatement();
           case "GRANT", "REVOKE", "FLUSH" -> new AccountParser(tokens).parseStatement();
           case "TABLE", "VALUES" -> throw tokens.createUnsupportedError("the statement ");
-          default ->
-              tokens.isAt("SET", "PASSWORD")
-                  ? new AccountParser(tokens).parseStatement()
-                  : new SessionParser(tokens, expressions).parseStatement();
+          case String _ when tokens.isAt("SET", "PASSWORD") ->
+              new AccountParser(tokens).parseStatement();
+          case String _ when AccountParser.isAtReadOnlySetting(tokens) ->
+              new AccountParser(tokens).parseReadOnlySetting();
+          default -> new SessionParser(tokens, expressions).parseStatement();
         };
     tokens.expectEnd();
     if (queries.hasParsedQuery()

@@ -127,6 +127,14 @@ final class Tokens {
     return peekToken(distance).keyword();
   }
 
+  /** Like {@link #getKeyword(int)}, also for a word after a period, which is an identifier. */
+  String getWord(int distance) {
+    Token token = peekToken(distance);
+    return token.type() == TokenType.IDENTIFIER
+        ? getText(token.start(), token.end()).toUpperCase(Locale.ROOT)
+        : token.keyword();
+  }
+
   boolean isAfterComment() {
     return peekToken(0).afterComment();
   }

@@ -138,6 +138,16 @@ public final class Keys {
     };
   }
 
+  /** Returns the id of the table of which {@code key} is a row, or -1 for any other key. */
+  public static long findRowTableId(byte[] key) {
+    if (key[0] != VERSION) {
+      return -1;
+    }
+    ByteReader reader = new ByteReader(key, 1, key.length - 1);
+    long tableId = readLong(reader);
+    return readLong(reader) == IndexDefinition.PRIMARY_ID ? tableId : -1;
+  }
+
   /** Reads an integer that fits a long, such as a table id. */
   static long readLong(ByteReader reader) {
     int marker = reader.readByte();

@@ -46,6 +46,8 @@ final class ProgramBoundsTest {
           "ACKNOWLEDGE_DATA_LOSS",
           "READ_NAMED_LOCK",
           "WRITE_NAMED_LOCK",
+          "READ_BINLOG_ENTRIES",
+          "WRITE_BINLOG_ENTRIES",
           "BEGIN_RESTORE",
           "END_RESTORE_STEP",
           "REQUIRE_NO_DATA_LOSS");
