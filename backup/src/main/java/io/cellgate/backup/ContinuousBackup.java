@@ -216,6 +216,9 @@ public final class ContinuousBackup {
     if (changes.stream().anyMatch(ContinuousBackup::isLoadingStep)) {
       throw StreamLostException.createLoadError();
     }
+    if (changes.stream().anyMatch(ShardChange::publishesIngestedRows)) {
+      throw StreamLostException.createImportError();
+    }
     // Positions stand still while the whole cluster is down, so the present clock misdates earlier
     // ones.
     RestartWindow window = stream.getRestartWindow();

@@ -88,11 +88,12 @@ public final class FullBackup {
               () -> client.renewLease(cut.snapshotId(), CUT_LEASE), 1, 1, SECONDS);
       TransferProgress progress = new TransferProgress(output, "Copied", 0);
       LongAdder fileBytes = new LongAdder();
+      KeyRange keys = RestorePrograms.decodeUsedKeys(readNextTableId(cut));
       Integer[] fileCounts = new Integer[cut.shards().size()];
       ParallelTasks.runForAll(
           IntStream.range(0, fileCounts.length).boxed().toList(),
           Archive.getFileConcurrency(),
-          shard -> fileCounts[shard] = copyShard(id, cut, shard, progress, fileBytes));
+          shard -> fileCounts[shard] = copyShard(id, cut, shard, keys, progress, fileBytes));
       progress.printProgress();
       new RecoveryCheck(client, cut).confirmCut(options.timeout);
       if (stream != null && !isContinuedBy(stream, cut)) {
@@ -147,8 +148,7 @@ public final class FullBackup {
         reader.requestPage(RestorePrograms.createMarkerRequest(0)).getPage().output())) {
       return StreamLostException.createLoadError();
     }
-    Page nextTableId = reader.requestPage(RestorePrograms.createNextTableIdRequest(0)).getPage();
-    Optional<Long> originId = RestorePrograms.findOriginId(new ByteReader(nextTableId.output()));
+    Optional<Long> originId = RestorePrograms.findOriginId(new ByteReader(readNextTableId(cut)));
     for (RestorableRange range : archive.readContents().getRanges()) {
       try {
         Optional<Long> archivedId = archive.findOriginId(range);
@@ -165,6 +165,13 @@ public final class FullBackup {
       }
     }
     return null;
+  }
+
+  private byte[] readNextTableId(DurableCut cut) throws InterruptedException {
+    return createReader(cut, 0)
+        .requestPage(RestorePrograms.createNextTableIdRequest(0))
+        .getPage()
+        .output();
   }
 
   private SnapshotRetainer createRetainer(String name) {
@@ -224,10 +231,15 @@ public final class FullBackup {
 
   /** Returns the number of files. */
   private int copyShard(
-      String id, DurableCut cut, int shard, TransferProgress progress, LongAdder fileBytes)
+      String id,
+      DurableCut cut,
+      int shard,
+      KeyRange keys,
+      TransferProgress progress,
+      LongAdder fileBytes)
       throws InterruptedException {
     ShardReader reader = createReader(cut, shard);
-    ShardRequest request = RestorePrograms.createScanRequest(shard, KeyRange.ALL_KEYS);
+    ShardRequest request = RestorePrograms.createScanRequest(shard, keys);
     ByteWriter entries = new ByteWriter();
     int fileCount = 0;
     ShardReader.PendingPage pending = reader.requestPage(request);

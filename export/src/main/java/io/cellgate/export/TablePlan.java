@@ -57,6 +57,12 @@ record TablePlan(ExportProgram program, Map<Integer, List<KeySpan>> spansByShard
                 + "' is a view; export its tables, or read it with SET read_cut");
       }
       TableDefinition table = catalog.getTable(new TableName(database, selection.name()), null);
+      if (catalog.isImporting(table.id())
+          || (sinceCatalog != null && sinceCatalog.isImporting(table.id()))) {
+        throw new ExportException(
+            "table '%s' is incomplete at a cut from during its import. Use a later cut"
+                .formatted(table.name()));
+      }
       if (catalog.findLock(table.id()) != null) {
         throw new ExportException(
             "table '%s' may be incomplete at this cut, because a connection that restores a dump has locked it with LOCK TABLES. Use a cut from after UNLOCK TABLES; any query of the table removes an expired lock"

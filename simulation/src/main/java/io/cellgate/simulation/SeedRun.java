@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.runtime.Cancellable;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.replication.GapOptions;
 import io.cellgate.simulation.cluster.ClusterConfig;
 import io.cellgate.simulation.cluster.HostedReplica;
@@ -12,6 +13,7 @@ import io.cellgate.simulation.cluster.Liveness;
 import io.cellgate.simulation.cluster.Member;
 import io.cellgate.simulation.cluster.SimulatedCluster;
 import io.cellgate.simulation.cluster.SimulatedExport;
+import io.cellgate.simulation.cluster.SimulatedIngestion;
 import io.cellgate.simulation.cluster.SimulatedNode;
 import io.cellgate.simulation.cluster.SimulatedRouter;
 import io.cellgate.simulation.fault.FaultInjector;
@@ -171,6 +173,7 @@ public final class SeedRun {
       reverter.start();
     }
     SimulatedExport export = startExport();
+    SimulatedIngestion ingestion = startIngestion();
     Cancellable slowGaps =
         gapRandom.nextInt(3) == 0
             ? Cancellable.NONE
@@ -180,9 +183,16 @@ public final class SeedRun {
     faults.stop();
     reverter.stop();
     slowGaps.cancel();
+    if (ingestion != null) {
+      ingestion.setAddsRounds(false);
+      ingestion.addComparison();
+    }
     // Clients keep running through the start of the recovery.
     scheduler.runFor(random.nextLong(SECONDS.toNanos(2)));
     workload.stop();
+    if (ingestion != null) {
+      simulation.waitUntilSolved(ingestion::findUnfinishedWork);
+    }
     simulation.checkRecoveredCluster();
     if (export != null) {
       simulation.waitUntilSolved(export::findMissingHolder);
@@ -190,6 +200,19 @@ public final class SeedRun {
       simulation.waitUntilSolved(export::findRemainingReplica);
       simulation.waitUntilIdle();
     }
+  }
+
+  /** In a fifth of the runs, loads table files into the last shard while the faults go on. */
+  private @Nullable SimulatedIngestion startIngestion() {
+    if (seed % 5 != 4 || !ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_9)) {
+      return null;
+    }
+    SimulatedCluster cluster = simulation.getCluster();
+    SimulatedIngestion ingestion =
+        new SimulatedIngestion(
+            cluster, scheduler, new SplittableRandom(-seed), cluster.getConfig().shardCount() - 1);
+    ingestion.setAddsRounds(true);
+    return ingestion;
   }
 
   /** In a third of the runs, retains a cut on too few replicas while the faults go on. */

@@ -41,6 +41,7 @@ final class SeedRunTest {
             "simulation_replica_rebuilds_total",
             PrimaryReverter.COUNTER_NAME,
             "node_fences_total",
+            "node_ingested_bytes_total",
             "node_cuts_received_total",
             "router_reads_cached_total",
             "node_recovered_transactions_total",

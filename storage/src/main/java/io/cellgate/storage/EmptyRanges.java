@@ -94,7 +94,8 @@ final class EmptyRanges {
         : null;
   }
 
-  private void removeRange(KeyRange range) {
+  /** Must be called when {@code range} gets rows that have no versions. */
+  void removeRange(KeyRange range) {
     splitEntryAt(range.start());
     splitEntryAt(range.end());
     range.selectFrom(entries).clear();

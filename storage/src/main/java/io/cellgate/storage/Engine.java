@@ -26,6 +26,25 @@ public interface Engine extends TieredReader, AutoCloseable {
    */
   boolean tryWrite(List<Write> writes, List<KeyRange> deletedRanges);
 
+  /**
+   * Throws {@link io.cellgate.core.file.CorruptedFileException} unless {@code file} is an intact
+   * table file of this kind of engine, with only values, whose keys are all in {@code range}. It
+   * blocks.
+   */
+  void verifyFile(KeyRange range, byte[] file);
+
+  /**
+   * Adds the entries of a verified {@code file} over all earlier batches, atomically and durably.
+   * It does not make those batches durable, and open snapshots may see its entries. It blocks, and
+   * makes a concurrent {@link #tryWrite} block too. It must not overlap an {@link Import#activate}.
+   */
+  void ingestFile(byte[] file);
+
+  /** Returns whether a further table file may have an index that stays in memory as a whole. */
+  default boolean hasWholeIndexMemory() {
+    return false;
+  }
+
   /** Makes all earlier batches durable. It blocks, so it runs off the event loop. */
   void flush();
 

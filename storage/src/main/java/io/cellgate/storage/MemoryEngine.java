@@ -2,6 +2,7 @@ package io.cellgate.storage;
 
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
+import io.cellgate.core.file.CorruptedFileException;
 import io.cellgate.core.file.FileInfo;
 import io.cellgate.core.file.FileSink;
 import io.cellgate.core.file.MemoryFiles;
@@ -9,6 +10,7 @@ import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.KeyValueReader;
 import io.cellgate.core.shard.MapCursor;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -43,6 +45,31 @@ public final class MemoryEngine implements Engine {
       range.selectFrom(state.entries).clear();
     }
     return true;
+  }
+
+  /** Returns the table file of {@code writes} for this kind of engine: they, and a checksum. */
+  public static byte[] encodeTableFile(List<Write> writes) {
+    ByteWriter file = new ByteWriter().writeList(writes, Write::writeTo);
+    return file.writeInt(Arrays.hashCode(file.toByteArray())).toByteArray();
+  }
+
+  @Override
+  public void verifyFile(KeyRange range, byte[] file) {
+    int length = file.length - Integer.BYTES;
+    if (length < 0
+        || new ByteReader(file, length, Integer.BYTES).readInt()
+            != Arrays.hashCode(Arrays.copyOf(file, length))) {
+      throw new CorruptedFileException("checksum mismatch", null);
+    }
+    if (!new ByteReader(file)
+        .readList(Write::readFrom).stream().allMatch(write -> range.contains(write.key()))) {
+      throw new CorruptedFileException("it has keys outside its declared range", null);
+    }
+  }
+
+  @Override
+  public void ingestFile(byte[] file) {
+    tryWrite(new ByteReader(file).readList(Write::readFrom), List.of());
   }
 
   @Override

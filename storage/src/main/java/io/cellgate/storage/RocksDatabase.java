@@ -16,6 +16,7 @@ import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Holder;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
@@ -62,7 +63,7 @@ final class RocksDatabase implements TieredReader {
   private final RocksReader reader;
   private volatile boolean obsolete;
   private long tableBytes = EngineSizes.MIN_TABLE_BYTES;
-  private boolean writesWholeIndexes;
+  private volatile boolean writesWholeIndexes;
 
   /** Opens the database with one reference, and takes ownership of {@code options}. */
   RocksDatabase(
@@ -212,6 +213,10 @@ final class RocksDatabase implements TieredReader {
     }
   }
 
+  boolean writesWholeIndexes() {
+    return writesWholeIndexes;
+  }
+
   long estimateBytes(KeyRange range) {
     try (Slice start = new Slice(range.start());
         Slice end = new Slice(range.end())) {
@@ -310,6 +315,18 @@ final class RocksDatabase implements TieredReader {
         }
       }
       database.write(writeOptions, batch);
+    }
+  }
+
+  /** Links and syncs {@code file}. */
+  void ingestFile(Path file) {
+    diskDelay.delayOperation();
+    // For a snapshot's sake the file would get a sequence number, which a compaction later removes.
+    try (IngestExternalFileOptions ingestion =
+        new IngestExternalFileOptions().setMoveFiles(true).setSnapshotConsistency(false)) {
+      database.ingestExternalFile(List.of(file.toString()), ingestion);
+    } catch (RocksDBException e) {
+      throw translate(e);
     }
   }
 

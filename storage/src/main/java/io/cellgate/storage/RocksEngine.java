@@ -31,6 +31,7 @@ public final class RocksEngine implements Engine {
   private final RocksCheckpoints checkpoints;
   private final StagingDirectory importSink;
   private final StagingDirectory checkpointSink;
+  private final IngestionDirectory ingestionDirectory;
 
   /** Has a party for each unfinished disposal, and one for {@link #close}. */
   private final Phaser disposals = new Phaser(1);
@@ -43,6 +44,7 @@ public final class RocksEngine implements Engine {
   private RocksEngine(Path root, EngineResources resources) {
     this.directory = new EngineDirectory(root);
     this.resources = resources;
+    this.ingestionDirectory = new IngestionDirectory(root.resolve("ingestion"));
     this.checkpoints =
         new RocksCheckpoints(
             root.resolve(CHECKPOINT_DIRECTORY),
@@ -66,6 +68,7 @@ public final class RocksEngine implements Engine {
     try {
       PrivateFiles.createDirectories(root);
       engine.openActiveGeneration();
+      engine.ingestionDirectory.deleteFiles();
       engine.checkpoints.openStored();
       return engine;
     } catch (IOException e) {
@@ -168,6 +171,27 @@ public final class RocksEngine implements Engine {
     } finally {
       database.release();
     }
+  }
+
+  @Override
+  public void verifyFile(KeyRange range, byte[] file) {
+    ingestionDirectory.verifyFile(range, file);
+  }
+
+  @Override
+  public void ingestFile(byte[] file) {
+    RocksDatabase database = retainActive();
+    try {
+      ingestionDirectory.useFile(file, database::ingestFile);
+      database.configureNewTables(resources.getSizes());
+    } finally {
+      database.release();
+    }
+  }
+
+  @Override
+  public boolean hasWholeIndexMemory() {
+    return getActive().writesWholeIndexes();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.cellgate.backup.restore;
 
 import io.cellgate.backup.BackupException;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.sql.catalog.RestoredCatalog;
 import io.cellgate.sql.schema.EntryPlacement;
 import io.cellgate.sql.schema.ShardHash;
 import io.cellgate.storage.Write;
@@ -17,6 +18,14 @@ record EntryRouter(EntryPlacement placement, int sourceShardCount, int targetSha
     try {
       findShards(sourceShard, write, onShard);
     } catch (DatabaseException | IndexOutOfBoundsException e) {
+      throw createEntryError(sourceShard, write, e);
+    }
+  }
+
+  static void addCatalogEntry(RestoredCatalog catalog, int sourceShard, Write write) {
+    try {
+      catalog.addEntry(sourceShard, write.key(), write.value());
+    } catch (DatabaseException e) {
       throw createEntryError(sourceShard, write, e);
     }
   }

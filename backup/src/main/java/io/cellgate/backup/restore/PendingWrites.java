@@ -1,6 +1,7 @@
 package io.cellgate.backup.restore;
 
 import io.cellgate.backup.ParallelTasks;
+import io.cellgate.backup.load.TargetCluster;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.sql.catalog.RestorePrograms;

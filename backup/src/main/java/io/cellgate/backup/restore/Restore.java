@@ -5,13 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.backup.BackupException;
-import io.cellgate.backup.TransferProgress;
 import io.cellgate.backup.archive.Archive;
 import io.cellgate.backup.archive.ArchiveContents;
 import io.cellgate.backup.archive.BackupManifest;
 import io.cellgate.backup.archive.DamagedFileException;
 import io.cellgate.backup.archive.RestorableRange;
 import io.cellgate.backup.archive.StreamHead;
+import io.cellgate.backup.load.TargetCluster;
+import io.cellgate.backup.load.Worker;
 import io.cellgate.backup.restore.ChangeReader.Progress;
 import io.cellgate.backup.stream.ShardChange;
 import io.cellgate.sql.catalog.RestorePrograms.ShardState;
@@ -34,6 +35,7 @@ public final class Restore {
   private final Archive archive;
   private final TargetCluster target;
   private final RestorePoint point;
+  private final Worker worker;
   private final PrintWriter output;
   private final BackupManifest backup;
   private final RestoreWriter writer;
@@ -46,6 +48,7 @@ public final class Restore {
       TargetCluster target,
       RestorePoint point,
       @Nullable String backupId,
+      Worker worker,
       PrintWriter output) {
     ArchiveContents contents = archive.readContents();
     RestorableRange range =
@@ -53,6 +56,7 @@ public final class Restore {
     this.archive = archive;
     this.target = target;
     this.point = point;
+    this.worker = worker;
     this.output = output;
     this.backup = range.backup();
     this.reader = new ChangeReader(archive, range, point);
@@ -111,6 +115,12 @@ public final class Restore {
       output.println(
           "The restore has ended. Warning: a forced recovery of this cluster may have discarded restored entries.");
     }
+  }
+
+  /** Loads the share of a worker other than the first, which does the rest of the restore. */
+  public void loadShare() throws InterruptedException {
+    archive.requireDataFiles(backup);
+    writer.loadShare(archive, backup, worker, output);
   }
 
   public void restoreOnce() throws InterruptedException {
@@ -177,6 +187,9 @@ public final class Restore {
 
   private void restorePoint() throws InterruptedException {
     archive.requireDataFiles(backup);
+    if (!target.hasIngestion() && writer.readProgress() == null) {
+      throw TargetCluster.createUnfinalizedError();
+    }
     byte[] published = writer.beginRestore(/* onlyEnds= */ false).getFirst().progress();
     if (published == null) {
       loadInvisibly();
@@ -195,9 +208,7 @@ public final class Restore {
     Future<?> bulkLoad = target.startBulkLoad();
     try {
       writer.clearEntries();
-      TransferProgress transfer = new TransferProgress(output, "Restored", backup.entryBytes());
-      writer.loadBackup(archive, backup, transfer);
-      transfer.printProgress();
+      writer.loadBackup(archive, backup, worker, output);
       applySegments();
       writer.flushChanges();
       writer.stageCatalog();

@@ -2,30 +2,28 @@ package io.cellgate.backup.restore;
 
 import io.cellgate.backup.BackupException;
 import io.cellgate.backup.ParallelTasks;
-import io.cellgate.backup.TransferProgress;
 import io.cellgate.backup.archive.Archive;
 import io.cellgate.backup.archive.BackupManifest;
+import io.cellgate.backup.load.TargetCluster;
+import io.cellgate.backup.load.Worker;
 import io.cellgate.backup.stream.ShardChange;
-import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.catalog.RestorePrograms;
 import io.cellgate.sql.catalog.RestorePrograms.ShardState;
 import io.cellgate.sql.catalog.RestoredCatalog;
 import io.cellgate.sql.schema.EntryPlacement;
 import io.cellgate.storage.Write;
+import java.io.PrintWriter;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +45,7 @@ final class RestoreWriter {
   /** Freed only with a published catalog, as a repeated restore may write to them before that. */
   private final List<KeyRange> discardedRanges = new ArrayList<>();
 
+  private boolean mayHaveEntries;
   private long pendingBytes;
   private RestorePrograms.Step step = new RestorePrograms.Step(new SecureRandom().nextLong(), 0);
 
@@ -69,6 +68,7 @@ final class RestoreWriter {
             target.commitIfValid(
                 createRequests(shard -> RestorePrograms.createBeginRequest(shard, step, onlyEnds)),
                 pages -> findBeginError(decodeStates(pages), onlyEnds)));
+    mayHaveEntries = states.stream().anyMatch(ShardState::hasMarker);
     catalog.setTargetCatalog(target.readCatalog(), states.getFirst().progress() != null);
     return states;
   }
@@ -101,6 +101,12 @@ final class RestoreWriter {
   /** Deletes the entries that an unpublished restore has written. */
   void clearEntries() throws InterruptedException {
     startStep();
+    if (mayHaveEntries && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_9)) {
+      commitOnEachShard(shard ->
+          RestorePrograms.createEndStepRequest(
+              shard, step, List.of(RestorePrograms.TABLE_KEYS), /* isLast= */ false));
+      awaitIngestion();
+    }
     ParallelTasks.runForShards(
         shardCount,
         shard -> {
@@ -116,73 +122,39 @@ final class RestoreWriter {
         });
   }
 
-  void loadBackup(Archive archive, BackupManifest backup, TransferProgress progress)
+  /** Loads the table entries of {@code backup} with all workers, of which this is the first. */
+  void loadBackup(Archive archive, BackupManifest backup, Worker worker, PrintWriter output)
       throws InterruptedException {
-    // The catalog precedes all table entries of shard 0, and routing needs it.
-    boolean isCatalogComplete = false;
-    for (int index = 0; !isCatalogComplete && index < backup.fileCounts().getFirst(); index++) {
-      isCatalogComplete =
-          readCatalogEntries(0, archive.readData(backup, new BackupManifest.DataFile(0, index)))
-              != null;
-    }
+    BackupLoader loader = new BackupLoader(target, archive, backup, router, catalog);
+    loader.readCatalog(backup.fileCounts().size());
+    RestoreWorkers workers = new RestoreWorkers(target, loader, backup.id(), worker, output);
+    mayHaveEntries = true;
     startStep();
-    ParallelTasks.runForAll(
-        backup.listFiles(),
-        Math.min(Archive.getFileConcurrency(), 8 * shardCount),
-        file -> loadEntries(file.shard(), archive.readData(backup, file), progress));
+    workers.loadAllShares(step);
+    awaitIngestion();
+    commitSeparately(0, workers.listDeletions());
   }
 
-  /** Returns the table entry that follows the catalog entries, or null if there is none. */
-  private synchronized @Nullable Write readCatalogEntries(int sourceShard, ByteReader entries) {
-    while (entries.getRemaining() > 0) {
-      Write write = Write.readFrom(entries);
-      if (!RestoredCatalog.isCatalogKey(write.key())) {
-        return write;
-      }
-      addCatalogEntry(sourceShard, write);
-    }
-    return null;
-  }
-
-  private void addCatalogEntry(int sourceShard, Write write) {
-    try {
-      catalog.addEntry(sourceShard, write.key(), write.value());
-    } catch (DatabaseException e) {
-      throw EntryRouter.createEntryError(sourceShard, write, e);
-    }
-  }
-
-  private void loadEntries(int sourceShard, ByteReader entries, TransferProgress progress)
+  /** Loads the share of a {@code worker} other than the first. */
+  void loadShare(Archive archive, BackupManifest backup, Worker worker, PrintWriter output)
       throws InterruptedException {
-    int unreportedBytes = entries.getRemaining();
-    Map<Integer, WriteRequests> requestsByShard = new HashMap<>();
-    Deque<List<ShardRequest>> fullBatches = new ArrayDeque<>();
-    Write next = readCatalogEntries(sourceShard, entries);
-    while (next != null) {
-      Write write = next;
-      router.routeWrite(
-          sourceShard,
-          write,
-          shard -> {
-            WriteRequests requests =
-                requestsByShard.computeIfAbsent(shard, _ -> new WriteRequests(shard, step));
-            if (requests.addWrite(write)) {
-              fullBatches.add(requests.takeBatch());
-            }
-          });
-      while (!fullBatches.isEmpty()) {
-        target.commitRequests(fullBatches.remove());
-        progress.addBytes(unreportedBytes - entries.getRemaining());
-        unreportedBytes = entries.getRemaining();
-      }
-      next = entries.getRemaining() > 0 ? Write.readFrom(entries) : null;
-    }
-    for (WriteRequests requests : requestsByShard.values()) {
-      if (!requests.isEmpty()) {
-        target.commitRequests(requests.takeBatch());
-      }
-    }
-    progress.addBytes(unreportedBytes);
+    BackupLoader loader = new BackupLoader(target, archive, backup, router, catalog);
+    loader.readCatalog(1);
+    new RestoreWorkers(target, loader, backup.id(), worker, output).followFirstWorker();
+  }
+
+  /** Puts all files and discards so far before any later read or write of their keys. */
+  private void awaitIngestion() throws InterruptedException {
+    // No late duplicate of those requests may follow.
+    startStep();
+    commitOnEachShard(shard ->
+        RestorePrograms.createFileRequest(shard, step, RestorePrograms.TABLE_KEYS, new byte[0]));
+  }
+
+  private void commitOnEachShard(IntFunction<ShardRequest> createRequest)
+      throws InterruptedException {
+    ParallelTasks.runForShards(
+        shardCount, shard -> target.commitRequests(List.of(createRequest.apply(shard))));
   }
 
   /** Buffers all {@code changes} of the next position. */
@@ -198,7 +170,7 @@ final class RestoreWriter {
   private void addCatalogEntries(ShardChange change) {
     change.writes().stream()
         .filter(write -> RestoredCatalog.isCatalogKey(write.key()))
-        .forEach(write -> addCatalogEntry(change.shard(), write));
+        .forEach(write -> EntryRouter.addCatalogEntry(catalog, change.shard(), write));
   }
 
   private void addDeletions(ShardChange change) {
@@ -332,11 +304,7 @@ final class RestoreWriter {
   /** Raises every marker, so that the concurrent transactions of the step do not conflict on it. */
   private void startStep() throws InterruptedException {
     step = step.getNext();
-    ParallelTasks.runForShards(
-        shardCount,
-        shard ->
-            target.commitRequests(
-                List.of(RestorePrograms.createWriteRequest(shard, step, new ByteWriter()))));
+    commitOnEachShard(shard -> RestorePrograms.createWriteRequest(shard, step, new ByteWriter()));
   }
 
   private List<List<ShardRequest>> createBatches(int shard, List<Write> writes) {

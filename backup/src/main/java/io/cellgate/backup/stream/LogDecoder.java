@@ -178,6 +178,8 @@ final class LogDecoder {
               requireNonNull(prepare, "the PREPARE precedes the stream's cursor"), commitPosition);
         }
       }
+      // Readers end at the transaction that makes ingested entries visible.
+      case Command.IngestFile _ -> {}
       case Command.Fence _, Command.ExpireOutcomes _, Command.Watermark _, Command.RecordCut _ -> {}
     }
   }

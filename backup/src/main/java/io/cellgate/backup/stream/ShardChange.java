@@ -4,6 +4,7 @@ import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.KeyRange;
 import io.cellgate.node.state.BeforeImages;
+import io.cellgate.sql.catalog.LoadPrograms;
 import io.cellgate.storage.Write;
 import io.cellgate.transport.protocol.TransactionId;
 import java.util.Comparator;
@@ -55,5 +56,13 @@ public record ShardChange(
         reader.readVarInt(),
         reader.readList(Write::readFrom),
         reader.readList(KeyRange::readFrom));
+  }
+
+  /**
+   * Returns whether this change makes rows visible that came as table files, and are in no change.
+   */
+  public boolean publishesIngestedRows() {
+    return writes.stream()
+        .anyMatch(write -> LoadPrograms.isPublication(write.key(), write.value()));
   }
 }

@@ -19,6 +19,10 @@ public final class StreamLostException extends BackupException {
         "'cellgate restore' is loading the cluster, which can be backed up once its tables are visible");
   }
 
+  public static StreamLostException createImportError() {
+    return new StreamLostException("an import has added rows that are not in the change stream");
+  }
+
   /** A cluster that is created again from its topology file has the same cluster id. */
   public static StreamLostException createOtherOriginError(String location) {
     return new StreamLostException(

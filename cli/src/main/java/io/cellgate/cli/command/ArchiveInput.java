@@ -7,6 +7,7 @@ import io.cellgate.backup.store.ObjectStore;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.export.ExportException;
 import io.cellgate.server.CommandException;
+import java.io.UncheckedIOException;
 import picocli.CommandLine.Option;
 
 /** The option that names an existing archive. */
@@ -38,7 +39,7 @@ final class ArchiveInput {
   static void reportFailures(BlockingTask task) {
     try {
       task.run();
-    } catch (BackupException | ExportException | DatabaseException e) {
+    } catch (BackupException | ExportException | DatabaseException | UncheckedIOException e) {
       throw new CommandException(String.valueOf(e.getMessage()), e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

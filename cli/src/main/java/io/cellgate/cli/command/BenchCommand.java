@@ -16,7 +16,6 @@ import io.cellgate.workload.bench.RateFileScenario;
 import io.cellgate.workload.bench.Scenario;
 import io.cellgate.workload.client.Target;
 import io.cellgate.workload.marketplace.Dataset;
-import io.cellgate.workload.marketplace.Loader;
 import io.cellgate.workload.report.BenchmarkResult;
 import io.cellgate.workload.report.ServerUsage;
 import java.io.IOException;
@@ -85,6 +84,8 @@ final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--skip-load", description = "Use the dataset that an earlier run loaded.")
   private boolean skipLoad;
+
+  @Mixin private BenchLoadOptions loadOptions;
 
   @Mixin private BenchReportOptions reportOptions;
 
@@ -160,6 +161,7 @@ final class BenchCommand implements Callable<Integer> {
     if (loadOnly && skipLoad) {
       throw new CommandException("--load-only and --skip-load exclude each other");
     }
+    loadOptions.checkOptions(loadOnly);
     reportOptions.checkOutputFiles();
     ClusterConfig config = locator.loadConfig();
     try (ClusterAdmin admin = new ClusterAdmin(config)) {
@@ -217,7 +219,7 @@ final class BenchCommand implements Callable<Integer> {
     if (!skipLoad) {
       progress.println("Loading " + dataset.getDatabase() + "...");
       Instant loadStart = Instant.now();
-      new Loader(target, dataset).load();
+      loadOptions.loadDataset(config, target, dataset, noAdmin, progress);
       progress.println(
           "Loaded in " + Duration.between(loadStart, Instant.now()).toSeconds() + " s.");
     }

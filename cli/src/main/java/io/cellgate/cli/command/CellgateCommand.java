@@ -1,5 +1,6 @@
 package io.cellgate.cli.command;
 
+import io.cellgate.backup.load.Worker;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.Durations;
 import java.io.IOException;
@@ -73,6 +74,7 @@ public final class CellgateCommand {
     return root.setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, CellgateCommand::convertDuration)
+        .registerConverter(Worker.class, CellgateCommand::convertWorker)
         .setParameterExceptionHandler((error, _) -> printUsageError(error))
         .setExecutionExceptionHandler(
             (error, commandLine, _) -> printFailure(error, commandLine.getErr()));
@@ -119,6 +121,14 @@ public final class CellgateCommand {
       return new String[] {
         "cellgate " + CellgateCommand.class.getPackage().getImplementationVersion()
       };
+    }
+  }
+
+  private static Worker convertWorker(String text) {
+    try {
+      return Worker.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
     }
   }
 }

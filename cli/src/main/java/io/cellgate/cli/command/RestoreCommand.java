@@ -1,8 +1,9 @@
 package io.cellgate.cli.command;
 
+import io.cellgate.backup.load.TargetCluster;
+import io.cellgate.backup.load.Worker;
 import io.cellgate.backup.restore.Restore;
 import io.cellgate.backup.restore.RestorePoint;
-import io.cellgate.backup.restore.TargetCluster;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
 import java.io.PrintWriter;
@@ -58,6 +59,13 @@ final class RestoreCommand extends ClusterSubcommand {
   private boolean end;
 
   @Option(
+      names = "--worker",
+      paramLabel = "I/N",
+      description =
+          "Load one of N shares of the backup. Run the same command N times, with I from 1 to N.")
+  private Worker worker = Worker.ONLY;
+
+  @Option(
       names = "--timeout",
       paramLabel = "DURATION",
       description = "Fail when a shard accepts no write for this long (default: 2m).")
@@ -69,8 +77,8 @@ final class RestoreCommand extends ClusterSubcommand {
     if (end == (location != null)) {
       throw new CommandException("give either --input ARCHIVE or --end");
     }
-    if (end && backupId != null) {
-      throw new CommandException("--end reads no archive, so it takes no --backup");
+    if (end && (backupId != null || worker.count() > 1)) {
+      throw new CommandException("--end reads no archive, so it takes no --backup or --worker");
     }
     if (location == null) {
       try (TargetCluster target = new TargetCluster(config, timeout)) {
@@ -83,11 +91,13 @@ final class RestoreCommand extends ClusterSubcommand {
         archive -> {
           try (TargetCluster target = new TargetCluster(config, timeout)) {
             String startId =
-                follow && backupId == null
+                follow && backupId == null && worker.isFirst()
                     ? Restore.findStandbyBackupId(archive, target)
                     : backupId;
-            Restore restore = new Restore(archive, target, point, startId, output);
-            if (follow) {
+            Restore restore = new Restore(archive, target, point, startId, worker, output);
+            if (!worker.isFirst()) {
+              restore.loadShare();
+            } else if (follow) {
               StopSignal.runUntilSignal(output, restore::restoreUntilStopped);
             } else {
               restore.restoreOnce();

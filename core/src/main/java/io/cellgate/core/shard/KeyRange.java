@@ -44,6 +44,12 @@ public record KeyRange(byte[] start, byte[] end) {
     return Arrays.compareUnsigned(start, key) <= 0 && Arrays.compareUnsigned(key, end) < 0;
   }
 
+  /** Returns whether this range and {@code other}, neither of which is empty, share a key. */
+  public boolean overlaps(KeyRange other) {
+    return Arrays.compareUnsigned(start, other.end) < 0
+        && Arrays.compareUnsigned(other.start, end) < 0;
+  }
+
   /** Returns the at most two parts of this range that are outside {@code other}. */
   public List<KeyRange> subtract(KeyRange other) {
     return Stream.of(

@@ -81,4 +81,27 @@ public interface ShardView extends KeyValueReader {
    * so that no later program reads or writes the range again.
    */
   void discardRange(KeyRange range);
+
+  /**
+   * Makes this transaction, which must have one shard and no other write, add the entries of a
+   * table file in {@code range}. They have no versions, so nobody may read that range, at any cut,
+   * before a later {@link #awaitIngestion} has committed. Needs cluster version 9. See
+   * journal/ingestion.md.
+   */
+  default void ingestFile(KeyRange range, byte[] file) {
+    throw ClusterError.READ_ONLY_TRANSACTION.toException(
+        "Cannot execute statement in a READ ONLY transaction");
+  }
+
+  /**
+   * Like {@link #ingestFile}, without entries. Each replica applies it once it has ingested all
+   * earlier files and has freed the discarded parts of {@code range}, which can then be used again.
+   */
+  default void awaitIngestion(KeyRange range) {
+    ingestFile(range, new byte[0]);
+  }
+
+  default TableFileOptions getTableFileOptions() {
+    return new TableFileOptions(0, false);
+  }
 }

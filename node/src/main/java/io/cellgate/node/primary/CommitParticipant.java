@@ -231,7 +231,10 @@ final class CommitParticipant {
       call.reply(new Reply.Unavailable(false));
       return;
     }
-    Reply refusal = findRefusal(transaction, id, encoded.command());
+    Reply refusal =
+        encoded.error() == null
+            ? findRefusal(transaction, id, encoded.command())
+            : new Reply.Failed(encoded.error());
     if (refusal != null) {
       locks.releaseAll(transaction.owner);
       call.reply(refusal);
@@ -240,7 +243,7 @@ final class CommitParticipant {
     Command.WriteSet writeSet = encoded.writeSet();
     LogEntry entry = appendRecord(id, encoded.payloads());
     state.getDecoder().recordAppend(entry.getId(), encoded.command());
-    if (encoded.command() instanceof Command.Commit) {
+    if (!(encoded.command() instanceof Command.Prepare)) {
       addUnapplied(
           entry,
           new Intent(writeSet.writes(), entry.position(), entry.position(), entry.index()),

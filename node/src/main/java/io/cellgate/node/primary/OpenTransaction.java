@@ -41,6 +41,9 @@ final class OpenTransaction {
   /** Something that one batch did. */
   record Batched<T>(int batch, T value) {}
 
+  /** See {@link io.cellgate.core.shard.ShardView#ingestFile}. */
+  record IngestedFile(KeyRange range, byte[] content) {}
+
   private record Undo(Write write, @Nullable Write replaced) {}
 
   final Connection connection;
@@ -87,6 +90,7 @@ final class OpenTransaction {
 
   private final List<Batched<Undo>> undoLog = new ArrayList<>();
   private final List<Batched<KeyRange>> discardedRanges = new ArrayList<>();
+  private @Nullable Batched<IngestedFile> file;
 
   /** Locks that the running batch got by waiting, and has not asked for again. */
   private final Set<ByteKey> unclaimedKeys = new LinkedHashSet<>(0);
@@ -246,12 +250,23 @@ final class OpenTransaction {
     discardedRanges.add(new Batched<>(batch, range));
   }
 
+  void addFile(int batch, IngestedFile added) {
+    file = new Batched<>(batch, added);
+  }
+
+  @Nullable IngestedFile findFile() {
+    return file == null ? null : file.value();
+  }
+
   void discardReadsFrom(int batch) {
     removeFrom(reads, batch, range -> readKeyBytes -= getKeyBytes(range));
   }
 
   void discardWritesFrom(int batch) {
     removeFrom(discardedRanges, batch, _ -> {});
+    if (file != null && file.batch() >= batch) {
+      file = null;
+    }
     removeFrom(
         undoLog,
         batch,
@@ -262,7 +277,7 @@ final class OpenTransaction {
   }
 
   boolean hasWrites() {
-    return !writes.isEmpty() || !discardedRanges.isEmpty();
+    return !writes.isEmpty() || !discardedRanges.isEmpty() || file != null;
   }
 
   /** Returns the memory of its writes, locks and read set. */
@@ -273,6 +288,7 @@ final class OpenTransaction {
   /** Returns the memory of its writes and locks. */
   long getMemoryBytes() {
     return writeBytes
+        + (file == null ? 0 : file.value().content().length)
         + owner.keyBytes
         + (Math.max(0, owner.keys.size() - writes.size()) + 4L * owner.ranges.size())
             * Write.OVERHEAD_BYTES;

@@ -16,6 +16,7 @@ final class PendingWrites {
   private final NavigableMap<byte[], Write> writes = new TreeMap<>(KeyRange.KEY_ORDER);
   private final List<KeyRange> discardedRanges = new ArrayList<>(0);
   private long writeBytes;
+  private OpenTransaction.@Nullable IngestedFile file;
 
   PendingWrites(OpenTransaction transaction) {
     this.transaction = transaction;
@@ -28,6 +29,10 @@ final class PendingWrites {
 
   void discardRange(KeyRange range) {
     discardedRanges.add(range);
+  }
+
+  void setFile(OpenTransaction.IngestedFile file) {
+    this.file = file;
   }
 
   @Nullable Write find(byte[] key) {
@@ -50,5 +55,8 @@ final class PendingWrites {
   void addToTransaction(int batch) {
     writes.values().forEach(write -> transaction.addWrite(batch, write));
     discardedRanges.forEach(range -> transaction.addDiscardedRange(batch, range));
+    if (file != null) {
+      transaction.addFile(batch, file);
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.cellgate.node.primary;
 
 import io.cellgate.core.codec.ByteKey;
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.shard.Cursor;
 import io.cellgate.core.shard.IsolationLevel;
 import io.cellgate.core.shard.KeyRange;
@@ -8,6 +9,7 @@ import io.cellgate.core.shard.LockMode;
 import io.cellgate.core.shard.Locking;
 import io.cellgate.core.shard.LockingReader;
 import io.cellgate.core.shard.ShardView;
+import io.cellgate.core.shard.TableFileOptions;
 import io.cellgate.node.service.NodeContext;
 import io.cellgate.node.service.ProgramRunner;
 import io.cellgate.node.state.ForwardingCursor;
@@ -219,6 +221,26 @@ final class TransactionView implements ShardView {
   @Override
   public void discardRange(KeyRange range) {
     writes.discardRange(range);
+  }
+
+  @Override
+  public void ingestFile(KeyRange range, byte[] file) {
+    if (file.length > context.limits().maxTransactionBytes()) {
+      throw ClusterError.TRANSACTION_TOO_LARGE.toException(
+          "A table file of %d bytes exceeds the limit of shard %d, which is %d"
+              .formatted(
+                  file.length, context.spec().shard(), context.limits().maxTransactionBytes()));
+    }
+    if (term.getAdmission(/* isBulk= */ true).isBlocked(transaction.owner.id)) {
+      throw new Suspension.OnMemory(/* isBulk= */ true);
+    }
+    writes.setFile(new OpenTransaction.IngestedFile(range, file));
+  }
+
+  @Override
+  public TableFileOptions getTableFileOptions() {
+    return new TableFileOptions(
+        context.limits().maxTransactionBytes() / 4, context.state().hasWholeIndexMemory());
   }
 
   private boolean isSerializable() {

@@ -109,6 +109,9 @@ final class DryRunView implements ShardView, LockingReader {
   public void discardRange(KeyRange range) {}
 
   @Override
+  public void ingestFile(KeyRange range, byte[] file) {}
+
+  @Override
   public void setScanKey(byte[] scanKey) {}
 
   @Override

@@ -28,6 +28,7 @@ import io.cellgate.replication.consensus.RateLimiter;
  * @param transactionLoads what read-write transactions miss, apart so that no read delays them
  * @param commandEncodings large commands that are being encoded, whose copies are in no budget
  * @param commandDecodings the same for those that are being decoded
+ * @param ingestions table files that are being written to the engines
  * @param awaitedCheckpoints checkpoints of retained snapshots for which a request waits
  * @param deferredCheckpoints those for which none waits
  * @param stateImports replicas that receive their shard's whole state
@@ -56,6 +57,7 @@ public record NodeBudgets(
     DiskQueues transactionLoads,
     ConcurrencyLimit commandEncodings,
     ConcurrencyLimit commandDecodings,
+    ConcurrencyLimit ingestions,
     ConcurrencyLimit flushes,
     ConcurrencyLimit snapshotScans,
     ConcurrencyLimit snapshotCopies,
@@ -72,6 +74,7 @@ public record NodeBudgets(
   private static final int MAX_QUEUED_DISK_READS = 8192;
   private static final int MIN_LOADED_ROW_BYTES = 4 << 20;
   private static final int MAX_FLUSHES = 2;
+  private static final int MAX_INGESTIONS = 2;
   private static final int MAX_SNAPSHOT_SCANS = 8;
   private static final int MAX_SNAPSHOT_COPIES = 8;
   private static final int MAX_STATE_IMPORTS = 8;
@@ -112,6 +115,7 @@ public record NodeBudgets(
             loop, MAX_TRANSACTION_LOAD_THREADS, queueCapacity, loadedRowBytes, counters),
         new ConcurrencyLimit(1),
         new ConcurrencyLimit(1),
+        new ConcurrencyLimit(MAX_INGESTIONS),
         new ConcurrencyLimit(MAX_FLUSHES),
         new ConcurrencyLimit(MAX_SNAPSHOT_SCANS),
         new ConcurrencyLimit(MAX_SNAPSHOT_COPIES),

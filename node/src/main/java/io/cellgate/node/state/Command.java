@@ -58,6 +58,9 @@ public sealed interface Command {
               reader.readLong(),
               reader.readBoolean(),
               reader.readList(ByteReader::readString));
+      case IngestFile.TAG ->
+          new IngestFile(
+              TransactionId.readFrom(reader), KeyRange.readFrom(reader), reader.readBytes());
       case Fence.TAG -> new Fence(TransactionId.readFrom(reader));
       case Watermark.TAG -> new Watermark(reader.readLong());
       case ExpireOutcomes.TAG ->
@@ -266,6 +269,28 @@ public sealed interface Command {
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeLong(id).writeLong(expiryPosition).writeBoolean(released);
       writer.writeList(holderNodeIds, (nodeId, output) -> output.writeString(nodeId));
+    }
+  }
+
+  /**
+   * A single-shard transaction that adds the entries of a verified table file, all in {@code
+   * range}. See {@link io.cellgate.core.shard.ShardView#ingestFile}. Needs cluster version 9.
+   *
+   * @param file empty if the command only waits for earlier ones
+   */
+  record IngestFile(TransactionId id, KeyRange range, byte[] file) implements Command {
+    static final int TAG = 9;
+
+    @Override
+    public int estimateBytes() {
+      return range.start().length + range.end().length + file.length + 64;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      id.writeTo(writer.writeByte(TAG));
+      range.writeTo(writer);
+      writer.writeBytes(file);
     }
   }
 }

@@ -209,7 +209,7 @@ final class HeldTableLocks {
         if (!catalog.isReadOnly()) {
           removeIfExpired(lock);
         }
-        throw TableLock.createLockedError(table.definition().name());
+        throw lock.createLockedError(table.definition().name());
       }
     }
   }
@@ -226,7 +226,7 @@ final class HeldTableLocks {
       if (tables.isEmpty()) {
         removeIfExpired(lock);
       }
-      throw TableLock.createLockedError(table.name());
+      throw lock.createLockedError(table.name());
     }
     if (lock == null && !tables.isEmpty()) {
       preventFurtherParts(table);

@@ -16,6 +16,7 @@ final class InitialCounters {
           "node_single_shard_commits_total",
           "node_prepares_total",
           "node_fences_total",
+          "node_ingested_bytes_total",
           "node_rebuilds_total",
           NodeStatus.PARTIAL_TRANSACTIONS_COUNTER,
           "node_outcome_horizons_total",

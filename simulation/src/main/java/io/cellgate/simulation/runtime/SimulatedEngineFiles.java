@@ -24,11 +24,22 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What an {@link Engine} has on disk. A restart keeps a random prefix of the unflushed batches. */
 public final class SimulatedEngineFiles {
-  private record Batch(List<Write> writes, List<KeyRange> deletedRanges) {}
+  private record Batch(List<Write> writes, List<KeyRange> deletedRanges) {
+    boolean overlaps(KeyValueReader entries) {
+      return Stream.concat(
+              writes.stream().map(write -> KeyRange.ofKey(write.key())), deletedRanges.stream())
+          .anyMatch(range -> {
+            try (Cursor cursor = entries.scan(range, false)) {
+              return cursor.advance();
+            }
+          });
+    }
+  }
 
   private final List<Batch> unflushedBatches = new ArrayList<>();
   private final List<Checkpoint> storedCheckpoints = new ArrayList<>();
@@ -41,6 +52,7 @@ public final class SimulatedEngineFiles {
   private boolean full;
   private boolean stalled;
   private boolean failsCheckpointScans;
+  private boolean failsIngestions;
 
   /** The operations that succeed before all report corruption, or -1 for healthy files. */
   private int intactOperationCount = -1;
@@ -75,6 +87,12 @@ public final class SimulatedEngineFiles {
   public Cancellable failCheckpointScans() {
     failsCheckpointScans = true;
     return () -> failsCheckpointScans = false;
+  }
+
+  /** Makes ingestions fail, as on a disk that has room only for small writes, until cancelled. */
+  public Cancellable failIngestions() {
+    failsIngestions = true;
+    return () -> failsIngestions = false;
   }
 
   /** Makes all operations after the next {@code operationCount} find a bad checksum. */
@@ -196,6 +214,32 @@ public final class SimulatedEngineFiles {
         unflushedBatches.add(new Batch(List.copyOf(writes), List.copyOf(deletedRanges)));
       }
       return current.tryWrite(writes, deletedRanges);
+    }
+
+    @Override
+    public void verifyFile(KeyRange range, byte[] file) {
+      beginFileWrite();
+      current.verifyFile(range, file);
+    }
+
+    /** As RocksDB does, it flushes only if an unflushed batch has one of the file's keys. */
+    @Override
+    public void ingestFile(byte[] file) {
+      beginFileWrite();
+      verifyChecksum();
+      if (failsIngestions) {
+        throw new UncheckedIOException(new IOException("No space left on device"));
+      }
+      if (superseded) {
+        throw new InvariantViolation("NoUncaughtException", "an ingestion overlaps an import");
+      }
+      MemoryEngine entries = new MemoryEngine();
+      entries.ingestFile(file);
+      if (unflushedBatches.stream().anyMatch(batch -> batch.overlaps(entries))) {
+        flushPrefix(unflushedBatches.size());
+      }
+      durable.ingestFile(file);
+      current.ingestFile(file);
     }
 
     @Override

@@ -73,6 +73,9 @@ public final class CounterProgram implements ShardProgram {
     if (Arrays.equals(program, ListProgram.ENCODED_PROGRAM)) {
       return new ListProgram();
     }
+    if (Arrays.equals(program, IngestionProgram.ENCODED_PROGRAM)) {
+      return new IngestionProgram();
+    }
     return Arrays.equals(program, ENCODED_PROGRAM)
         ? new CounterProgram()
         : new ProgramDecoder().decode(program);

@@ -355,12 +355,21 @@ public final class Catalog {
         .toList();
   }
 
+  /** Returns whether a {@link TableLoad} has locked the table {@code tableId}. */
+  public boolean isImporting(long tableId) {
+    return objects.isImporting(tableId);
+  }
+
   public @Nullable TableLock findLock(long tableId) {
     return objects.locks.get(tableId);
   }
 
   public @Nullable Account findAccount(String user) {
     return objects.accounts.get(user);
+  }
+
+  public boolean hasHadTables() {
+    return objects.nextTableId > 1;
   }
 
   public boolean hasAccounts() {

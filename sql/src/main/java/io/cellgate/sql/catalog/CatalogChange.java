@@ -66,6 +66,11 @@ final class CatalogChange {
     }
     writes.put(CatalogKeys.GENERATION_KEY, CatalogKeys.encodeNumber(editor.getGeneration()));
     previous.tables.forEach((id, table) -> compareTable(table.definition(), after));
+    // A deletion of this key would mean a publication.
+    previous.locks.values().stream()
+        .filter(lock -> lock.isImport() && !after.tables.containsKey(lock.tableId()))
+        .forEach(
+            lock -> discardedRanges.add(KeyRange.ofKey(CatalogKeys.getLoadedKey(lock.tableId()))));
   }
 
   static long countBytes(NavigableMap<byte[], byte[]> entries) {

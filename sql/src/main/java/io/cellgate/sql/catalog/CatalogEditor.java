@@ -118,9 +118,10 @@ final class CatalogEditor {
   }
 
   /**
-   * Empties a table. Unlike TRUNCATE, this keeps its AUTO_INCREMENT counter, as a rollback does.
+   * Empties a table, and returns its new id. Unlike TRUNCATE, this keeps its AUTO_INCREMENT
+   * counter, as a rollback does.
    */
-  void discardRows(long tableId) {
+  long discardRows(long tableId) {
     for (SchemaJob job : requireNonNull(objects.tables.get(tableId)).getRunningJobs()) {
       failJob(
           job,
@@ -128,7 +129,9 @@ final class CatalogEditor {
               "The load of a dump into the table was rolled back during its schema job"));
     }
     objects.statistics.remove(tableId);
-    replaceByCopy(tableId, allocateCopyId(tableId));
+    long newId = allocateCopyId(tableId);
+    replaceByCopy(tableId, newId);
+    return newId;
   }
 
   boolean replacesTableByCopy() {

@@ -27,10 +27,12 @@ import org.jspecify.annotations.Nullable;
  * 00 'f' table id             this shard's fence for generated values; see {@link IdCounter}
  * 00 'b' table id, job id     this shard's {@link JobCheckpoint}
  * 00 'e'                      the last recovery epoch of this shard that {@link CatalogRepair} handled
+ * 00 'i' table id             present once this shard has all rows of a running {@link TableLoad}
  * 00 'l' name                 the holder of a lock of GET_LOCK, on one shard
  * 00 'q'                      the last {@link LoggedDdl}, on one shard
  * 00 'k' key                  the binlog's checkpoints, on one shard; see {@link BinlogPrograms}
  * 00 'x', 00 'y'              the marker and progress of a running restore; see {@link RestorePrograms}
+ * 00 'y' 'w' number           what a worker of a restore has done, on shard 0
  * </pre>
  *
  * Every value starts with a format version byte. {@link RestoredCatalog} must know every key.
@@ -59,6 +61,9 @@ final class CatalogKeys {
   static final byte[] LOGGED_DDL_KEY = startKey('q').toByteArray();
   static final KeyRange BINLOG_FILE_RANGE = KeyRange.ofPrefix(startKey('k').toByteArray());
   static final KeyRange CHECKPOINT_RANGE = KeyRange.ofPrefix(startKey('b').toByteArray());
+  static final KeyRange LOADED_RANGE = KeyRange.ofPrefix(startKey('i').toByteArray());
+  static final KeyRange WORKER_RANGE =
+      KeyRange.ofPrefix(startKey('y').writeByte('w').toByteArray());
   static final KeyRange NAMED_LOCK_RANGE = KeyRange.ofPrefix(startKey('l').toByteArray());
   static final KeyRange OBJECT_RANGE = KeyRange.ofPrefix(startKey(OBJECT).toByteArray());
 
@@ -98,6 +103,10 @@ final class CatalogKeys {
 
   static byte[] getCheckpointKey(long tableId, int jobId) {
     return startKey('b').writeLong(tableId).writeInt(jobId).toByteArray();
+  }
+
+  static byte[] getLoadedKey(long tableId) {
+    return startKey('i').writeLong(tableId).toByteArray();
   }
 
   static byte[] getNamedLockKey(String name) {

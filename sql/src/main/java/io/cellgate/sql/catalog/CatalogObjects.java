@@ -99,6 +99,11 @@ final class CatalogObjects {
         .orElse(null);
   }
 
+  boolean isImporting(long tableId) {
+    TableLock lock = locks.get(tableId);
+    return lock != null && lock.isImport();
+  }
+
   void putLock(TableLock lock) {
     locks.put(lock.tableId(), lock);
   }

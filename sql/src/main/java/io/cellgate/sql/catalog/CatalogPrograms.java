@@ -37,7 +37,14 @@ public final class CatalogPrograms {
     FIND_ROW(EmptyTableScan::scanPage),
     READ_PRIOR_CATALOG(PriorCatalogReader::readPage),
     READ_BINLOG_ENTRIES(BinlogPrograms::readEntries),
-    WRITE_BINLOG_ENTRIES(BinlogPrograms::writeEntries);
+    WRITE_BINLOG_ENTRIES(BinlogPrograms::writeEntries),
+    READ_FILE_OPTIONS(LoadPrograms::readFileOptions),
+    INGEST_RESTORED_FILE((BackgroundProgram) RestorePrograms::ingestFile),
+    INGEST_LOADED_FILE((BackgroundProgram) LoadPrograms::ingestFile),
+    LOCK_EMPTY_TABLE(LoadPrograms::lockEmptyTable),
+    MARK_LOADED(LoadPrograms::markLoaded),
+    READ_LOADED(LoadPrograms::readLoaded),
+    PUBLISH_LOADED(LoadPrograms::publishLoaded);
 
     @SuppressWarnings("ImmutableEnumChecker") // A ShardProgram is immutable by contract.
     private final ShardProgram program;

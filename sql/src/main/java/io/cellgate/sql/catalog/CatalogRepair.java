@@ -116,7 +116,7 @@ final class CatalogRepair {
     return null;
   }
 
-  private static boolean hasDataLoss(ShardView view) {
+  static boolean hasDataLoss(ShardView view) {
     return CatalogKeys.decodeNumber(view.get(CatalogKeys.REPAIRED_EPOCH_KEY))
         != view.getRecoveryEpoch();
   }
@@ -202,6 +202,10 @@ final class CatalogRepair {
               || lacksEntries(table, index)
               || (!shardsWithDataLoss.isEmpty() && index.isGlobal(table.definition())));
       editor.putTable(builder);
+      if (newest.isImporting(table.definition().id())) {
+        // A load would not notice that its files on a shard were lost.
+        editor.raiseVersion(table.definition().id());
+      }
       List<IndexDefinition> reset = builder.build(editor.getGeneration()).findIndexesAddedTo(table);
       // A duplicate fails its whole job, so each unique index has its own.
       reset.stream()

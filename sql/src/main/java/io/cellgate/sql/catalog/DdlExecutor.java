@@ -163,6 +163,27 @@ public final class DdlExecutor {
   }
 
   /**
+   * Commits {@code edit} together with {@code requests}, which run first, and updates the cache.
+   */
+  void editCatalog(
+      List<ShardRequest> requests, Consumer<CatalogEditor> edit, Callback<Catalog> callback) {
+    Fence fence =
+        requests.isEmpty()
+            ? Fence.NONE
+            : (transaction, fenced) ->
+                transaction.execute(
+                    requests, Callback.of(_ -> fenced.onSuccess(true), fenced::onFailure));
+    changeCatalog(
+        new DdlOperation(cluster, loop, fence),
+        RETRYABLE_ERRORS,
+        editor -> {
+          edit.accept(editor);
+          return true;
+        },
+        Callback.of(_ -> callback.onSuccess(cache.getCatalog()), callback::onFailure));
+  }
+
+  /**
    * Gives all shards and the cache one catalog again, if a forced recovery has made them differ,
    * and returns it. Indexes whose entries were lost are then built again in the background.
    */

@@ -289,7 +289,7 @@ final class RelatedTables {
     TableDefinition parent = findParent(key, child);
     TableLock lock = parent == null ? null : editor.getObjects().locks.get(parent.id());
     if (lock != null && lock.isLoading()) {
-      throw TableLock.createLockedError(key.parentTable());
+      throw lock.createLockedError(key.parentTable());
     }
     return parent;
   }

@@ -14,6 +14,7 @@ import io.cellgate.core.shard.ShardProgram;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardView;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.schema.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  * refuse other writes, because the restored catalog is read-only until the last step.
  */
 public final class RestorePrograms {
+  /** The keys of all rows and index entries. */
+  public static final KeyRange TABLE_KEYS =
+      new KeyRange(new byte[] {0x01}, KeyRange.ALL_KEYS.end());
+
   private static final int SCAN_PAGE_BYTES = 1 << 20;
   private static final int CLEAR_PAGE_KEYS = 1024;
 
@@ -122,6 +127,20 @@ public final class RestorePrograms {
     return createScanRequest(shard, KeyRange.ofKey(getNextTableIdKey()));
   }
 
+  /**
+   * Returns the keys of the catalog and of all tables that it ever had, given the output of {@link
+   * #createNextTableIdRequest}. A cut can also hold ingested files of later tables.
+   */
+  public static KeyRange decodeUsedKeys(byte[] output) {
+    CatalogObjects objects = new CatalogObjects();
+    ByteReader reader = new ByteReader(output);
+    if (reader.getRemaining() > 0) {
+      objects.addEntry(
+          reader.readBytes(), requireNonNull(reader.readNullableBytes()), Catalog.createInitial());
+    }
+    return new KeyRange(KeyRange.ALL_KEYS.start(), Keys.getTablePrefix(objects.nextTableId));
+  }
+
   /** Returns the first {@link #findOriginId(byte[], byte[])} of the encoded {@code entries}. */
   public static Optional<Long> findOriginId(ByteReader entries) {
     Optional<Long> originId = Optional.empty();
@@ -198,6 +217,25 @@ public final class RestorePrograms {
         step.startArguments().writeRaw(entries.getBuffer(), 0, entries.getSize()).toByteArray());
   }
 
+  /** See {@link ShardView#ingestFile}. The step must have begun, and no table be visible yet. */
+  public static ShardRequest createFileRequest(int shard, Step step, KeyRange range, byte[] file) {
+    return CatalogPrograms.Kind.INGEST_RESTORED_FILE.createRequest(
+        shard, LoadPrograms.appendFile(step.startArguments(), range, file));
+  }
+
+  /** Returns the key on shard 0 under which a worker of a restore reports to the others. */
+  public static byte[] getWorkerKey(int workerNumber) {
+    return new ByteWriter()
+        .writeRaw(CatalogKeys.WORKER_RANGE.start())
+        .writeInt(workerNumber)
+        .toByteArray();
+  }
+
+  /** Returns a request that outputs the entries of all {@link #getWorkerKey worker keys}. */
+  public static ShardRequest createWorkersRequest() {
+    return createScanRequest(0, CatalogKeys.WORKER_RANGE);
+  }
+
   /** Returns a request whose output {@link #decodeKeys} turns into the {@code keys} that exist. */
   public static ShardRequest createFindRequest(int shard, List<byte[]> keys) {
     return CatalogPrograms.Kind.FIND_ENTRIES.createRequest(
@@ -233,6 +271,11 @@ public final class RestorePrograms {
   public static DatabaseException createDataLossError() {
     return ClusterError.INTERRUPTED.toException(
         "a forced recovery of this cluster may have discarded restored entries; restore into a new cluster");
+  }
+
+  public static DatabaseException createTakeoverError() {
+    return ClusterError.INTERRUPTED.toException(
+        "another restore has taken over the cluster, or this one has ended");
   }
 
   static DatabaseException createReadOnlyError() {
@@ -321,7 +364,8 @@ public final class RestorePrograms {
         }
         if (!cursor.isTombstone()
             && (!RestoredCatalog.isCatalogKey(cursor.getKey())
-                || RestoredCatalog.isStagedKey(cursor.getKey()))) {
+                || RestoredCatalog.isStagedKey(cursor.getKey())
+                || CatalogKeys.WORKER_RANGE.contains(cursor.getKey()))) {
           view.delete(cursor.getKey());
         }
       }
@@ -343,6 +387,16 @@ public final class RestorePrograms {
             RestoredCatalog.isCounterResetKey(key) ? IdCounter.adoptReset(view, value) : value);
       }
     }
+    return null;
+  }
+
+  static byte @Nullable [] ingestFile(
+      ShardView view, byte[] arguments, byte @Nullable [] continuation, ByteWriter output) {
+    ByteReader reader = enterStep(view, arguments);
+    if (!isLoading(view)) {
+      throw ClusterError.INTERNAL.toException("The restore has visible tables already");
+    }
+    LoadPrograms.ingestAppendedFile(view, reader, TABLE_KEYS);
     return null;
   }
 
@@ -407,8 +461,7 @@ public final class RestorePrograms {
     if (marker == null
         || marker.step.restoreId != step.restoreId
         || marker.step.number > step.number) {
-      throw ClusterError.INTERRUPTED.toException(
-          "another restore has taken over the cluster, or this one has ended");
+      throw createTakeoverError();
     }
     marker.requireNoDataLoss(view);
     if (!marker.step.equals(step)) {

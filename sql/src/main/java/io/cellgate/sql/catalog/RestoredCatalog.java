@@ -191,6 +191,8 @@ public final class RestoredCatalog {
   /** Returns whether the entry has a meaning only in the cluster that stored it. */
   private static boolean isClusterStateKey(byte[] key) {
     return CatalogKeys.NAMED_LOCK_RANGE.contains(key)
+        || CatalogKeys.LOADED_RANGE.contains(key)
+        || CatalogKeys.WORKER_RANGE.contains(key)
         || CatalogKeys.CHECKPOINT_RANGE.contains(key)
         || CatalogKeys.BINLOG_FILE_RANGE.contains(key)
         || Stream.of(

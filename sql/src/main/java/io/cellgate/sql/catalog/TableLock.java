@@ -22,9 +22,21 @@ import java.util.function.Function;
 public record TableLock(long tableId, long ownerId, long expiryPosition, boolean isLoading) {
   public static final Duration LEASE = Duration.ofSeconds(60);
 
-  public static DatabaseException createLockedError(String table) {
+  /** Returns the lock of a {@link TableLoad}, which never expires. */
+  static TableLock createForImport(long tableId, long ownerId) {
+    return new TableLock(tableId, ownerId, Long.MAX_VALUE, true);
+  }
+
+  public boolean isImport() {
+    return expiryPosition == Long.MAX_VALUE;
+  }
+
+  public DatabaseException createLockedError(String table) {
     return SqlError.TABLE_LOCKED.toException(
-        "Table '%s' is locked by a connection that is restoring a dump".formatted(table));
+        (isImport()
+                ? "Table '%s' is locked until its import ends; if that was stopped, run it again, or run 'cellgate import cancel'"
+                : "Table '%s' is locked by a connection that is restoring a dump")
+            .formatted(table));
   }
 
   public static DatabaseException createNotLockedError(String table) {
@@ -43,7 +55,7 @@ public record TableLock(long tableId, long ownerId, long expiryPosition, boolean
       return;
     }
     if (lock.expiryPosition > editor.getPosition()) {
-      throw createLockedError(table.definition().name());
+      throw lock.createLockedError(table.definition().name());
     }
     if (!lock.isLoading) {
       editor.getObjects().locks.remove(lock.tableId);
@@ -74,7 +86,7 @@ public record TableLock(long tableId, long ownerId, long expiryPosition, boolean
       long tableId = table.definition().id();
       TableLock held = editor.getObjects().locks.get(tableId);
       if (held != null && held.ownerId != change.ownerId()) {
-        throw createLockedError(table.definition().name());
+        throw held.createLockedError(table.definition().name());
       }
       if (held == null && change.action() != Action.ACQUIRE) {
         throw createNotLockedError(table.definition().name());

@@ -66,7 +66,8 @@ public record RowCopy(byte[] markerKey, byte[] sourceKey, List<Entry> entries) {
     }
   }
 
-  private static List<Entry> listEntries(TableDefinition target, @Nullable Object[] values) {
+  /** Returns the row and all index entries of {@code values}, which have their columns' types. */
+  public static List<Entry> listEntries(TableDefinition target, @Nullable Object[] values) {
     Row row = Row.of(values);
     long shardHash = ShardHash.computeHash(target, row);
     byte[] primaryKey = Keys.encodeKey(target, target.getPrimaryKey(), row);

@@ -167,6 +167,14 @@ final class MemoryView implements ShardView, LockingReader {
     List.copyOf(shard.getKeys(range)).forEach(key -> writeKey(key, Optional.empty()));
   }
 
+  /** {@code file} is the value of the first key of {@code range}. */
+  @Override
+  public void ingestFile(KeyRange range, byte[] file) {
+    if (file.length > 0) {
+      put(range.start(), file);
+    }
+  }
+
   @Override
   public Cursor scan(KeyRange range, boolean descending) {
     startOperation("scan");

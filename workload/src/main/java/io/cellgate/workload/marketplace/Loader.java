@@ -1,5 +1,7 @@
 package io.cellgate.workload.marketplace;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cellgate.workload.client.RetryingConnection;
 import io.cellgate.workload.client.SqlErrors;
 import io.cellgate.workload.client.Statements;
@@ -10,8 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the marketplace's tables and inserts the rows that one client machine owns. Every client
@@ -23,38 +26,62 @@ public final class Loader {
   private static final int BATCH_ROW_COUNT = 1000;
 
   private static final int CONNECTION_COUNT = 48;
+  private static final int MESSAGES_PER_BATCH = 200;
+  private static final String BALANCE_TABLE = "seller_balances";
 
   private record Batch(KeyRange keys, int shard) {}
 
   private final Target target;
   private final Dataset dataset;
 
+  private final @Nullable LoadedTable messages;
+
   public Loader(Target target, Dataset dataset) {
+    this(target, dataset, 0);
+  }
+
+  /** Also loads a {@link MessageTable}, unless {@code messageCount} is 0. */
+  public Loader(Target target, Dataset dataset, long messageCount) {
     this.target = target;
     this.dataset = dataset;
+    this.messages = messageCount == 0 ? null : MessageTable.createTable(dataset, messageCount);
   }
 
   public void load() throws SQLException, InterruptedException {
-    String schemaToken = createSchema();
+    insertRows(createSchema(), listTables());
+  }
+
+  /** Returns the tables that start with rows. */
+  public List<LoadedTable> listTables() {
+    List<LoadedTable> tables = new ArrayList<>();
     for (VersionedTable table : VersionedTable.values()) {
-      insertBatches(
-          schemaToken,
-          table.getTableName(),
-          getOwnedRanges(dataset.getBuyerCount(), BATCH_ROW_COUNT, dataset.getRowKeys()),
-          key -> formatRow(table.createRow(key, 0)));
+      tables.add(
+          new LoadedTable(
+              table.getTableName(),
+              dataset.getBuyerCount(),
+              key -> listValues(table.createRow(key, 0))));
     }
-    insertBatches(
-        schemaToken,
-        "seller_balances",
-        getOwnedRanges(
-            dataset.getSellerCount(),
-            BATCH_ROW_COUNT / Dataset.BALANCE_STRIPE_COUNT,
-            dataset.getSellerKeys()),
-        Loader::formatBalanceRows);
+    tables.add(new LoadedTable(BALANCE_TABLE, dataset.getSellerCount(), Loader::listBalanceValues));
+    if (messages != null) {
+      tables.add(messages);
+    }
+    return tables;
+  }
+
+  /** {@code schemaToken} is from {@link #createSchema}. */
+  public void insertRows(String schemaToken, List<LoadedTable> tables)
+      throws SQLException, InterruptedException {
+    for (LoadedTable table : tables) {
+      List<KeyRange> ranges = getOwnedRanges(table);
+      if (!ranges.isEmpty()) {
+        insertBatches(
+            schemaToken, table.name(), ranges, key -> formatRows(table.createRows().apply(key)));
+      }
+    }
   }
 
   /** Returns a token at which every table exists. */
-  private String createSchema() throws SQLException, InterruptedException {
+  public String createSchema() throws SQLException, InterruptedException {
     List<String> statements = new ArrayList<>();
     statements.add("CREATE DATABASE IF NOT EXISTS " + dataset.getDatabase());
     for (VersionedTable table : VersionedTable.values()) {
@@ -78,9 +105,12 @@ public final class Loader {
     }
     statements.add(
         createTableStatement(
-            "seller_balances",
+            BALANCE_TABLE,
             "seller_id BIGINT NOT NULL, stripe INT NOT NULL, balance_cents BIGINT NOT NULL,"
                 + " PRIMARY KEY (seller_id, stripe)"));
+    if (messages != null) {
+      statements.add(createTableStatement(messages.name(), MessageTable.DEFINITIONS));
+    }
     try (RetryingConnection retryingConnection = target.openRetryingConnection()) {
       return retryingConnection.run(connection -> {
         for (String statement : statements) {
@@ -98,11 +128,19 @@ public final class Loader {
   }
 
   /** Returns ranges that each have one batch on every shard. */
-  private List<KeyRange> getOwnedRanges(int keyCount, int batchKeyCount, KeyDistribution keys) {
-    return new KeyRange(1, keyCount)
-        .split(batchKeyCount * target.shardCount()).stream()
-            .filter(keys.getOwnedRange()::overlaps)
-            .toList();
+  private List<KeyRange> getOwnedRanges(LoadedTable table) {
+    KeyRange keys = new KeyRange(1, table.keyCount());
+    if (table.equals(messages)) {
+      return dataset.getClientIndex() == 0
+          ? keys.split(MESSAGES_PER_BATCH * target.shardCount())
+          : List.of();
+    }
+    boolean hasStripes = table.name().equals(BALANCE_TABLE);
+    int batchKeyCount = BATCH_ROW_COUNT / (hasStripes ? Dataset.BALANCE_STRIPE_COUNT : 1);
+    KeyDistribution distribution = hasStripes ? dataset.getSellerKeys() : dataset.getRowKeys();
+    return keys.split(batchKeyCount * target.shardCount()).stream()
+        .filter(distribution.getOwnedRange()::overlaps)
+        .toList();
   }
 
   private void insertBatches(
@@ -152,13 +190,26 @@ public final class Loader {
     }
   }
 
-  private static String formatRow(VersionedRow row) {
-    return "(" + row.key() + "," + row.version() + "," + row.amount() + ",'" + row.text() + "')";
+  private static String formatRows(List<Object[]> rows) {
+    StringJoiner text = new StringJoiner(",");
+    for (Object[] row : rows) {
+      StringJoiner values = new StringJoiner(",", "(", ")");
+      for (Object value : row) {
+        values.add(value instanceof String ? "'" + value + "'" : value.toString());
+      }
+      text.add(values.toString());
+    }
+    return text.toString();
   }
 
-  private static String formatBalanceRows(long sellerId) {
-    return IntStream.range(0, Dataset.BALANCE_STRIPE_COUNT)
-        .mapToObj(stripe -> "(" + sellerId + "," + stripe + ",0)")
-        .collect(Collectors.joining(","));
+  private static List<Object[]> listValues(VersionedRow row) {
+    return List.<Object[]>of(
+        new Object[] {row.key(), row.version(), row.amount(), requireNonNull(row.text())});
+  }
+
+  private static List<Object[]> listBalanceValues(long sellerId) {
+    return LongStream.range(0, Dataset.BALANCE_STRIPE_COUNT)
+        .mapToObj(stripe -> new Object[] {sellerId, stripe, 0L})
+        .toList();
   }
 }

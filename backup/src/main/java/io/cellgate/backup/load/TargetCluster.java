@@ -1,8 +1,9 @@
-package io.cellgate.backup.restore;
+package io.cellgate.backup.load;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.cellgate.backup.BackupException;
 import io.cellgate.backup.ParallelTasks;
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
@@ -15,8 +16,10 @@ import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.Transaction;
 import io.cellgate.core.shard.TransactionOptions;
+import io.cellgate.core.topology.ReplicaSpec;
 import io.cellgate.core.topology.RouterSpec;
 import io.cellgate.core.topology.Topology;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.export.cut.NodeClient;
 import io.cellgate.router.cache.ResultStore;
 import io.cellgate.router.client.RoutedCluster;
@@ -25,17 +28,25 @@ import io.cellgate.server.admin.ClusterAdmin;
 import io.cellgate.server.admin.PlacementView;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.sql.catalog.Catalog;
+import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.CatalogReader;
+import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.catalog.EmptyTableScan;
 import io.cellgate.transport.Network;
 import io.cellgate.transport.multiplex.Multiplexer;
 import io.cellgate.transport.netty.Credentials;
 import io.cellgate.transport.netty.EventLoops;
 import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.NettyNetwork;
+import io.cellgate.transport.protocol.CutRequest;
+import io.cellgate.transport.protocol.ReadOptions;
 import io.cellgate.transport.protocol.ReplicaRequest;
+import io.cellgate.transport.protocol.Reply;
+import io.cellgate.transport.protocol.Request;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,6 +65,7 @@ import org.jspecify.annotations.Nullable;
 public final class TargetCluster implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final long LOCK_WAIT_TIMEOUT_NANOS = SECONDS.toNanos(10);
+  private static final long REPLICA_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final List<ClusterError> RETRYABLE_ERRORS =
       List.of(
           ClusterError.CONFLICT,
@@ -72,6 +84,7 @@ public final class TargetCluster implements AutoCloseable {
   private final NettyEventLoop loop = loops.getLoops().getFirst();
   private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
   private final AtomicLong position = new AtomicLong();
+  private final CatalogCache catalogs = new CatalogCache();
   private final ClusterAdmin admin;
   private final NodeClient nodes;
   private final Cluster cluster;
@@ -108,12 +121,12 @@ public final class TargetCluster implements AutoCloseable {
     var _ = timer.scheduleWithFixedDelay(admin::refreshConfig, 2, 2, SECONDS);
   }
 
-  int getShardCount() {
+  public int getShardCount() {
     return cluster.getShardCount();
   }
 
   /** Lets replicas shorten their history until the result is cancelled. See journal/backup.md. */
-  Future<?> startBulkLoad() {
+  public Future<?> startBulkLoad() {
     return timer.scheduleWithFixedDelay(
         () -> nodes.sendToAll(_ -> new ReplicaRequest.ShortenHistory()),
         0,
@@ -122,18 +135,18 @@ public final class TargetCluster implements AutoCloseable {
   }
 
   /** Returns a token that covers every transaction so far. */
-  String getToken() {
+  public String getToken() {
     return PositionToken.encode(clusterId, position.get());
   }
 
   /** Commits {@code requests}, which have one page each and are idempotent, as one transaction. */
-  List<Page> commitRequests(List<ShardRequest> requests) throws InterruptedException {
+  public List<Page> commitRequests(List<ShardRequest> requests) throws InterruptedException {
     return runTransaction(
         (transaction, callback) -> transaction.executeAndCommit(requests, callback));
   }
 
   /** Like {@link #commitRequests}, but rolls back if {@code findError} returns an error. */
-  List<Page> commitIfValid(
+  public List<Page> commitIfValid(
       List<ShardRequest> requests, Function<List<Page>, @Nullable DatabaseException> findError)
       throws InterruptedException {
     return runTransaction((transaction, callback) ->
@@ -153,12 +166,12 @@ public final class TargetCluster implements AutoCloseable {
   }
 
   /** Like {@link #commitRequests}, but always rolls back. */
-  List<Page> executeAndRollBack(List<ShardRequest> requests) throws InterruptedException {
+  public List<Page> executeAndRollBack(List<ShardRequest> requests) throws InterruptedException {
     return runTransaction((transaction, callback) -> transaction.execute(requests, callback));
   }
 
   /** Like {@link #commitRequests}, with one round trip for each of {@code batches}. */
-  void commitBatches(List<List<ShardRequest>> batches) throws InterruptedException {
+  public void commitBatches(List<List<ShardRequest>> batches) throws InterruptedException {
     this.<List<Page>>runTransaction(
         (transaction, callback) -> executeBatches(transaction, batches.iterator(), callback));
   }
@@ -177,19 +190,97 @@ public final class TargetCluster implements AutoCloseable {
     }
   }
 
-  Catalog readCatalog() throws InterruptedException {
+  public Catalog readCatalog() throws InterruptedException {
     return runTransaction(
         (transaction, callback) -> CatalogReader.readCatalog(transaction, 0, callback));
   }
 
+  public static BackupException createUnfinalizedError() {
+    return new BackupException(
+        "loading table files needs cluster version 9; run 'cellgate cluster finalize-upgrade' first");
+  }
+
+  /** Returns whether the cluster's version allows table files in its logs. */
+  public boolean hasIngestion() throws InterruptedException {
+    // The first request tells this process the cluster version.
+    var _ = readCatalog();
+    return ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_9);
+  }
+
+  /** Runs a catalog change, again after an error that allows it, and returns the new catalog. */
+  Catalog changeCatalog(BiConsumer<DdlExecutor, Callback<Catalog>> change)
+      throws InterruptedException {
+    Catalog changed =
+        runOnLoop(callback -> change.accept(new DdlExecutor(cluster, loop, catalogs), callback));
+    position.accumulateAndGet(changed.getPosition(), Math::max);
+    return changed;
+  }
+
+  boolean isTableEmpty(Catalog catalog, long tableId) throws InterruptedException {
+    return runOnLoop(
+        callback -> EmptyTableScan.start(cluster, catalog, tableId, position.get(), callback));
+  }
+
+  int getNodeCount() {
+    return (int)
+        nodes.getTopology().getReplicas().stream().map(ReplicaSpec::nodeId).distinct().count();
+  }
+
+  /** Returns the node of the primary of {@code shard}, or an empty string while it has none. */
+  String getPrimaryNodeId(int shard) {
+    return loop.callAndWait(() ->
+        Optional.ofNullable(cluster.findReplicaId(shard, /* primary= */ true))
+            .map(nodes.getTopology()::getProcessId)
+            .orElse(""));
+  }
+
+  /** See {@link Cluster#acquireJobPermit}. */
+  void acquireJobPermit(int shard, long costNanos) throws InterruptedException {
+    this.<Boolean>runOnLoop(
+        callback -> cluster.acquireJobPermit(shard, costNanos, () -> callback.onSuccess(true)));
+  }
+
+  /** Commits {@code request}, and waits until its shard's running replicas have applied it. */
+  void commitOnAllReplicas(ShardRequest request) throws InterruptedException {
+    long commitPosition =
+        this.<Long>runTransaction((transaction, callback) ->
+            transaction.executeAndCommit(
+                List.of(request),
+                Callback.of(
+                    _ -> callback.onSuccess(transaction.getPosition()), callback::onFailure)));
+    waitForReplicas(request.shard(), commitPosition);
+  }
+
+  /** Waits until the running replicas have applied every transaction so far. */
+  void waitForAllReplicas() throws InterruptedException {
+    ParallelTasks.runForShards(getShardCount(), shard -> waitForReplicas(shard, position.get()));
+  }
+
+  private void waitForReplicas(int shard, long commitPosition) throws InterruptedException {
+    // A replica that is down or recovering answers at once.
+    Request wait =
+        new CutRequest.GetLogIndex(
+            new ReadOptions(commitPosition, Cluster.MAX_STALENESS_NANOS, REPLICA_TIMEOUT_NANOS));
+    for (Future<Reply> reply :
+        nodes.getTopology().getReplicas(shard).stream()
+            .map(replica -> nodes.call(replica, wait))
+            .toList()) {
+      ParallelTasks.getResult(reply);
+    }
+  }
+
   private <T> T runTransaction(BiConsumer<Transaction, Callback<T>> body)
       throws InterruptedException {
+    return runOnLoop(callback -> startAttempt(body, callback));
+  }
+
+  private <T> T runOnLoop(Consumer<Callback<T>> startAttempt) throws InterruptedException {
     long startNanoTime = System.nanoTime();
     while (true) {
       CompletableFuture<T> result = new CompletableFuture<>();
       Consumer<Throwable> onFailure = result::completeExceptionally;
       failureListeners.add(onFailure);
-      loop.execute(() -> startAttempt(body, result));
+      loop.execute(() -> startAttempt.accept(Callback.of(result::complete, onFailure::accept)));
       try {
         return ParallelTasks.getResult(result);
       } catch (DatabaseException error) {
@@ -204,8 +295,7 @@ public final class TargetCluster implements AutoCloseable {
     }
   }
 
-  private <T> void startAttempt(
-      BiConsumer<Transaction, Callback<T>> body, CompletableFuture<T> result) {
+  private <T> void startAttempt(BiConsumer<Transaction, Callback<T>> body, Callback<T> callback) {
     Transaction transaction =
         cluster.beginTransaction(new TransactionOptions(position.get(), LOCK_WAIT_TIMEOUT_NANOS));
     body.accept(
@@ -214,11 +304,11 @@ public final class TargetCluster implements AutoCloseable {
             value -> {
               position.accumulateAndGet(transaction.getPosition(), Math::max);
               transaction.close();
-              result.complete(value);
+              callback.onSuccess(value);
             },
             error -> {
               transaction.close();
-              result.completeExceptionally(error);
+              callback.onFailure(error);
             }));
   }
 
