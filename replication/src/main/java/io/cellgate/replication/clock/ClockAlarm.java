@@ -21,11 +21,16 @@ public final class ClockAlarm {
      * is a proof: a peer whose clock kept pace with this one has missed the time too.
      */
     WALL_AND_PEER_CLOCK,
+    /**
+     * The position clock has stepped, and the clocks of two peers have gained meanwhile. That is a
+     * proof also if nothing corrects the wall clock.
+     */
+    TWO_PEER_CLOCKS,
     /** A peer remembers what this process does not. That is a proof, whatever the clocks say. */
     PEER_MEMORY;
 
     boolean isProof() {
-      return this == WALL_AND_PEER_CLOCK || this == PEER_MEMORY;
+      return this == WALL_AND_PEER_CLOCK || this == TWO_PEER_CLOCKS || this == PEER_MEMORY;
     }
   }
 

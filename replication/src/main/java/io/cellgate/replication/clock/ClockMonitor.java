@@ -44,6 +44,12 @@ public final class ClockMonitor {
     /** The peer can know no later reading of this clock, unless this machine was reverted. */
     long lastGivenTime;
 
+    /** When this process last found that the peer's clock had gained. */
+    long lastGainTime = Long.MIN_VALUE;
+
+    /** No gain of the peer confirms a step after this time, which the end of an alarm sets. */
+    long confirmationDeadline = Long.MAX_VALUE;
+
     Peer(long lastGivenTime) {
       this.lastGivenTime = lastGivenTime;
     }
@@ -67,6 +73,9 @@ public final class ClockMonitor {
 
   /** No gain confirms that step after this time, which the first end of its alarm sets. */
   private long confirmationDeadline = Long.MAX_VALUE;
+
+  /** The time of the last alarm about a step of this machine's clocks. */
+  private long lastStepTime = Long.MIN_VALUE;
 
   private long lastProofTime = Response.NO_PROOF;
 
@@ -117,6 +126,7 @@ public final class ClockMonitor {
     recordWallStep(newWallOffsetNanos - wallOffsetNanos);
     wallOffsetNanos = newWallOffsetNanos;
     if (stepNanos >= TOLERANCE_NANOS) {
+      lastStepTime = now;
       raiseAlarm(
           unconfirmedStepTime == now ? Evidence.WALL_CLOCK : Evidence.LOCAL_CLOCK,
           "the wall clock or the position clock stepped by " + stepNanos + " ns");
@@ -135,13 +145,17 @@ public final class ClockMonitor {
    * later with the same evidence could only stop its shard.
    */
   public void recordAlarmEnd() {
-    confirmationDeadline =
-        Math.min(confirmationDeadline, loop.nanoTime() + CONFIRMATION_TIMEOUT_NANOS);
+    long deadline = loop.nanoTime() + CONFIRMATION_TIMEOUT_NANOS;
+    confirmationDeadline = Math.min(confirmationDeadline, deadline);
+    for (Peer peer : peers.values()) {
+      peer.confirmationDeadline = Math.min(peer.confirmationDeadline, deadline);
+    }
   }
 
   /**
    * A gain alone can be a fault of the peer's clock, or repeat the evidence of a suspension that
-   * has been handled. So only the first one whose interval has a wall clock step is a proof.
+   * has been handled. So a proof is only the first one whose interval has a wall clock step, or one
+   * whose interval has a step of any clock and the gain of another peer.
    */
   private void reportGain(String peerId, long gainNanos, long intervalStart) {
     checkClocks();
@@ -149,8 +163,19 @@ public final class ClockMonitor {
     if (unconfirmedStepTime >= intervalStart && loop.nanoTime() < confirmationDeadline) {
       unconfirmedStepTime = Long.MIN_VALUE;
       evidence = Evidence.WALL_AND_PEER_CLOCK;
+    } else if (lastProofTime < intervalStart
+        && lastStepTime >= intervalStart
+        && loop.nanoTime() < getPeer(peerId).confirmationDeadline
+        && hasOtherGainSince(peerId, intervalStart)) {
+      evidence = Evidence.TWO_PEER_CLOCKS;
     }
+    getPeer(peerId).lastGainTime = loop.nanoTime();
     raiseAlarm(evidence, "the clock of " + peerId + " gained " + gainNanos + " ns");
+  }
+
+  private boolean hasOtherGainSince(String peerId, long time) {
+    return peers.entrySet().stream()
+        .anyMatch(peer -> !peer.getKey().equals(peerId) && peer.getValue().lastGainTime >= time);
   }
 
   /** Raises an alarm that no clock can refute: a peer holds what this process has forgotten. */
@@ -222,6 +247,7 @@ public final class ClockMonitor {
       }
     }
     peer.latest = sample;
+    peer.confirmationDeadline = Long.MAX_VALUE;
     peer.lastProofTime = response.lastProofTime();
     peer.lastReading = sample.reading();
   }

@@ -145,6 +145,51 @@ final class RevertedMachineTest {
     shard.waitUntilHealthy();
   }
 
+  /** Nothing corrects the wall clock of replica 4, and only it reaches replicas 0 and 1. */
+  @Test
+  void revertedPeersDoNotRefuteASuspensionThatTwoPeersHaveConfirmed() {
+    List<SimulatedReplica> reverted = shard.getReplicas(2, 3);
+    shard.runFor(3000);
+    Cancellable suspension = shard.getReplica(4).machine.suspend(/* keepsWallClock= */ false);
+    List<MachineSnapshot> snapshots =
+        reverted.stream().map(SimulatedReplica::createMachineSnapshot).toList();
+    EntryId entry = shard.write(shard.getReplica(0), 100);
+    shard.waitUntil("the commit", () -> shard.invariants.isCommitted(entry));
+    shard.runFor(5000);
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::kill);
+    for (int index = 0; index < reverted.size(); index++) {
+      SimulatedReplica replica = reverted.get(index);
+      replica.machine.rewindClock(
+          replica.revertTo(snapshots.get(index)), /* keepsWallClock= */ true);
+    }
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::start);
+    suspension.cancel();
+    shard.runFor(300);
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::kill);
+    reverted.forEach(SimulatedReplica::start);
+
+    shard.assertNoProgress();
+    assertThat(shard.getReplica(4).isVerified()).isFalse();
+    shard.getReplicas(0, 1).forEach(SimulatedReplica::start);
+    shard.waitUntilHealthy();
+  }
+
+  @Test
+  void twoReturningPeersDoNotRepeatTheProofOfASuspension() {
+    shard.runFor(3000);
+    shard.getReplicas(3, 4).forEach(SimulatedReplica::kill);
+    List<Cancellable> suspensions =
+        shard.getReplicas(0, 1, 2).stream()
+            .map(replica -> replica.machine.suspend(/* keepsWallClock= */ true))
+            .toList();
+    shard.runFor(8000);
+    suspensions.forEach(Cancellable::cancel);
+    shard.runFor(5000);
+    shard.getReplicas(3, 4).forEach(SimulatedReplica::start);
+
+    assertReplicasStayVerified(0, 1, 2);
+  }
+
   @Test
   void jumpOfOnePeersMonotonicClockLeavesTheOthersVerified() {
     shard.runFor(3000);
