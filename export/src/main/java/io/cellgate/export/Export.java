@@ -16,7 +16,6 @@ import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.transport.protocol.SnapshotKind;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -81,13 +80,14 @@ public final class Export {
    */
   public static Optional<Manifest> runExport(
       NodeClient client,
-      Path outputDirectory,
+      OutputStore store,
       ExportDefinition definition,
       ExportOptions options,
       PrintWriter progress)
       throws IOException, InterruptedException {
-    try (OutputDirectory directory = new OutputDirectory(outputDirectory)) {
-      return new Export(client, directory, definition, options, progress).runWorker();
+    try {
+      return new Export(client, new OutputDirectory(store), definition, options, progress)
+          .runWorker();
     } catch (DatabaseException e) {
       throw new ExportException(e.getMessage(), e);
     }
@@ -149,7 +149,7 @@ public final class Export {
     checkResumeOption();
   }
 
-  private void checkResumeOption() {
+  private void checkResumeOption() throws IOException {
     if (mayHaveEarlierJob && directory.isResumeRequired()) {
       throw new ExportException(
           directory.getRoot() + " holds an unfinished export; add --resume to continue it");
@@ -210,7 +210,7 @@ public final class Export {
     }
   }
 
-  private ExportJob waitForJob() throws IOException, InterruptedException {
+  private ExportJob waitForJob() throws InterruptedException {
     long startNanoTime = System.nanoTime();
     while (System.nanoTime() - startNanoTime < options.timeout().toNanos()) {
       Thread.sleep(JOB_POLL_INTERVAL);

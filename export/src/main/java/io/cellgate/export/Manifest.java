@@ -29,6 +29,7 @@ public record Manifest(
     @Nullable Since since,
     List<Shard> shards,
     List<Table> tables) {
+  public static final String FILE_NAME = "manifest.json";
   static final int VERSION = 2;
 
   /** The cut to whose export the changes apply. */

@@ -1,161 +1,126 @@
 package io.cellgate.export;
 
+import static io.cellgate.export.OutputStore.NO_SHARD;
+import static io.cellgate.export.OutputStore.WORK_DIRECTORY;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import io.cellgate.core.auth.PrivateFiles;
+import io.cellgate.export.OutputStore.PendingFile;
 import io.cellgate.export.format.FileFormat;
 import io.cellgate.transport.netty.Sha256;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.URLEncoder;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.UUID;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of an export, which all of its workers share. A file is written under {@code .work} and
- * gets its final name only when it is complete and durable.
- *
- * <p>The path can come to name another export's directory. So each temporary file has a name of
- * this process's own, and the directory is checked after its creation: the rename then succeeds
- * only in the right one.
+ * The files of an export, which all of its workers share. A file gets its name only when it is
+ * complete and durable. The location can come to hold another export, so it is checked after each
+ * file's creation and before its publication. See journal/export-to-s3.md.
  *
  * <pre>
  * TABLE/shard-SSSS-PPPPP.parquet   manifest.json
- * .work/job.json   .work/shard-S.json   .work/shard-S.RUN.tmp   .work/lock
- * .work/worker-I   .work/resume-required
+ * .work/job.json   .work/shard-S.json   .work/worker-I   .work/resume-required
  * </pre>
  */
-final class OutputDirectory implements AutoCloseable {
+final class OutputDirectory {
   private static final ObjectMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
-  private static final String WORK_DIRECTORY = ".work";
-  private static final String RESUME_REQUIRED_MARKER = "resume-required";
+  private static final String JOB_FILE = WORK_DIRECTORY + "/job.json";
+  private static final String RESUME_REQUIRED_MARKER = WORK_DIRECTORY + "/resume-required";
   private static final int MAX_FILE_NAME_BYTES = 255;
 
-  private final Path root;
-  private final Path workDirectory;
-  private final UUID runId = UUID.randomUUID();
-  private @Nullable FileChannel lockFile;
-  private @Nullable Object lockFileKey;
+  private final OutputStore store;
+
+  /** Keeps a late write of another process from replacing one of this process's data files. */
+  private final String runSuffix;
 
   /** The job that this process has found or written. */
   private @Nullable ExportJob ownJob;
 
-  OutputDirectory(Path root) {
-    this.root = root.toAbsolutePath().normalize();
-    this.workDirectory = this.root.resolve(WORK_DIRECTORY);
+  OutputDirectory(OutputStore store) {
+    this.store = store;
+    runSuffix =
+        store.allowsLateWrites()
+            ? "-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong())
+            : "";
   }
 
-  Path getRoot() {
-    return root;
+  /** Returns the path or URL, for messages. */
+  String getRoot() {
+    return store.getLocation("");
   }
 
   /** Takes the directory for a new export, which must not mix with any other files. */
   void claimForNewExport() throws IOException {
-    PrivateFiles.createDirectories(root);
-    try (Stream<Path> entries = Files.list(root)) {
-      if (entries.anyMatch(entry -> !entry.equals(workDirectory))) {
-        throw new ExportException(root + " is not empty; choose another --output");
-      }
+    if (!store.listNames("").stream().allMatch(WORK_DIRECTORY::equals)) {
+      throw new ExportException(getRoot() + " is not empty; choose another --output");
     }
-    if (!tryLock(0) || findJob() != null) {
-      throw new ExportException("another process is starting an export in " + root);
+    if (!store.tryLockShard(NO_SHARD) || findJob() != null) {
+      throw new ExportException("another process is starting an export in " + getRoot());
     }
-    syncPath(requireNonNull(root.getParent()));
   }
 
-  /** Takes {@code shard} until this object is closed; false if another process has it. */
+  /** Takes {@code shard} until the store is closed; false if another process has it. */
   boolean tryLockShard(int shard) throws IOException {
     requireSameDirectory();
-    if (!tryLock(shard + 1L)) {
-      return false;
-    }
-    try (DirectoryStream<Path> abandonedFiles =
-        Files.newDirectoryStream(workDirectory, "shard-" + shard + ".*tmp")) {
-      for (Path file : abandonedFiles) {
-        Files.deleteIfExists(file);
-      }
-    }
-    return true;
+    return store.tryLockShard(shard);
   }
 
   /** Records that {@code workerIndex} takes part in the job; false if it has before. */
   boolean markWorkerStarted(int workerIndex) throws IOException {
-    return createMarker("worker-" + workerIndex);
+    return store.createMarker(WORK_DIRECTORY + "/worker-" + workerIndex);
   }
 
   /** Records that a new export was requested in this directory, and refused. */
   void markResumeRequired() throws IOException {
-    var _ = createMarker(RESUME_REQUIRED_MARKER);
+    var _ = store.createMarker(RESUME_REQUIRED_MARKER);
   }
 
-  boolean isResumeRequired() {
-    return Files.exists(workDirectory.resolve(RESUME_REQUIRED_MARKER));
+  boolean isResumeRequired() throws IOException {
+    return store.readFile(RESUME_REQUIRED_MARKER) != null;
   }
 
-  private boolean createMarker(String name) throws IOException {
-    try {
-      PrivateFiles.openOutput(workDirectory.resolve(name), CREATE_NEW).close();
-    } catch (FileAlreadyExistsException _) {
-      return false;
-    }
-    syncPath(workDirectory);
-    return true;
-  }
-
-  @Nullable ExportJob findJob() throws IOException {
+  @Nullable ExportJob findJob() {
     ownJob = readJob();
     return ownJob;
   }
 
-  private @Nullable ExportJob readJob() throws IOException {
-    ExportJob job = readJson(workDirectory.resolve("job.json"), ExportJob.class);
+  private @Nullable ExportJob readJob() {
+    ExportJob job = readJson(JOB_FILE, ExportJob.class);
     if (job != null && (job.version() < 1 || job.version() > ExportJob.VERSION)) {
       throw new ExportException(
           "the export in %s has format version %s, expected 1 to %s"
-              .formatted(root, job.version(), ExportJob.VERSION));
+              .formatted(getRoot(), job.version(), ExportJob.VERSION));
     }
     return job;
   }
 
   void writeJob(ExportJob job) throws IOException {
-    writeJson(workDirectory.resolve("job.json"), job);
+    writeJson(NO_SHARD, JOB_FILE, job);
     ownJob = job;
-    syncPath(root);
   }
 
-  ShardProgress readState(int shard) throws IOException {
+  ShardProgress readState(int shard) {
     return Objects.requireNonNullElse(
-        readJson(getStateFile(shard), ShardProgress.class), ShardProgress.INITIAL);
+        readJson(formatStateName(shard), ShardProgress.class), ShardProgress.INITIAL);
   }
 
   void writeState(int shard, ShardProgress state) throws IOException {
-    writeJson(getStateFile(shard), state);
+    writeJson(shard, formatStateName(shard), state);
   }
 
-  @Nullable Manifest findManifest() throws IOException {
-    Manifest manifest = readJson(root.resolve("manifest.json"), Manifest.class);
+  @Nullable Manifest findManifest() {
+    Manifest manifest = readJson(Manifest.FILE_NAME, Manifest.class);
     if (manifest != null && ownJob != null && manifest.position() != ownJob.cut().position()) {
       throw createReplacedError();
     }
@@ -163,97 +128,85 @@ final class OutputDirectory implements AutoCloseable {
   }
 
   /** Writes {@code manifest}, after checking that each of its files is still there. */
-  void writeManifest(Manifest manifest) throws IOException {
+  void writeManifest(Manifest manifest) throws IOException, InterruptedException {
     requireFiles(manifest);
-    writeJson(root.resolve("manifest.json"), manifest);
+    if (store.allowsLateWrites()) {
+      Manifest stored = findManifest();
+      if (stored != null && !stored.equals(manifest)) {
+        throw new ExportException("another process has completed the export in " + getRoot());
+      }
+      for (Manifest.Table table : manifest.tables()) {
+        deleteUnlistedFiles(table);
+      }
+    }
+    writeJson(NO_SHARD, Manifest.FILE_NAME, manifest);
   }
 
-  void requireFiles(Manifest manifest) throws IOException {
-    for (Manifest.Table table : manifest.tables()) {
-      for (Manifest.DataFile file : table.files()) {
-        Path path = root.resolve(file.path());
-        if (!Files.exists(path) || Files.size(path) != file.byteCount()) {
-          throw new ExportException(
-              path + " was deleted or changed; start a new export in an empty directory");
-        }
+  /** Readers that take every file of the directory would repeat their rows. */
+  private void deleteUnlistedFiles(Manifest.Table table) throws IOException {
+    String directory = encodeDirectoryName(table.name());
+    Set<String> paths =
+        table.files().stream().map(Manifest.DataFile::path).collect(Collectors.toSet());
+    for (String name : store.listNames(directory)) {
+      if (name.startsWith("shard-") && !paths.contains(directory + "/" + name)) {
+        deleteFile(directory + "/" + name);
       }
     }
   }
 
-  /** Starts the temporary file of {@code shard} anew. */
-  OutputStream createTemporaryFile(int shard) throws IOException {
-    return openTemporaryFile(getTemporaryFile(shard));
+  void requireFiles(Manifest manifest) throws IOException, InterruptedException {
+    Manifest.DataFile changed =
+        store.findChangedFile(
+            manifest.tables().stream().flatMap(table -> table.files().stream()).toList());
+    if (changed != null) {
+      throw new ExportException(
+          store.getLocation(changed.path())
+              + " was deleted or changed; start a new export in an empty directory");
+    }
   }
 
-  private OutputStream openTemporaryFile(Path file) throws IOException {
+  PendingFile createFile(int shard) throws IOException {
     requireSameDirectory();
-    OutputStream output = PrivateFiles.openOutput(file, CREATE_NEW);
+    PendingFile file = store.createFile(shard);
     try {
       requireSameDirectory();
-      return output;
+      return file;
     } catch (IOException | RuntimeException e) {
-      output.close();
+      file.close();
       throw e;
     }
   }
 
+  /** Gives {@code file} the name {@code path}. */
+  void publishFile(PendingFile file, String path) throws IOException {
+    requireSameDirectory();
+    file.publishFile(path);
+  }
+
   private void requireSameDirectory() throws IOException {
-    if ((ownJob != null && !ownJob.equals(readJob()))
-        || (lockFile != null && !Objects.equals(lockFileKey, findLockFileKey()))) {
+    if ((ownJob != null && !ownJob.equals(readJob())) || store.isReplaced()) {
       throw createReplacedError();
     }
   }
 
-  private @Nullable Object findLockFileKey() throws IOException {
-    try {
-      return Files.readAttributes(workDirectory.resolve("lock"), BasicFileAttributes.class)
-          .fileKey();
-    } catch (NoSuchFileException _) {
-      return null;
-    }
-  }
-
   private ExportException createReplacedError() {
-    return new ExportException(root + " was moved, deleted or replaced while this export ran");
+    return new ExportException(getRoot() + " was moved, deleted or replaced while this export ran");
   }
 
   void deleteFile(String relativePath) throws IOException {
     requireSameDirectory();
-    Path path = root.resolve(relativePath);
-    if (Files.deleteIfExists(path)) {
-      syncPath(requireNonNull(path.getParent()));
-    }
-  }
-
-  Path getTemporaryFile(int shard) {
-    return workDirectory.resolve("shard-" + shard + "." + runId + ".tmp");
-  }
-
-  /** Gives the shard's temporary file its final name, and returns that relative to the root. */
-  String publishFile(String table, int shard, int part, FileFormat format) throws IOException {
-    requireSameDirectory();
-    String path = formatFilePath(table, shard, part, format);
-    PrivateFiles.createDirectories(root.resolve(encodeDirectoryName(table)));
-    syncPath(root);
-    moveDurably(getTemporaryFile(shard), root.resolve(path));
-    return path;
-  }
-
-  @Override
-  public void close() throws IOException {
-    if (lockFile != null) {
-      lockFile.close();
-    }
+    store.deleteFile(relativePath);
   }
 
   /** Returns the final name of a data file, relative to the root. */
-  static String formatFilePath(String table, int shard, int part, FileFormat format) {
+  String formatFilePath(String table, int shard, int part, FileFormat format) {
     return String.format(
         Locale.ROOT,
-        "%s/shard-%04d-%05d.%s",
+        "%s/shard-%04d-%05d%s.%s",
         encodeDirectoryName(table),
         shard,
         part,
+        runSuffix,
         format.getExtension());
   }
 
@@ -264,56 +217,43 @@ final class OutputDirectory implements AutoCloseable {
       return name;
     }
     // No name that fits has a tilde, which the encoder escapes.
-    String suffix = "~" + HexFormat.of().formatHex(Sha256.computeDigest(table));
+    String suffix = "~" + computeChecksum(table);
     return name.substring(0, MAX_FILE_NAME_BYTES - suffix.length()) + suffix;
   }
 
-  /** All locks are ranges of one file, since closing any descriptor of a file drops its locks. */
-  private boolean tryLock(long offset) throws IOException {
-    if (lockFile == null) {
-      PrivateFiles.createDirectories(workDirectory);
-      lockFile = FileChannel.open(workDirectory.resolve("lock"), CREATE, WRITE);
-      lockFileKey = findLockFileKey();
-    }
-    try {
-      return lockFile.tryLock(offset, 1, false) != null;
-    } catch (OverlappingFileLockException _) {
-      return false;
-    }
+  /** A late write of another export in the same location must not pass for this one's progress. */
+  private String formatStateName(int shard) {
+    ExportJob job = requireNonNull(ownJob);
+    String suffix =
+        store.allowsLateWrites()
+            ? "."
+                + computeChecksum(
+                    job.startTime()
+                        + job.cut().snapshotId()
+                        + MAPPER.<JsonNode>valueToTree(job.definition()))
+            : "";
+    return WORK_DIRECTORY + "/shard-" + shard + suffix + ".json";
   }
 
-  private Path getStateFile(int shard) {
-    return workDirectory.resolve("shard-" + shard + ".json");
+  private static String computeChecksum(String text) {
+    return HexFormat.of().formatHex(Sha256.computeDigest(text));
   }
 
-  private static <T> @Nullable T readJson(Path file, Class<T> type) throws IOException {
+  private <T> @Nullable T readJson(String name, Class<T> type) {
     try {
-      return MAPPER.readValue(Files.readAllBytes(file), type);
-    } catch (NoSuchFileException _) {
-      return null;
+      byte[] content = store.readFile(name);
+      return content == null ? null : MAPPER.readValue(content, type);
     } catch (IOException e) {
-      throw new ExportException("cannot read " + file + ": " + e.getMessage(), e);
+      throw new ExportException(
+          "cannot read " + store.getLocation(name) + ": " + e.getMessage(), e);
     }
   }
 
-  private void writeJson(Path file, Object value) throws IOException {
-    Path temporaryFile = workDirectory.resolve(UUID.randomUUID() + ".tmp");
+  private void writeJson(int shard, String name, Object value) throws IOException {
     String text = MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";
-    try (OutputStream output = openTemporaryFile(temporaryFile)) {
-      output.write(text.getBytes(UTF_8));
-    }
-    moveDurably(temporaryFile, file);
-  }
-
-  private static void moveDurably(Path source, Path target) throws IOException {
-    syncPath(source);
-    Files.move(source, target, ATOMIC_MOVE);
-    syncPath(requireNonNull(target.getParent()));
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, READ)) {
-      channel.force(true);
+    try (PendingFile file = createFile(shard)) {
+      file.getOutput().write(text.getBytes(UTF_8));
+      file.publishFile(name);
     }
   }
 }

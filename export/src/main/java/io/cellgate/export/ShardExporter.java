@@ -10,8 +10,6 @@ import io.cellgate.sql.program.ExportProgram;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -87,7 +85,7 @@ final class ShardExporter {
       int part = stored.getFiles(stored.tableIndex()).size();
       context
           .directory()
-          .deleteFile(OutputDirectory.formatFilePath(table, shard, part, context.format()));
+          .deleteFile(context.directory().formatFilePath(table, shard, part, context.format()));
     }
     return upgraded;
   }
@@ -123,24 +121,24 @@ final class ShardExporter {
   /** After a crash before the state is stored, the next run replaces the file of the same name. */
   private void exportFile(TablePlan plan) throws IOException, InterruptedException {
     OutputDirectory directory = context.directory();
-    Path temporaryFile = directory.getTemporaryFile(shard);
-    MessageDigest digest = createDigest();
-    long rowCount;
-    try (OutputStream output =
-            new BufferedOutputStream(
-                new DigestOutputStream(directory.createTemporaryFile(shard), digest),
-                FILE_BUFFER_BYTES);
-        RowWriter writer =
-            context.format().createWriter(output, plan.getColumns(), context.bufferBytes())) {
-      rowCount = copyRows(plan, writer);
-    }
-    long byteCount = Files.size(temporaryFile);
     int part = state.getFiles(state.tableIndex()).size();
-    String path = directory.publishFile(plan.getName(), shard, part, context.format());
-    String checksum = HexFormat.of().formatHex(digest.digest());
-    state =
-        state.addFile(
-            new Manifest.DataFile(path, shard, rowCount, byteCount, checksum), position.nextKey());
+    String path = directory.formatFilePath(plan.getName(), shard, part, context.format());
+    MessageDigest digest = createDigest();
+    try (OutputStore.PendingFile file = directory.createFile(shard)) {
+      long rowCount;
+      try (OutputStream output =
+              new BufferedOutputStream(
+                  new DigestOutputStream(file.getOutput(), digest), FILE_BUFFER_BYTES);
+          RowWriter writer =
+              context.format().createWriter(output, plan.getColumns(), context.bufferBytes())) {
+        rowCount = copyRows(plan, writer);
+      }
+      String checksum = HexFormat.of().formatHex(digest.digest());
+      Manifest.DataFile dataFile =
+          new Manifest.DataFile(path, shard, rowCount, file.getSize(), checksum);
+      directory.publishFile(file, path);
+      state = state.addFile(dataFile, position.nextKey());
+    }
     directory.writeState(shard, state);
   }
 

@@ -1,6 +1,9 @@
 package io.cellgate.backup.store;
 
 import io.cellgate.backup.BackupException;
+import io.cellgate.core.auth.LocalPaths;
+import io.cellgate.export.LocalOutputStore;
+import io.cellgate.export.OutputStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -13,13 +16,25 @@ import org.jspecify.annotations.Nullable;
 public interface ObjectStore extends AutoCloseable {
   /** Opens a directory, or {@code s3://BUCKET/PREFIX} with the settings in {@code environment}. */
   static ObjectStore open(String location, Map<String, String> environment) {
-    if (location.startsWith(S3Store.SCHEME)) {
-      return new S3Store(location, environment);
+    return location.startsWith(S3Store.SCHEME)
+        ? new S3Store(location, environment)
+        : new DirectoryStore(parseDirectory(location));
+  }
+
+  /** Like {@link #open}, for the files of an export. */
+  static OutputStore openExportOutput(String location, Map<String, String> environment) {
+    return location.startsWith(S3Store.SCHEME)
+        ? new S3OutputStore(new S3Store(location, environment))
+        : new LocalOutputStore(parseDirectory(location));
+  }
+
+  private static Path parseDirectory(String location) {
+    try {
+      return LocalPaths.parsePath(location);
+    } catch (IllegalArgumentException e) {
+      throw new BackupException(
+          "'" + location + "' is neither a directory nor s3://BUCKET/PREFIX", e);
     }
-    if (location.isEmpty() || location.contains("://")) {
-      throw new BackupException("'" + location + "' is neither a directory nor s3://BUCKET/PREFIX");
-    }
-    return new DirectoryStore(Path.of(location));
   }
 
   /** Creates or replaces the file atomically and durably. */

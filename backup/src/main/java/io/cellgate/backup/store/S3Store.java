@@ -3,6 +3,7 @@ package io.cellgate.backup.store;
 import io.cellgate.backup.BackupException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -119,6 +121,10 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void writeFile(String name, byte[] content) {
+    writeFile(name, ByteBuffer.wrap(content));
+  }
+
+  void writeFile(String name, ByteBuffer content) {
     for (int attempt = 0; attempt < MAX_STALLED_UPLOADS; attempt++) {
       if (new Upload(content).runUnlessStalled(body -> putObject(name, body), stallTimeout)) {
         return;
@@ -136,15 +142,29 @@ final class S3Store implements ObjectStore {
         () -> client.putObject(request -> request.bucket(bucket).key(prefix + name), body));
   }
 
+  /** Returns null if the file does not exist. */
+  @Nullable Long findSize(String name) {
+    HeadObjectResponse response =
+        findObject(
+            name,
+            () -> client.headObject(request -> request.bucket(bucket).key(prefix + name)),
+            head -> head.contentLength() != null);
+    return response == null ? null : response.contentLength();
+  }
+
   @Override
   public byte @Nullable [] readFile(String name) {
+    ResponseBytes<GetObjectResponse> object =
+        findObject(
+            name,
+            () -> client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name)),
+            S3Store::hasWholeBody);
+    return object == null ? null : object.asByteArrayUnsafe();
+  }
+
+  private <T> @Nullable T findObject(String name, Supplier<T> request, Predicate<T> isComplete) {
     try {
-      return sendUntilComplete(
-              "read",
-              name,
-              () -> client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name)),
-              S3Store::hasWholeBody)
-          .asByteArrayUnsafe();
+      return sendUntilComplete("read", name, request, isComplete);
     } catch (BackupException e) {
       if (e.getCause() instanceof NoSuchKeyException) {
         return null;
@@ -155,7 +175,7 @@ final class S3Store implements ObjectStore {
 
   @Override
   public List<String> listNames(String directory) {
-    String start = prefix + directory + "/";
+    String start = directory.isEmpty() ? prefix : prefix + directory + "/";
     List<ListObjectsV2Response> pages =
         sendUntilComplete(
             "list",

@@ -1,9 +1,11 @@
 package io.cellgate.backup.store;
 
+import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import io.cellgate.backup.BackupException;
 import io.cellgate.backup.ParallelTasks;
-import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -16,10 +18,10 @@ import software.amazon.awssdk.core.sync.RequestBody;
 final class Upload {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-  private final byte[] content;
+  private final ByteBuffer content;
   private volatile long progressNanoTime = System.nanoTime();
 
-  Upload(byte[] content) {
+  Upload(ByteBuffer content) {
     this.content = content;
   }
 
@@ -27,7 +29,7 @@ final class Upload {
   boolean runUnlessStalled(Consumer<RequestBody> send, Duration timeout) {
     RequestBody body =
         RequestBody.fromContentProvider(
-            this::openContent, content.length, "application/octet-stream");
+            this::openContent, content.remaining(), "application/octet-stream");
     FutureTask<Boolean> task = new FutureTask<>(() -> send.accept(body), true);
     Thread thread = Thread.startVirtualThread(task);
     try {
@@ -47,9 +49,9 @@ final class Upload {
 
   private InputStream openContent() {
     progressNanoTime = System.nanoTime();
-    return new ByteArrayInputStream(content) {
+    return new ByteBufferBackedInputStream(content.duplicate()) {
       @Override
-      public synchronized int read(byte[] buffer, int offset, int length) {
+      public int read(byte[] buffer, int offset, int length) throws IOException {
         progressNanoTime = System.nanoTime();
         return super.read(buffer, offset, length);
       }

@@ -1,13 +1,16 @@
 package io.cellgate.cli.command;
 
 import io.cellgate.backup.load.Worker;
+import io.cellgate.core.auth.LocalPaths;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.Durations;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -73,16 +76,17 @@ public final class CellgateCommand {
     subcommands.forEach(root::addSubcommand);
     return root.setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .registerConverter(Duration.class, CellgateCommand::convertDuration)
         .registerConverter(Worker.class, CellgateCommand::convertWorker)
+        .registerConverter(Duration.class, text -> convertValue(text, Durations::parse))
+        .registerConverter(Path.class, text -> convertValue(text, LocalPaths::parsePath))
         .setParameterExceptionHandler((error, _) -> printUsageError(error))
         .setExecutionExceptionHandler(
             (error, commandLine, _) -> printFailure(error, commandLine.getErr()));
   }
 
-  private static Duration convertDuration(String text) {
+  private static <T> T convertValue(String text, Function<String, T> parse) {
     try {
-      return Durations.parse(text);
+      return parse.apply(text);
     } catch (IllegalArgumentException e) {
       throw new TypeConversionException(e.getMessage());
     }

@@ -1,12 +1,15 @@
 package io.cellgate.cli.command;
 
+import io.cellgate.backup.store.ObjectStore;
 import io.cellgate.cli.export.ClusterExports;
 import io.cellgate.export.ExportOptions;
 import io.cellgate.export.Manifest;
+import io.cellgate.export.OutputStore;
 import io.cellgate.server.CommandException;
 import io.cellgate.server.config.ClusterConfig;
+import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +29,9 @@ final class ExportCommand extends ClusterSubcommand {
   @Option(
       names = "--output",
       required = true,
-      paramLabel = "DIR",
-      description = "An empty or new directory.")
-  private Path outputDirectory;
+      paramLabel = ArchiveInput.LABEL,
+      description = "An empty or new directory, or an unused prefix of a bucket.")
+  private String location;
 
   @Option(names = "--resume", description = "Continue the export in DIR, at its cut.")
   private boolean resume;
@@ -75,9 +78,19 @@ final class ExportCommand extends ClusterSubcommand {
 
   @Override
   void execute(ClusterConfig config, PrintWriter output) {
+    ArchiveInput.reportFailures(() -> {
+      try (OutputStore store = ObjectStore.openExportOutput(location, System.getenv())) {
+        exportTables(config, store, output);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
+  }
+
+  private void exportTables(ClusterConfig config, OutputStore store, PrintWriter output) {
     Optional<Manifest> manifest =
         ClusterExports.runExport(
-            config, outputDirectory, selection.createDefinition(), createOptions(config), output);
+            config, store, selection.createDefinition(), createOptions(config), output);
     if (manifest.isEmpty()) {
       output.println("This process is done. The last worker to finish writes manifest.json.");
       return;
@@ -91,7 +104,7 @@ final class ExportCommand extends ClusterSubcommand {
           exported.files().stream().mapToLong(Manifest.DataFile::byteCount).sum());
     }
     table.print(output);
-    output.println("The export is complete: " + outputDirectory.resolve("manifest.json"));
+    output.println("The export is complete: " + store.getLocation(Manifest.FILE_NAME));
   }
 
   private ExportOptions createOptions(ClusterConfig config) {

@@ -7,6 +7,7 @@ import io.cellgate.export.ExportDefinition;
 import io.cellgate.export.ExportException;
 import io.cellgate.export.ExportOptions;
 import io.cellgate.export.Manifest;
+import io.cellgate.export.OutputStore;
 import io.cellgate.export.cut.DurableCut;
 import io.cellgate.export.cut.NodeClient;
 import io.cellgate.export.cut.SnapshotRetainer;
@@ -20,7 +21,6 @@ import io.cellgate.transport.protocol.RetainedSnapshotStatus;
 import io.cellgate.transport.protocol.SnapshotKind;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -101,16 +101,16 @@ public final class ClusterExports {
   /** Calls {@link Export#runExport}, and reports every failure as a {@link CommandException}. */
   public static Optional<Manifest> runExport(
       ClusterConfig config,
-      Path outputDirectory,
+      OutputStore store,
       ExportDefinition definition,
       ExportOptions options,
       PrintWriter progress) {
     try (NodeClient client = connectToNodes(config)) {
-      return Export.runExport(client, outputDirectory, definition, options, progress);
+      return Export.runExport(client, store, definition, options, progress);
     } catch (ExportException e) {
       throw new CommandException(String.valueOf(e.getMessage()), e);
     } catch (IOException e) {
-      throw new CommandException("cannot write to " + outputDirectory + ": " + e, e);
+      throw new CommandException("cannot write to " + store.getLocation("") + ": " + e, e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new CommandException("the export was interrupted", e);

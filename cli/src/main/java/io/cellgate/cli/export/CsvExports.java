@@ -2,7 +2,9 @@ package io.cellgate.cli.export;
 
 import io.cellgate.export.ExportDefinition;
 import io.cellgate.export.ExportOptions;
+import io.cellgate.export.LocalOutputStore;
 import io.cellgate.export.Manifest;
+import io.cellgate.export.OutputStore;
 import io.cellgate.export.format.FileFormat;
 import io.cellgate.server.config.ClusterConfig;
 import io.cellgate.server.config.DurableFiles;
@@ -41,11 +43,11 @@ public final class CsvExports {
   public static Map<String, List<String>> exportLines(
       ClusterConfig config, ExportDefinition definition, long bytesPerSecond) throws IOException {
     Path directory = Files.createTempDirectory("cellgate-export-");
-    try {
+    try (OutputStore store = new LocalOutputStore(directory)) {
       Manifest manifest =
           ClusterExports.runExport(
                   config,
-                  directory,
+                  store,
                   definition,
                   ExportOptions.create(bytesPerSecond, LEASE),
                   new PrintWriter(Writer.nullWriter()))

@@ -1,8 +1,13 @@
 package io.cellgate.cli.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.cellgate.backup.store.ObjectStore;
 import io.cellgate.cli.harness.CommandResult;
 import io.cellgate.cli.harness.Queries;
 import io.cellgate.cli.harness.TestCluster;
@@ -14,11 +19,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,8 +39,9 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
-/** Backs up to a SeaweedFS server on loopback, and restores each type of shard key from it. */
+/** Backs up, restores and exports with a SeaweedFS server on loopback. */
 class S3BackupIT {
+  private static final int ROW_COUNT = 3000;
   private static final String KEY_ID = "test-key";
   private static final String SECRET = "test-secret";
   private static final Path SERVER =
@@ -100,6 +109,85 @@ class S3BackupIT {
               .isEqualTo(Queries.queryRows(writer, query));
         }
       }
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void resumedExportTakesOverFromARunningOne() throws Exception {
+    assumeTrue(
+        System.getenv("CI") != null || Files.isExecutable(SERVER),
+        "SeaweedFS is not installed; run .ci/install");
+    Process server = startServer();
+    try (TestCluster cluster =
+            TestCluster.start(
+                LocalCluster.Options.DEFAULT
+                    .withLinkRoundTrip(Duration.ofMillis(2))
+                    .withShardCount(2));
+        Connection writer = cluster.connect("a");
+        ObjectStore bucket = ObjectStore.open("s3://bucket/night ly", getEnvironment())) {
+      createBucket();
+      Queries.execute(
+          writer,
+          "CREATE TABLE `ä b` (id INT PRIMARY KEY, note TEXT)",
+          IntStream.range(0, ROW_COUNT)
+              .mapToObj("(%d, REPEAT('x', 1000))"::formatted)
+              .collect(Collectors.joining(",", "INSERT INTO `ä b` VALUES ", "")));
+      Function<String, ProcessBuilder> createExport =
+          options ->
+              createProcess(
+                  Stream.concat(
+                          Stream.of(
+                              "export",
+                              "--data-dir=" + cluster.getDataDirectory(),
+                              "--database=app",
+                              "--tables=ä b",
+                              "--format=csv",
+                              "--file-size=20kB",
+                              "--output=s3://bucket/night ly"),
+                          Stream.of(options.split(" ")))
+                      .toArray(String[]::new));
+      Path firstLog = directory.resolve("first.log");
+      Process first =
+          createExport
+              .apply("--rate=10kB")
+              .redirectErrorStream(true)
+              .redirectOutput(firstLog.toFile())
+              .start();
+      try {
+        Waiting.waitUntil("a file is complete", () -> !bucket.listNames("%C3%A4+b").isEmpty());
+        assertThat(CommandResult.run(createExport.apply("--rate=unlimited")).requireFailure())
+            .contains("add --resume");
+
+        CommandResult.run(createExport.apply("--rate=unlimited --resume")).requireSuccess();
+
+        assertThat(first.waitFor(1, TimeUnit.MINUTES)).isTrue();
+        assertThat(firstLog).content().containsAnyOf("another process has taken over", "The export is complete");
+      } finally {
+        first.destroyForcibly();
+      }
+      JsonNode files =
+          new ObjectMapper().readTree(bucket.readFile("manifest.json")).at("/tables/0/files");
+      assertThat(bucket.listNames("%C3%A4+b")).hasSize(files.size()).hasSizeGreaterThan(2);
+      List<String> lines = new ArrayList<>();
+      for (JsonNode file : files) {
+        byte[] content = requireNonNull(bucket.readFile(file.get("path").asText()));
+        assertThat(MessageDigest.getInstance("SHA-256").digest(content))
+            .asHexString()
+            .isEqualToIgnoringCase(file.get("sha256").asText());
+        new String(content, UTF_8).lines().skip(1).forEach(lines::add);
+      }
+      assertThat(lines)
+          .containsExactlyInAnyOrderElementsOf(
+              IntStream.range(0, ROW_COUNT)
+                  .mapToObj(id -> id + ",\"" + "x".repeat(1000) + "\"")
+                  .toList());
+
+      String path = files.at("/0/path").asText();
+      bucket.writeFile(path, new byte[1]);
+      assertThat(CommandResult.run(createExport.apply("--resume")).requireFailure())
+          .contains(path + " was deleted or changed");
     } finally {
       server.destroyForcibly().waitFor();
     }
@@ -174,22 +262,27 @@ class S3BackupIT {
   }
 
   private String runCommand(String... arguments) {
+    return CommandResult.run(createProcess(arguments)).requireSuccess();
+  }
+
+  private ProcessBuilder createProcess(String... arguments) {
     ProcessBuilder builder = new ProcessBuilder(CommandResult.createCommand(arguments));
     builder.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
-    builder
-        .environment()
-        .putAll(
-            Map.of(
-                "AWS_ENDPOINT_URL",
-                "http://127.0.0.1:" + s3Port,
-                "AWS_REGION",
-                "us-east-1",
-                "AWS_ACCESS_KEY_ID",
-                KEY_ID,
-                "AWS_SECRET_ACCESS_KEY",
-                SECRET,
-                "AWS_EC2_METADATA_DISABLED",
-                "true"));
-    return CommandResult.run(builder).requireSuccess();
+    builder.environment().putAll(getEnvironment());
+    return builder;
+  }
+
+  private Map<String, String> getEnvironment() {
+    return Map.of(
+        "AWS_ENDPOINT_URL",
+        "http://127.0.0.1:" + s3Port,
+        "AWS_REGION",
+        "us-east-1",
+        "AWS_ACCESS_KEY_ID",
+        KEY_ID,
+        "AWS_SECRET_ACCESS_KEY",
+        SECRET,
+        "AWS_EC2_METADATA_DISABLED",
+        "true");
   }
 }
