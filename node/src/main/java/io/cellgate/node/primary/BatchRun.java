@@ -180,6 +180,7 @@ final class BatchRun {
             transaction.owner.id,
             byteCount,
             context.loop().nanoTime(),
+            term.getLocks().isAwaited(transaction.owner),
             context.loop().guardTask(() -> runIfCurrent(() -> term.abortForMemory(transaction))));
   }
 

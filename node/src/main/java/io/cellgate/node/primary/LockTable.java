@@ -47,6 +47,8 @@ final class LockTable {
   /** {@code lastKey} is where the next listing resumes. */
   record WaitListing(List<LockWaitGroup> groups, byte[] lastKey) {}
 
+  private static final int MAX_EXAMINED_QUEUES = 256;
+
   private static final LockOwner NO_OWNER = new LockOwner(new TransactionId(0, 0), null);
 
   private static final Comparator<Waiter> GRANT_ORDER =
@@ -208,6 +210,15 @@ final class LockTable {
     return hasKeyLock(key, owner)
         || ranges.isHeld(owner, new RangeLock(KeyRange.ofKey(key), LockMode.GAP))
         || (exclusiveHolder != null && exclusiveHolder.isReservationOf(owner));
+  }
+
+  /** Returns whether {@code holder} blocks the first waiter of one of a bounded number of keys. */
+  boolean isAwaited(LockOwner holder) {
+    return queues.values().stream()
+        .limit(MAX_EXAMINED_QUEUES)
+        .anyMatch(queue ->
+            !queue.first().owner().equals(holder)
+                && isConflictingHolder(queue.first().request(), holder));
   }
 
   /** Returns whether a range lock of {@code owner} covers the row {@code key}, not only its gap. */

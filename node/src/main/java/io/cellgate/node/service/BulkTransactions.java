@@ -27,12 +27,25 @@ public final class BulkTransactions {
   /**
    * One transaction on one shard.
    *
+   * @param nanoTime when it last ran a batch, or began to wait
+   * @param askNanoTime when it last asked to run
    * @param abort rolls it back if it waits, and is null if it runs
    */
-  private record Entry(TransactionId id, long byteCount, long nanoTime, @Nullable Runnable abort) {}
+  private record Entry(
+      TransactionId id,
+      long byteCount,
+      long nanoTime,
+      long askNanoTime,
+      @Nullable Runnable abort) {}
 
   private final long softLimitBytes;
   private final Map<Object, Entry> entries = new LinkedHashMap<>();
+
+  /** When a transaction last ended, or ran a batch soon after its previous one. */
+  private long progressNanoTime;
+
+  /** Whether one has ended since the last update of {@link #progressNanoTime}. */
+  private boolean hasEnded = true;
 
   public BulkTransactions(long softLimitBytes) {
     this.softLimitBytes = softLimitBytes;
@@ -47,10 +60,19 @@ public final class BulkTransactions {
    * a batch now. If not, it must ask again.
    *
    * @param key identifies its state on that shard
+   * @param isAwaited whether others wait for its locks there, so that only its end lets them end
    */
-  public boolean tryRun(Object key, TransactionId id, long byteCount, long now, Runnable abort) {
-    entries.remove(key);
-    entries.values().removeIf(entry -> now - entry.nanoTime() > ENTRY_TIMEOUT_NANOS);
+  public boolean tryRun(
+      Object key, TransactionId id, long byteCount, long now, boolean isAwaited, Runnable abort) {
+    Entry previous = entries.remove(key);
+    entries.values().removeIf(entry -> now - entry.askNanoTime() > ENTRY_TIMEOUT_NANOS);
+    boolean hasWaited = previous != null && previous.abort() != null;
+    long waitNanoTime = hasWaited ? requireNonNull(previous).nanoTime() : now;
+    if (hasEnded
+        || (previous != null && !hasWaited && now - previous.nanoTime() < ACTIVITY_TIMEOUT_NANOS)) {
+      progressNanoTime = now;
+      hasEnded = false;
+    }
     long usedBytes = byteCount;
     boolean isOlderRunning = false;
     for (Entry entry : entries.values()) {
@@ -60,13 +82,18 @@ public final class BulkTransactions {
               && now - entry.nanoTime() < ACTIVITY_TIMEOUT_NANOS
               && entry.id().compareTo(id) < 0;
     }
-    boolean waits = isOlderRunning && usedBytes > softLimitBytes;
-    entries.put(key, new Entry(id, byteCount, now, waits ? abort : null));
+    // The older ones may all wait for this one's locks, and would each take a timeout in turn.
+    boolean isStalled =
+        now - waitNanoTime >= ACTIVITY_TIMEOUT_NANOS
+            && now - progressNanoTime >= ACTIVITY_TIMEOUT_NANOS;
+    boolean waits = !isAwaited && isOlderRunning && usedBytes > softLimitBytes && !isStalled;
+    entries.put(
+        key, new Entry(id, byteCount, waits ? waitNanoTime : now, now, waits ? abort : null));
     return !waits;
   }
 
   public void remove(Object key) {
-    entries.remove(key);
+    hasEnded |= entries.remove(key) != null;
   }
 
   /** Rolls back waiting transactions, youngest first, until {@code excessBytes} are free. */
