@@ -163,7 +163,9 @@ class S3BackupIT {
         CommandResult.run(createExport.apply("--rate=unlimited --resume")).requireSuccess();
 
         assertThat(first.waitFor(1, TimeUnit.MINUTES)).isTrue();
-        assertThat(firstLog).content().containsAnyOf("another process has taken over", "The export is complete");
+        assertThat(firstLog)
+            .content()
+            .containsAnyOf("another process has taken over", "The export is complete");
       } finally {
         first.destroyForcibly();
       }

@@ -78,11 +78,20 @@ public sealed interface DdlStatement extends Statement {
       Select query,
       String queryText,
       @Nullable String definer,
+      boolean asksForDefinerRights,
       Collation collation)
       implements DdlStatement {
     public CreateView withCollation(Collation newCollation) {
       return new CreateView(
-          view, replaces, mustExist, columnNames, query, queryText, definer, newCollation);
+          view,
+          replaces,
+          mustExist,
+          columnNames,
+          query,
+          queryText,
+          definer,
+          asksForDefinerRights,
+          newCollation);
     }
   }
 

@@ -91,7 +91,7 @@ final class StatementEditor {
           checkDrops(() -> dropObjects(drop.tables(), drop.ifExists(), this::dropTable));
       case DdlStatement.CreateView create -> {
         String database = resolveDatabase(create.view().database());
-        views.createView(create, database, database.equals(currentDatabase), currentUser);
+        views.createView(create, database, currentDatabase, currentUser);
       }
       case DdlStatement.DropViews drop ->
           dropObjects(

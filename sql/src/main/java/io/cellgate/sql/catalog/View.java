@@ -104,7 +104,7 @@ public record View(
   public void requireReadableTables() {
     if (queryText.isEmpty()) {
       throw SqlError.COMMAND_DENIED.toException(
-          "Command denied for view '%s.%s': it needs SELECT on all tables that the view reads"
+          "Command denied for view '%s.%s': every view is SQL SECURITY INVOKER, so it needs SELECT on all tables that the view reads"
               .formatted(shape.database(), shape.name()));
     }
   }

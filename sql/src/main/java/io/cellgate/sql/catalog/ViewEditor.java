@@ -1,13 +1,16 @@
 package io.cellgate.sql.catalog;
 
+import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.expression.ConnectionEncoding;
 import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.parser.Parser;
+import io.cellgate.sql.parser.QualifiedQuery;
 import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.plan.PlanContext;
 import io.cellgate.sql.plan.PlanOptions;
@@ -40,13 +43,11 @@ final class ViewEditor {
     this.objects = editor.getObjects();
   }
 
-  /**
-   * {@code isInCurrentDatabase} is whether unqualified names in the query are in {@code database}.
-   */
+  /** Unqualified names in the query are in {@code currentDatabase}. */
   void createView(
       DdlStatement.CreateView create,
       String database,
-      boolean isInCurrentDatabase,
+      @Nullable String currentDatabase,
       String currentUser) {
     String name = Names.checkName(create.view().name(), SqlError.INVALID_TABLE_NAME, "table");
     editor.getDatabase(database);
@@ -66,12 +67,14 @@ final class ViewEditor {
       throw SqlError.unsupported(
           "a view whose query is not UTF-8, or has more than " + MAX_QUERY_LENGTH + " characters");
     }
-    String queryDatabase = isInCurrentDatabase ? database : null;
-    List<ResultColumn> results = describeQuery(create.query(), queryDatabase, create.collation());
+    List<ResultColumn> results = describeQuery(create.query(), currentDatabase, create.collation());
     List<ColumnDefinition> columns = createColumns(results, create.columnNames());
     String queryText = fixColumns(create, results);
+    if (currentDatabase != null && !currentDatabase.equals(database)) {
+      queryText = QualifiedQuery.addDatabase(queryText, currentDatabase);
+    }
     Select storedQuery = (Select) Parser.parse(queryText).statement();
-    describeQuery(storedQuery, queryDatabase, create.collation());
+    describeQuery(storedQuery, database, create.collation());
     List<String> resolutions =
         Planner.describeResolutions(
             storedQuery,
@@ -79,6 +82,12 @@ final class ViewEditor {
     boolean hasColumnList =
         IntStream.range(0, columns.size())
             .anyMatch(index -> !columns.get(index).name().equals(results.get(index).name()));
+    if (create.asksForDefinerRights()) {
+      Warnings.raiseWarning(
+          ClusterError.UNSUPPORTED,
+          "SQL SECURITY DEFINER is not supported: view '%s' is SQL SECURITY INVOKER, so its readers need SELECT on its tables"
+              .formatted(name));
+    }
     objects.putView(
         new View(
             new TableDefinition(
@@ -196,18 +205,11 @@ final class ViewEditor {
       throw SqlError.unsupported("a view on " + Catalog.INFORMATION_SCHEMA);
     }
     PlanContext context = createContext(createCatalog(objects.copy()), database, collation);
-    try {
-      Plan plan = Planner.createPlan(query, context);
-      if (plan.getAccess() == Plan.Access.LOCK) {
-        throw SqlError.unsupported("a locking clause in a view");
-      }
-      return plan.getColumns();
-    } catch (DatabaseException error) {
-      throw error.hasCode(SqlError.NO_DATABASE_SELECTED)
-          ? SqlError.unsupported(
-              "a view outside the current database that names a table without its database")
-          : error;
+    Plan plan = Planner.createPlan(query, context);
+    if (plan.getAccess() == Plan.Access.LOCK) {
+      throw SqlError.unsupported("a locking clause in a view");
     }
+    return plan.getColumns();
   }
 
   private static List<ColumnDefinition> createColumns(

@@ -211,7 +211,8 @@ public final class SchemaDifference {
 
   private void addCreateView(TableDefinition shape) {
     addStatement(
-        shape.database(), "CREATE OR REPLACE " + ViewTables.formatView(getView(after, shape)));
+        shape.database(),
+        "CREATE OR REPLACE " + ViewTables.formatView(getView(after, shape), shape.database()));
   }
 
   private static View getView(Catalog catalog, TableDefinition shape) {

@@ -75,7 +75,7 @@ record ShowResults(
         if (view != null) {
           view.requireVisibleQuery();
           view.checkDefinition(catalog);
-          yield ViewTables.describeDefinition(view);
+          yield ViewTables.describeDefinition(view, currentDatabase);
         }
         TableDefinition table = getTable();
         if (show.subject() == Subject.CREATE_VIEW) {

@@ -3,6 +3,7 @@ package io.cellgate.sql.metadata;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.Database;
 import io.cellgate.sql.catalog.View;
+import io.cellgate.sql.parser.QualifiedQuery;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
 import java.util.Arrays;
@@ -40,7 +41,9 @@ final class ViewTables {
             SchemaTables.CATALOG_NAME,
             database.name(),
             view.shape().name(),
-            view.queryText(),
+            view.queryText().isEmpty()
+                ? ""
+                : QualifiedQuery.addDatabase(view.queryText(), database.name()),
             "NONE",
             "NO",
             view.definer() + "@%",
@@ -54,9 +57,12 @@ final class ViewTables {
 
   /**
    * Returns what follows CREATE. Dump programs cut this text at "ALGORITHM" and "DEFINER", so it
-   * has MySQL's layout.
+   * has MySQL's layout. As in MySQL, it omits {@code currentDatabase} if the view needs no other,
+   * so that a dump that is loaded under another name reads its own tables.
    */
-  static String formatView(View view) {
+  static String formatView(View view, @Nullable String currentDatabase) {
+    String database = view.shape().database();
+    boolean isCurrent = database.equals(currentDatabase);
     String columnList =
         view.getColumnNames().stream()
             .map(CreateStatements::quoteIdentifier)
@@ -64,17 +70,20 @@ final class ViewTables {
     return "ALGORITHM=UNDEFINED DEFINER=%s@`%%` SQL SECURITY INVOKER VIEW %s%s AS %s"
         .formatted(
             CreateStatements.quoteIdentifier(view.definer()),
-            CreateStatements.quoteIdentifier(view.shape().name()),
+            (isCurrent ? "" : CreateStatements.quoteIdentifier(database) + ".")
+                + CreateStatements.quoteIdentifier(view.shape().name()),
             view.hasColumnList() ? columnList : "",
-            view.queryText());
+            isCurrent
+                ? QualifiedQuery.removeDatabase(view.queryText(), database)
+                : QualifiedQuery.addDatabase(view.queryText(), database));
   }
 
-  static MetadataTable describeDefinition(View view) {
+  static MetadataTable describeDefinition(View view, @Nullable String currentDatabase) {
     Collation collation = view.shape().collation();
     return MetadataTable.ofRow(
         List.of("View", "Create View", "character_set_client", "collation_connection"),
         view.shape().name(),
-        "CREATE " + formatView(view),
+        "CREATE " + formatView(view, currentDatabase),
         Collation.DEFAULT.getCharacterSet(),
         collation.getName());
   }

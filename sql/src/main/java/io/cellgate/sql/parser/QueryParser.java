@@ -306,7 +306,16 @@ final class QueryParser {
           case Expression.Column column -> column.name();
           case Literal literal when literal.kind() == Literal.Kind.STRING -> literal.getString();
           case Literal literal when literal.kind() == Literal.Kind.NULL -> "NULL";
-          default -> tokens.getTextSince(firstIndex);
+          default -> {
+            String text = tokens.getTextSince(firstIndex);
+            tokens
+                .getTableUses()
+                .recordImplicitName(
+                    text.substring(0, Math.min(text.length(), MAX_COLUMN_NAME_LENGTH)),
+                    firstIndex,
+                    tokens.getIndex());
+            yield text;
+          }
         };
     return new Select.Output(
         expression, name.substring(0, Math.min(name.length(), MAX_COLUMN_NAME_LENGTH)), false);

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the table names of one statement while it is parsed, for the check of its rights. */
 final class TableUseRecorder {
@@ -17,6 +18,9 @@ final class TableUseRecorder {
   private final Deque<Set<String>> commonTableNames = new ArrayDeque<>();
 
   private boolean hasLockClause;
+
+  /** Null unless the statement is parsed for {@link QualifiedQuery}. */
+  @Nullable QualifiedQuery rewrite;
 
   <T> T parseQuery(Supplier<T> parser) {
     commonTableNames.push(new HashSet<>());
@@ -32,10 +36,24 @@ final class TableUseRecorder {
     commonTableNames.getFirst().add(name);
   }
 
-  void recordName(TableName name) {
-    if (name.database() != null
-        || commonTableNames.stream().noneMatch(names -> names.contains(name.name()))) {
+  /** The first token of {@code name} has {@code tokenIndex}. */
+  void recordName(TableName name, int tokenIndex) {
+    boolean hasCommonTable =
+        commonTableNames.stream().anyMatch(names -> names.contains(name.name()));
+    if (name.database() != null || !hasCommonTable) {
       uses.add(new TableUse(name, !commonTableNames.isEmpty()));
+      if (rewrite != null) {
+        rewrite.recordTable(name, tokenIndex, hasCommonTable);
+      }
+    }
+  }
+
+  /**
+   * Records a result column that is named by its text, from {@code firstIndex} to {@code endIndex}.
+   */
+  void recordImplicitName(String name, int firstIndex, int endIndex) {
+    if (rewrite != null) {
+      rewrite.recordImplicitName(name, firstIndex, endIndex);
     }
   }
 

@@ -241,8 +241,9 @@ final class Tokens {
 
   /** Reads the name of a table or view, and records it for the check of the account's rights. */
   TableName readTableName() {
+    int firstIndex = index;
     TableName name = readTableAlias();
-    tableUses.recordName(name);
+    tableUses.recordName(name, firstIndex);
     return name;
   }
 
@@ -325,6 +326,15 @@ final class Tokens {
       builder.append(getText(token.start(), token.end()));
     }
     return builder.toString();
+  }
+
+  /** Returns the offset in the text at which the token at {@code tokenIndex} starts. */
+  int getStartOffset(int tokenIndex) {
+    return tokens.get(tokenIndex).start();
+  }
+
+  int getEndOffset(int tokenIndex) {
+    return tokens.get(tokenIndex).end();
   }
 
   /** Returns the error for finding the current token instead of {@code expected}. */

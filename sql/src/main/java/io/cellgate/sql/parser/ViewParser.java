@@ -19,16 +19,15 @@ final class ViewParser {
     return FIRST_KEYWORDS.contains(tokens.getKeyword());
   }
 
-  /** A reader of any view needs the right to read its tables, so SQL SECURITY changes nothing. */
   static DdlStatement parseView(Tokens tokens, boolean isAlter) {
     boolean replaces = isAlter || tokens.accept("OR", "REPLACE");
     if (tokens.accept("ALGORITHM", "=")) {
       tokens.expectAny("UNDEFINED", "MERGE", "TEMPTABLE");
     }
     String definer = tokens.accept("DEFINER", "=") ? parseDefiner(tokens) : null;
-    if (tokens.accept("SQL", "SECURITY")) {
-      tokens.expectAny("DEFINER", "INVOKER");
-    }
+    boolean asksForDefinerRights =
+        tokens.accept("SQL", "SECURITY")
+            && tokens.expectAny("DEFINER", "INVOKER").equals("DEFINER");
     if (!tokens.accept("VIEW")) {
       throw tokens.createUnsupportedError(replaces ? "CREATE OR REPLACE " : "CREATE ");
     }
@@ -47,7 +46,15 @@ final class ViewParser {
     String text = tokens.getTextSince(firstIndex);
     tokens.refuse("WITH", "WITH CHECK OPTION");
     return new DdlStatement.CreateView(
-        name, replaces, isAlter, columnNames, query, text, definer, Collation.DEFAULT);
+        name,
+        replaces,
+        isAlter,
+        columnNames,
+        query,
+        text,
+        definer,
+        asksForDefinerRights,
+        Collation.DEFAULT);
   }
 
   /** A dump of MySQL names any host. */
