@@ -64,7 +64,7 @@ final class ColumnEditor {
     }
   }
 
-  ColumnSuccessors computeColumns(LocalDateTime statementTime) {
+  ColumnSuccessors computeColumns(LocalDateTime statementTime, Runnable followChecks) {
     assignClauses();
     columns.addAll(original.columns().subList(0, firstVisibleColumn));
     for (int column : RowIdColumn.getVisibleColumns(original)) {
@@ -97,6 +97,8 @@ final class ColumnEditor {
           "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
     }
     ColumnSuccessors successors = new ColumnSuccessors(original, columns);
+    // MySQL reports a check's dependency before a generated column's.
+    followChecks.run();
     new GeneratedColumnEditor(
             original,
             columns,

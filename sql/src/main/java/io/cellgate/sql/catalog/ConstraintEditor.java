@@ -96,9 +96,15 @@ final class ConstraintEditor {
         new CheckConstraint(check.name(), check.condition(), clause.enforced()));
   }
 
-  /** Applies the drops and renames of columns that have led to {@code altered}. */
+  /** Applies to the checks the drops and renames that have led to {@code alteredColumns}. */
+  void followCheckedColumns(List<ColumnDefinition> alteredColumns) {
+    checks.removeIf(check -> isDroppedWithColumn(check, alteredColumns));
+  }
+
+  /**
+   * Applies to the foreign keys the drops and renames of columns that have led to {@code altered}.
+   */
   void followColumns(TableDefinition altered) {
-    checks.removeIf(check -> isDroppedWithColumn(check, altered));
     foreignKeys.replaceAll(key -> {
       List<String> columns =
           key.columns().stream()
@@ -181,7 +187,7 @@ final class ConstraintEditor {
    * As in MySQL, a check goes with the only column that it reads, and prevents any other drop or
    * rename.
    */
-  private boolean isDroppedWithColumn(CheckConstraint check, TableDefinition altered) {
+  private boolean isDroppedWithColumn(CheckConstraint check, List<ColumnDefinition> altered) {
     List<Integer> sources = check.condition().findSourceColumns(original.columns());
     for (int source : sources) {
       String name = original.columns().get(source).name();
@@ -203,14 +209,18 @@ final class ConstraintEditor {
    * another id when its values change.
    */
   static Optional<String> findNewName(TableDefinition before, TableDefinition after, String name) {
-    int column = after.findColumnById(before.columns().get(before.findColumn(name)).getId());
-    return column >= 0
-        ? Optional.of(after.columns().get(column).name())
-        : after.columns().stream()
-            .filter(ColumnDefinition::isGenerated)
-            .map(ColumnDefinition::name)
-            .filter(name::equalsIgnoreCase)
-            .findFirst();
+    return findNewName(before, after.columns(), name);
+  }
+
+  private static Optional<String> findNewName(
+      TableDefinition before, List<ColumnDefinition> after, String name) {
+    int id = before.columns().get(before.findColumn(name)).getId();
+    return Stream.concat(
+            after.stream().filter(column -> column.getId() == id),
+            after.stream()
+                .filter(column -> column.isGenerated() && column.name().equalsIgnoreCase(name)))
+        .map(ColumnDefinition::name)
+        .findFirst();
   }
 
   private CheckConstraint getCheck(String name) {

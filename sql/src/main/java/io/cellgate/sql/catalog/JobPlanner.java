@@ -8,6 +8,7 @@ import io.cellgate.sql.schema.CheckConstraint;
 import io.cellgate.sql.schema.ColumnConversion;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.ForeignKeyLink;
+import io.cellgate.sql.schema.GeneratedColumns;
 import io.cellgate.sql.schema.IndexDefinition;
 import io.cellgate.sql.schema.PendingDefinition;
 import io.cellgate.sql.schema.TableDefinition;
@@ -176,9 +177,10 @@ final class JobPlanner {
         || newIndexes.stream()
             .flatMap(index -> index.columns().stream().map(target.columns()::get))
             .anyMatch(column ->
-                findSource(column)
-                    .filter(source -> !ColumnConversion.keepsKeys(source.type(), column.type()))
-                    .isPresent());
+                GeneratedColumns.isVisibleVirtual(column)
+                    || findSource(column)
+                        .filter(source -> !ColumnConversion.keepsKeys(source.type(), column.type()))
+                        .isPresent());
   }
 
   /** Returns whether a row of the table can fail {@link PendingDefinition#checkRow}. */

@@ -166,7 +166,7 @@ final class TableBuilder {
     columns.clear();
     ColumnSuccessors successors =
         new ColumnEditor(template, columns, collation, clauses, this::allocateStorageIndex)
-            .computeColumns(statementTime);
+            .computeColumns(statementTime, () -> constraints.followCheckedColumns(columns));
     indexes.stream()
         .flatMap(index -> index.columns().stream())
         .filter(column -> column >= 0)

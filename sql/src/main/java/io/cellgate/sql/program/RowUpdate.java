@@ -6,6 +6,7 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.ColumnSlot;
 import io.cellgate.sql.schema.ColumnConversion;
+import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.GeneratedColumns;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Numbers;
@@ -108,11 +109,25 @@ public record RowUpdate(
                 GeneratedColumns.convertWrittenValue(
                     table, assignment.column(), assignment.value().evaluate(row, parameters));
     assignments.forEach(assign);
-    if (Arrays.deepEquals(values, oldValues)) {
-      return null;
+    boolean isChanged = !Arrays.deepEquals(values, oldValues);
+    List<ColumnAssignment> derived = isChanged ? derivedAssignments : List.of();
+    derived.forEach(assign);
+    checkOtherGeneratedColumns(table, derived, values);
+    return isChanged ? values : null;
+  }
+
+  /** With its default binary log, MySQL computes every generated column of an updated row. */
+  private static void checkOtherGeneratedColumns(
+      TableDefinition table, List<ColumnAssignment> computed, @Nullable Object[] values) {
+    for (int index = 0; index < values.length; index++) {
+      int column = index;
+      ColumnDefinition definition = table.columns().get(column);
+      if (definition.isGenerated()
+          && !definition.isHidden()
+          && computed.stream().noneMatch(assignment -> assignment.column() == column)) {
+        GeneratedColumns.checkValue(table, column, values);
+      }
     }
-    derivedAssignments.forEach(assign);
-    return values;
   }
 
   /**

@@ -28,6 +28,14 @@ public final class GeneratedColumns {
   }
 
   /**
+   * Raises what computing {@code column} of the row {@code values} raises. An earlier write can
+   * have ignored that.
+   */
+  public static void checkValue(TableDefinition table, int column, @Nullable Object[] values) {
+    var _ = computeValue(table.columns(), table.columns().get(column), Row.of(values));
+  }
+
+  /**
    * Like {@link ColumnDefinition#convertValue}, but never truncates the expression of a key part,
    * not even under IGNORE: a unique key would take distinct values for equal. Another key omits
    * excess trailing spaces, as it does for the rows on which it was built.
@@ -90,19 +98,28 @@ public final class GeneratedColumns {
     return column.convertValue(evaluateColumn(columns, column, row));
   }
 
-  /** Throws if the value is invalid, and adds no warning to the running statement. */
-  static @Nullable Object computeStrictly(
+  /**
+   * Returns the value for a row that was written before {@code column} was defined, and adds no
+   * warning to the running statement. As in MySQL, an invalid value of a VIRTUAL column is the
+   * nearest valid one, and that of another column is an error.
+   */
+  static @Nullable Object computeMissingValue(
       List<ColumnDefinition> columns, ColumnDefinition column, Row row) {
     return new Warnings()
-        .setStrict(true)
+        .setStrict(!isVisibleVirtual(column))
         .<@Nullable Object>callCollecting(() -> computeValue(columns, column, row));
+  }
+
+  /** Returns whether {@code column} is a VIRTUAL column other than that of a key part. */
+  public static boolean isVisibleVirtual(ColumnDefinition column) {
+    return column.defaultKind() == DefaultKind.VIRTUAL && !column.isHidden();
   }
 
   /** Returns null for a value that fails the column's schema job. */
   static @Nullable Object computeIfValid(
       List<ColumnDefinition> columns, ColumnDefinition column, Row row) {
     try {
-      return computeStrictly(columns, column, row);
+      return computeMissingValue(columns, column, row);
     } catch (DatabaseException error) {
       if (!ColumnConversion.isValueError(error)) {
         throw error;

@@ -3,6 +3,7 @@ package io.cellgate.sql.schema;
 import io.cellgate.core.codec.ByteReader;
 import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.core.version.ClusterVersion;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.type.Row;
@@ -49,7 +50,9 @@ public record PendingDefinition(
       }
       if (source >= 0 && !column.acceptsAllValuesOf(table.columns().get(source))) {
         checkValue(table.columns().get(source), column, row.getValue(source));
-      } else if (source < 0 ? column.isGenerated() : becomesUniqueKeyPart(table, source, index)) {
+      } else if (source < 0 && isAddedWithoutValidation(table, index)) {
+        var _ = GeneratedColumns.computeMissingValue(target.columns(), column, converted);
+      } else if (source < 0 ? column.isGenerated() : becomesKeyPart(table, source, index)) {
         int targetColumn = index;
         GeneratedColumns.checkWritable(
             target.columns(), column, converted, () -> isInUniqueKey(targetColumn));
@@ -62,8 +65,30 @@ public record PendingDefinition(
     }
   }
 
-  private boolean becomesUniqueKeyPart(TableDefinition table, int source, int targetColumn) {
-    return target.columns().get(targetColumn).isHidden()
+  /**
+   * MySQL does not compute a new VIRTUAL column for the existing rows unless an index or check
+   * needs it. A node of version 8 could not read the values that this lets pass.
+   */
+  private boolean isAddedWithoutValidation(TableDefinition table, int targetColumn) {
+    ColumnDefinition column = target.columns().get(targetColumn);
+    return GeneratedColumns.isVisibleVirtual(column)
+        && table.findColumn(column.name()) < 0
+        && target.indexes().stream().noneMatch(index -> index.columns().contains(targetColumn))
+        && target.constraints().checks().stream()
+            .noneMatch(check ->
+                check.condition().findSourceColumns(target.columns()).contains(targetColumn))
+        && ClusterVersion.PROCESS.isActive(ClusterVersion.VERSION_9);
+  }
+
+  /** Returns whether the existing {@code source} gets an index that its rows may not fit. */
+  private boolean becomesKeyPart(TableDefinition table, int source, int targetColumn) {
+    ColumnDefinition column = target.columns().get(targetColumn);
+    if (GeneratedColumns.isVisibleVirtual(column)) {
+      return target.indexes().stream().anyMatch(index -> index.columns().contains(targetColumn))
+          && table.indexes().stream()
+              .noneMatch(index -> index.isEstablished() && index.columns().contains(source));
+    }
+    return column.isHidden()
         && isInUniqueKey(targetColumn)
         && !GeneratedColumns.hasEstablishedUniqueKey(table, source);
   }

@@ -103,7 +103,7 @@ public final class StoredRow implements Row {
   private @Nullable Object computeMissingValue(ColumnDefinition column) {
     if (column.isGenerated()) {
       return getComputedValues()
-          .getValue(column, () -> GeneratedColumns.computeStrictly(columns, column, this));
+          .getValue(column, () -> GeneratedColumns.computeMissingValue(columns, column, this));
     }
     List<ColumnConversion> conversions = column.conversions();
     int first = conversions.size() - 1;

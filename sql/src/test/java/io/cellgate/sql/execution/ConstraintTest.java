@@ -134,7 +134,7 @@ class ConstraintTest {
       delimiter = '|',
       value = {
         "CHECK (parent_id < 9) | UPDATE children SET parent_id = 9 WHERE id = 0 | 3819 | 3819",
-        "g TINYINT AS (parent_id * 20) | UPDATE children SET parent_id = 9 WHERE id = 0 | 1264 | 1264"
+        "g TINYINT AS (parent_id * 20) STORED | UPDATE children SET parent_id = 9 WHERE id = 0 | 1264 | 1264"
       })
   void eitherJobOrViolatingWriteFailsAtEveryStep(
       String constraint, String write, int jobErrorCode, int writeErrorCode) {
