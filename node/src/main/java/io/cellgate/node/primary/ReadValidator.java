@@ -23,6 +23,8 @@ final class ReadValidator {
   /** The row that failed the last validation, if one did. */
   private byte @Nullable [] changedKey;
 
+  private boolean isExpired;
+
   ReadValidator(NodeContext context, CommitParticipant commits, OpenTransaction transaction) {
     this.context = context;
     this.commits = commits;
@@ -35,9 +37,11 @@ final class ReadValidator {
    */
   boolean validate(long position) {
     changedKey = null;
+    isExpired = false;
     VersionStore versions = context.state().getVersions();
     for (OpenTransaction.Batched<KeyRange> read : transaction.reads) {
-      if (transaction.snapshot < versions.getFloorPosition()) {
+      isExpired = transaction.snapshot < versions.getFloorPosition();
+      if (isExpired) {
         return false;
       }
       for (VersionChain chain : versions.findChainsAbove(read.value(), transaction.snapshot)) {
@@ -58,9 +62,10 @@ final class ReadValidator {
   Reply createConflictReply() {
     DatabaseException error =
         ClusterError.CONFLICT.toException(
-            "Rolled back: a row or table that the transaction read on shard "
-                + context.spec().shard()
-                + " has changed since, or its snapshot expired; try restarting transaction");
+            (isExpired
+                    ? "Rolled back: the transaction's snapshot has expired on shard %d, which keeps it for 60 s, or 7 s while heavy writes fill its memory; try restarting transaction"
+                    : "Rolled back: a row or table that the transaction read on shard %d has changed since; try restarting transaction")
+                .formatted(context.spec().shard()));
     return changedKey == null ? new Reply.Failed(error) : new Reply.RowChanged(error, changedKey);
   }
 

@@ -5,8 +5,10 @@ import io.cellgate.core.error.DatabaseException;
 import io.cellgate.core.error.ErrorCode;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.CutOptions;
+import io.cellgate.mysql.ProtocolError;
 import io.cellgate.router.variables.SessionSettings;
 import io.cellgate.sql.SqlError;
+import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.Select;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.ast.TableName;
@@ -148,7 +150,7 @@ final class CatalogChecks {
   }
 
   /** Returns a catalog that decides whether the database {@code name} exists. */
-  void readCatalogForDatabase(String name, Callback<Catalog> callback) {
+  void readCatalogForDatabase(String name, boolean isLogin, Callback<Catalog> callback) {
     Consumer<Catalog> confirmAbsence =
         catalog -> {
           if (catalog.hasDatabase(name)) {
@@ -158,20 +160,62 @@ final class CatalogChecks {
           }
         };
     Catalog cached = state.transaction.getCatalog();
-    if (cached.getPosition() >= state.getPosition()) {
+    boolean needsCheck =
+        cached.hasDatabase(name) && !cached.isVirtual(name) && !state.transaction.hasFixedCatalog();
+    if (needsCheck && !state.server.catalogs.isRecent(state.loop.cluster, state.loop.loop)) {
+      checkCachedDatabase(name, isLogin, cached, callback);
+    } else if (cached.getPosition() >= state.getPosition()) {
       confirmAbsence.accept(cached);
     } else {
-      // A pool discards the error of its USE, and would lend the connection with another database.
       Consumer<DatabaseException> useCached =
           error -> {
-            if (cached.hasDatabase(name)) {
-              callback.onSuccess(cached);
-            } else {
+            if (!cached.hasDatabase(name)) {
               callback.onFailure(error);
+            } else if (needsCheck && hasUncheckedToken()) {
+              checkCachedDatabase(name, isLogin, cached, callback);
+            } else {
+              callback.onSuccess(cached);
             }
           };
       readFromReplicas(Callback.of(confirmAbsence, useCached));
     }
+  }
+
+  /** Returns {@code cached}, which may be outdated, if its database {@code name} still exists. */
+  private void checkCachedDatabase(
+      String name, boolean isLogin, Catalog cached, Callback<Catalog> callback) {
+    Consumer<Boolean> onResult =
+        exists -> {
+          if (exists) {
+            callback.onSuccess(cached);
+          } else {
+            callback.onFailure(
+                SqlError.UNKNOWN_DATABASE.toException("Unknown database '" + name + "'"));
+          }
+        };
+    Consumer<DatabaseException> onFailure =
+        error -> {
+          String current = state.getDatabase();
+          if (isLogin && state.hasAccess(AccessLevel.ADMIN)) {
+            // An administrator must be able to inspect a router that is cut off.
+            callback.onSuccess(cached);
+          } else if (current == null || current.equals(name)) {
+            callback.onFailure(error);
+          } else {
+            // A pool discards the error of its USE, and would lend the connection with another
+            // database.
+            state.connection.closeWithError(
+                ProtocolError.SERVER_SHUTDOWN.toException(
+                    "This router cannot check database '%s' now (%d: %s); connect again"
+                        .formatted(name, error.getCode(), error.getMessage())));
+          }
+        };
+    state.server.catalogs.checkDatabase(
+        state.loop.cluster,
+        state.loop.loop,
+        createCutOptions(),
+        name,
+        Callback.of(onResult, onFailure));
   }
 
   /**

@@ -24,7 +24,7 @@ enum DictionaryAccess {
   SNAPSHOT;
 
   private static final Set<String> TABLES_OUTSIDE_DICTIONARY =
-      Set.of("ENGINES", "KEYWORDS", "COLUMN_PRIVILEGES", "TABLE_PRIVILEGES");
+      Set.of("ENGINES", "KEYWORDS", "COLUMN_PRIVILEGES", "TABLE_PRIVILEGES", "SCHEMA_PRIVILEGES");
 
   static DictionaryAccess classifyStatement(
       StatementTemplate template, @Nullable Object[] parameters, SessionState state) {

@@ -1,6 +1,7 @@
 package io.cellgate.router.session;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The tables that one connection has locked with LOCK TABLES, and its view of others' locks. */
 final class HeldTableLocks {
   private static final long RENEWAL_INTERVAL_NANOS = TableLock.LEASE.toNanos() / 3;
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
   /**
    * A dump without autocommit loads a table in one transaction, which can exceed any limit. The
@@ -63,13 +65,22 @@ final class HeldTableLocks {
     return ownerId;
   }
 
-  /** Locks {@code names}, whose default is {@code database}. The connection holds no lock. */
-  void acquire(List<TableName> names, @Nullable String database, Callback<Long> callback) {
+  /**
+   * Locks {@code names}, whose default is {@code database}, and answers the statement. It waits for
+   * other connections' locks. This connection holds no lock.
+   */
+  void acquire(List<TableName> names, @Nullable String database, Responder responder) {
     List<TableName> qualifiedNames =
         names.stream()
             .map(name ->
                 new TableName(Catalog.resolveDatabaseName(name.database(), database), name.name()))
             .toList();
+    long timeoutNanos = state.getSettings().getTableLockTimeoutNanos();
+    tryAcquire(qualifiedNames, state.loop.loop.nanoTime() + timeoutNanos, responder);
+  }
+
+  private void tryAcquire(List<TableName> qualifiedNames, long deadlineNanos, Responder responder) {
+    Callback<Long> callback = responder.continueWith(_ -> responder.sendOk());
     ownerId = state.loop.loop.getRandom().nextLong();
     Consumer<Long> onLocked =
         position -> {
@@ -84,9 +95,37 @@ final class HeldTableLocks {
           if (error.hasCode(ClusterError.OUTCOME_UNKNOWN)) {
             changeLocks(List.of(), Action.ACQUIRE, Callback.of(_ -> {}, _ -> {}));
           }
-          callback.onFailure(error);
+          if (error.hasCode(SqlError.TABLE_LOCKED)) {
+            waitForRelease(qualifiedNames, deadlineNanos, responder);
+          } else {
+            callback.onFailure(error);
+          }
         };
     changeLocks(qualifiedNames, Action.ACQUIRE, Callback.of(onLocked, onFailure));
+  }
+
+  /** Polls the cached catalog, since each attempt is a DDL transaction on every shard. */
+  private void waitForRelease(
+      List<TableName> qualifiedNames, long deadlineNanos, Responder responder) {
+    Callback<Boolean> poll =
+        responder.continueUnlessAbandoned(_ -> {
+          if (state.loop.loop.nanoTime() - deadlineNanos >= 0) {
+            throw ClusterError.LOCK_WAIT_TIMEOUT.toException(
+                "Lock wait timeout exceeded: another connection has locked the table for longer than lock_wait_timeout");
+          } else if (qualifiedNames.stream().anyMatch(this::hasUnexpiredLock)) {
+            waitForRelease(qualifiedNames, deadlineNanos, responder);
+          } else {
+            tryAcquire(qualifiedNames, deadlineNanos, responder);
+          }
+        });
+    state.loop.loop.schedule(POLL_INTERVAL_NANOS, () -> poll.onSuccess(true));
+  }
+
+  private boolean hasUnexpiredLock(TableName name) {
+    Catalog catalog = state.getCatalog();
+    TableDefinition table = catalog.findTable(requireNonNull(name.database()), name.name());
+    TableLock lock = table == null ? null : catalog.findLock(table.id());
+    return lock != null && lock.expiryPosition() > state.loop.cluster.chooseCut(0);
   }
 
   boolean isRenewalDue() {

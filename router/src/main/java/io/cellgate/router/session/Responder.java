@@ -194,6 +194,10 @@ public final class Responder {
     });
   }
 
+  boolean isLoggedIn() {
+    return isLoggedIn;
+  }
+
   void resumeOutput() {
     Runnable paused = pausedStatement;
     pausedStatement = null;

@@ -106,7 +106,9 @@ final class ScopedAccess {
   /** Returns {@code catalog} without what the account has no right on, for metadata queries. */
   static Catalog restrictCatalog(Catalog catalog, SessionState state) {
     Grants grants = state.getGrants();
-    return grants.getGlobalLevel() == AccessLevel.NONE ? catalog.restrictTo(grants) : catalog;
+    return grants.getGlobalLevel() == AccessLevel.NONE
+        ? catalog.restrictTo(state.getUser(), grants)
+        : catalog;
   }
 
   /** Omits the child table from error 1451, since the account may have no right on it. */

@@ -277,7 +277,7 @@ final class StatementDispatcher {
           runInDumpSnapshot(responder::sendOk);
         };
     transaction.catalogChecks.readCatalogForDatabase(
-        name, responder.continueUnlessAbandoned(select));
+        name, !responder.isLoggedIn(), responder.continueUnlessAbandoned(select));
   }
 
   /** Whatever its options are, a dump reads one snapshot, from its first USE or SHOW DATABASES. */
@@ -513,9 +513,7 @@ final class StatementDispatcher {
     Runnable acquire =
         () ->
             state.tableLocks.acquire(
-                lock.tables(),
-                (String) state.getSessionValue(SessionValue.DATABASE),
-                responder.continueWith(_ -> responder.sendOk()));
+                lock.tables(), (String) state.getSessionValue(SessionValue.DATABASE), responder);
     commitAndRun(() -> releaseTableLocks(acquire));
   }
 

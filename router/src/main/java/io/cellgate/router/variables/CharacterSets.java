@@ -13,6 +13,8 @@ final class CharacterSets {
   /** On ASCII, the only literals that are compared by it, it equals utf8mb4_general_ci. */
   private static final String LATIN1_COLLATION = "latin1_swedish_ci";
 
+  static final String BINARY = "binary";
+
   private static final Map<Integer, String> COLLATIONS_BY_ID =
       Map.ofEntries(
           Map.entry(0, Collation.DEFAULT.getName()),
@@ -21,6 +23,7 @@ final class CharacterSets {
           Map.entry(33, "utf8mb3_general_ci"),
           Map.entry(45, "utf8mb4_general_ci"),
           Map.entry(46, "utf8mb4_bin"),
+          Map.entry(63, BINARY),
           Map.entry(65, "ascii_bin"),
           Map.entry(83, "utf8mb3_bin"),
           Map.entry(192, "utf8mb3_unicode_ci"),
@@ -50,13 +53,16 @@ final class CharacterSets {
   }
 
   static String getCharacterSet(String collationName) {
-    return collationName.substring(0, collationName.indexOf('_'));
+    return collationName.equals(BINARY)
+        ? BINARY
+        : collationName.substring(0, collationName.indexOf('_'));
   }
 
   static String getDefaultCollationName(String characterSet) {
     return switch (characterSet) {
       case "utf8mb4" -> Collation.DEFAULT.getName();
       case "latin1" -> LATIN1_COLLATION;
+      case BINARY -> BINARY;
       default -> characterSet + "_general_ci";
     };
   }
@@ -81,17 +87,14 @@ final class CharacterSets {
     String text = VariableValues.convertText(name, value).toLowerCase(Locale.ROOT);
     return switch (text) {
       case "utf8" -> "utf8mb3";
-      case "utf8mb4", "utf8mb3", "latin1", "ascii" -> text;
-      default -> throw VariableValues.createError(name, text, "utf8mb4, utf8mb3, latin1 or ascii");
+      case "utf8mb4", "utf8mb3", "latin1", "ascii", BINARY -> text;
+      default ->
+          throw VariableValues.createError(name, text, "utf8mb4, utf8mb3, latin1, ascii or binary");
     };
   }
 
   static @Nullable String convertResultCharacterSet(String name, @Nullable Object value) {
-    if (value == null) {
-      return null;
-    }
-    boolean isBinary = VariableValues.convertText(name, value).equalsIgnoreCase("binary");
-    return isBinary ? "binary" : convertCharacterSet(name, value);
+    return value == null ? null : convertCharacterSet(name, value);
   }
 
   static String convertCollation(String name, @Nullable Object value) {
@@ -99,9 +102,7 @@ final class CharacterSets {
         VariableValues.convertText(name, value)
             .toLowerCase(Locale.ROOT)
             .replaceFirst("^utf8_", "utf8mb3_");
-    if (getCollation(text) == Collation.BINARY) {
-      throw VariableValues.createError(name, text, "a collation of utf8mb4");
-    }
+    var _ = getCollation(text);
     return text;
   }
 }

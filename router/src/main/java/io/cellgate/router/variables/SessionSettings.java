@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,8 +99,9 @@ public final class SessionSettings {
     connectionCollation = CharacterSets.getCollation(getText(SystemVariables.COLLATION_CONNECTION));
     isUtf8mb3 = getText(SystemVariables.CHARACTER_SET_CONNECTION).equals("utf8mb3");
     isSingleByte =
-        !getText(SystemVariables.CHARACTER_SET_CLIENT).startsWith("utf8")
-            || !getText(SystemVariables.CHARACTER_SET_CONNECTION).startsWith("utf8");
+        Stream.of(SystemVariables.CHARACTER_SET_CLIENT, SystemVariables.CHARACTER_SET_CONNECTION)
+            .map(this::getText)
+            .anyMatch(name -> !name.startsWith("utf8") && !name.equals(CharacterSets.BINARY));
   }
 
   public SystemVariables getVariables() {
@@ -138,6 +140,10 @@ public final class SessionSettings {
   /** Returns null if results are utf8mb4. */
   public @Nullable ClientCharacterSet getResultCharacterSet() {
     return CharacterSets.findClientSet(getValue(SystemVariables.CHARACTER_SET_RESULTS));
+  }
+
+  public long getTableLockTimeoutNanos() {
+    return SECONDS.toNanos(getLong(SystemVariables.TABLE_LOCK_TIMEOUT));
   }
 
   public boolean convertsResults() {

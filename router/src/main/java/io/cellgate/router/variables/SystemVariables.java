@@ -26,6 +26,7 @@ public final class SystemVariables {
   static final String CHARACTER_SET_RESULTS = "character_set_results";
   static final String COLLATION_CONNECTION = "collation_connection";
   static final String FOREIGN_KEY_CHECKS = "foreign_key_checks";
+  static final String TABLE_LOCK_TIMEOUT = "lock_wait_timeout";
   static final String LOCK_WAIT_TIMEOUT = "innodb_lock_wait_timeout";
   static final String LONG_QUERY_TIME = "long_query_time";
   static final String MAX_EXECUTION_TIME = "max_execution_time";
@@ -149,7 +150,7 @@ public final class SystemVariables {
     }
     defineInteger("information_schema_stats_expiry", 0, 0, SECONDS_PER_YEAR);
     defineInteger("interactive_timeout", EIGHT_HOURS_SECONDS, 1, SECONDS_PER_YEAR);
-    defineInteger("lock_wait_timeout", SECONDS_PER_YEAR, 1, SECONDS_PER_YEAR);
+    defineInteger(TABLE_LOCK_TIMEOUT, SECONDS_PER_YEAR, 1, SECONDS_PER_YEAR);
     defineInteger("net_read_timeout", 30, 1, SECONDS_PER_YEAR);
     defineInteger("net_write_timeout", limits.writeTimeout().toSeconds(), 1, SECONDS_PER_YEAR);
   }

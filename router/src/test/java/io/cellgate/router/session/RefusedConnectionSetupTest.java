@@ -1,18 +1,16 @@
 package io.cellgate.router.session;
 
-import static io.cellgate.core.KnownBugException.runCheck;
 import static io.cellgate.router.session.Sql.assertFails;
 import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.Sql.queryRow;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cellgate.core.KnownBugException;
 import io.cellgate.core.error.ClusterError;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drivers and pools log in and select a database inside other calls of the application. */
 class RefusedConnectionSetupTest extends SessionFixture {
@@ -55,9 +53,6 @@ class RefusedConnectionSetupTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R217: USE accepts a dropped database while the catalog cannot be read",
-      withExceptions = KnownBugException.class)
   void useOfDroppedDatabaseFailsWithoutReplicas() throws SQLException {
     execute(connection, "CREATE DATABASE other");
     ObservedCluster view = cluster.createView();
@@ -68,6 +63,23 @@ class RefusedConnectionSetupTest extends SessionFixture {
     execute(
         client, "SET position_token = '" + queryRow(connection, "SELECT @@position_token") + "'");
 
-    runCheck("Expecting code to raise a throwable", () -> assertFails(client, "USE other", 9001));
+    assertFails(client, "USE other", 1053);
+    assertThat(client.isValid(1)).isFalse();
+  }
+
+  /** DDL in doubt blocks the read of the whole catalog, but not that of another key. */
+  @Test
+  void useChecksItsDatabaseAloneWhileTheCatalogCannotBeRead() throws SQLException {
+    execute(connection, "CREATE DATABASE dropped", "CREATE DATABASE kept");
+    ObservedCluster view = cluster.createView();
+    Connection client = server.connect(server.startRouter(SessionLimits.DEFAULT, null, view));
+    execute(client, "USE dropped", "USE kept", "USE app");
+    view.hasDdlInDoubt = true;
+    execute(connection, "DROP DATABASE dropped");
+    view.missedNanos.addAndGet(SECONDS.toNanos(6));
+
+    assertFails(client, "USE dropped", 1049);
+    execute(client, "USE kept");
+    assertThat(queryRow(client, "SELECT DATABASE()")).isEqualTo("kept");
   }
 }

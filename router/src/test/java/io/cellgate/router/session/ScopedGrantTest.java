@@ -37,6 +37,26 @@ class ScopedGrantTest extends SessionFixture {
   }
 
   @Test
+  void privilegeTablesListTheGrantsThatTheReaderMaySee() throws SQLException {
+    execute(
+        connection,
+        "CREATE USER bob IDENTIFIED BY 'p'",
+        "GRANT SELECT ON hidden.salaries TO bob",
+        "GRANT SELECT ON app.* TO bob");
+    String tables =
+        "SELECT GROUP_CONCAT(grantee, table_name, ':', privilege_type ORDER BY grantee, table_name, privilege_type) FROM information_schema.table_privileges WHERE privilege_type IN ('SELECT', 'UPDATE')";
+    String annRows =
+        "'ann'@'%'cards:SELECT,'ann'@'%'notes:SELECT,'ann'@'%'notes:UPDATE,'ann'@'%'stock:SELECT";
+    String databases =
+        "SELECT COUNT(*) FROM information_schema.schema_privileges WHERE table_schema = 'app'";
+
+    assertThat(queryRow(connection, tables)).isEqualTo(annRows + ",'bob'@'%'salaries:SELECT");
+    assertThat(queryRow(ann, tables)).isEqualTo(annRows);
+    assertThat(queryRow(connection, databases)).isEqualTo("1");
+    assertThat(queryRow(ann, databases)).isEqualTo("0");
+  }
+
+  @Test
   void viewShowsItsQueryOnlyToAReaderOfItsTables() throws SQLException {
     String query = "SELECT view_definition, security_type FROM information_schema.views";
     assertFails(ann, "SHOW CREATE VIEW cards", 1345);

@@ -4,11 +4,15 @@ import static io.cellgate.router.session.Sql.assertFails;
 import static io.cellgate.router.session.Sql.execute;
 import static io.cellgate.router.session.Sql.queryRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.sql.catalog.TableLock;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,12 +34,35 @@ class TableLockTest extends SessionFixture {
   }
 
   @Test
+  void secondDumpOfTheTableWaitsForTheFirst() throws Exception {
+    execute(other, DUMP_HEADER);
+    FutureTask<Boolean> secondDump =
+        new FutureTask<>(() -> {
+          execute(
+              other,
+              "LOCK TABLES stock WRITE",
+              "INSERT INTO stock VALUES (9, 90)",
+              "UNLOCK TABLES");
+          return true;
+        });
+    Thread.startVirtualThread(secondDump);
+    assertThatThrownBy(() -> secondDump.get(500, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+
+    execute(connection, "INSERT INTO stock VALUES (5, 50)", "UNLOCK TABLES");
+
+    assertThat(secondDump.get(1, TimeUnit.MINUTES)).isTrue();
+    assertThat(queryRow(other, TOTAL)).isEqualTo("240");
+  }
+
+  @Test
   void otherConnectionsCannotUseAPartlyLoadedTable() throws SQLException {
     assertFails(other, TOTAL, 1027);
     assertFails(other, INCREMENT, 1027);
     assertFails(other, "INSERT INTO stock VALUES (9, 90)", 1027);
     execute(other, DUMP_HEADER, "INSERT INTO notes VALUES (1)");
-    assertFails(other, "LOCK TABLES stock WRITE", 1027);
+    execute(other, "SET lock_wait_timeout = 1");
+    assertFails(other, "LOCK TABLES stock WRITE", 1205);
 
     execute(connection, "INSERT INTO stock VALUES (5, 50)", "UNLOCK TABLES");
 
@@ -121,7 +148,8 @@ class TableLockTest extends SessionFixture {
 
   @Test
   void refusedLockReportsItsImplicitCommit() throws SQLException {
-    execute(other, DUMP_HEADER, "BEGIN", "INSERT INTO notes VALUES (1)");
+    execute(
+        other, DUMP_HEADER, "SET lock_wait_timeout = 1", "BEGIN", "INSERT INTO notes VALUES (1)");
     assertFails(other, "LOCK TABLES stock WRITE", 9007);
     execute(other, "ROLLBACK");
     assertThat(queryRow(other, "SELECT * FROM notes")).isEqualTo("1");

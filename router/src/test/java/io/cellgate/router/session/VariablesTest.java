@@ -96,7 +96,6 @@ class VariablesTest extends SessionFixture {
             "max_staleness = '0s'",
             "read_mode = 'nearest'",
             "NAMES gbk",
-            "NAMES utf8mb4 COLLATE binary",
             "sql_mode = 'STRICT_TRANS_TABLES,ANSI_QUOTES'",
             "sql_mode = 'NO_BACKSLASH_ESCAPES'",
             "sql_auto_is_null = ON",
@@ -105,6 +104,7 @@ class VariablesTest extends SessionFixture {
             "transaction_isolation = 'SNAPSHOT'")) {
       assertFails(connection, "SET " + setting, 1231);
     }
+    assertFails(connection, "SET NAMES utf8mb4 COLLATE binary", 1253);
     assertFails(connection, "SET GLOBAL wait_timeout = 1", 1235);
     assertFails(connection, "SET version = 'x'", 1238);
     assertFails(connection, "SET missing = 1", 1193);

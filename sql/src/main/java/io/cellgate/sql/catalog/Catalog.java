@@ -269,15 +269,17 @@ public final class Catalog {
   }
 
   /**
-   * Returns a copy, only for display, without the objects on which {@code grants} give no right.
+   * Returns a copy, only for display, without the objects on which {@code grants} give no right,
+   * and without other accounts than {@code user}.
    */
-  public Catalog restrictTo(Grants grants) {
+  public Catalog restrictTo(String user, Grants grants) {
     Predicate<TableDefinition> isHidden =
         table ->
             !grants.allowsAccess(
                     new GrantScope(table.database(), table.name()), AccessLevel.READ_ONLY)
                 && !isPrivateDatabase(table.database());
     CatalogObjects visible = copyObjects();
+    visible.accounts.keySet().removeIf(name -> !name.equals(user));
     visible.databases.keySet().removeIf(name -> !grants.showsDatabase(name));
     visible.tables.values().removeIf(table -> isHidden.test(table.definition()));
     visible.views.values().removeIf(view -> isHidden.test(view.shape()));
@@ -370,6 +372,11 @@ public final class Catalog {
 
   public boolean hasHadTables() {
     return objects.nextTableId > 1;
+  }
+
+  /** Omits root, which is not stored. */
+  public List<Account> listAccounts() {
+    return List.copyOf(objects.accounts.values());
   }
 
   public boolean hasAccounts() {

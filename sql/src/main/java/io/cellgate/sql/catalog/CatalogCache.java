@@ -11,6 +11,7 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
+import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.TransactionOptions;
 import java.util.List;
@@ -118,6 +119,36 @@ public final class CatalogCache {
           getCatalog(),
           Sessions.closeBefore(session, Callback.of(onResult, _ -> {})));
     }
+  }
+
+  /** Returns whether a read of the catalog has succeeded within the staleness of a replica read. */
+  public boolean isRecent(Cluster cluster, EventLoop loop) {
+    ClusterTime start = getLastReadStart(Staleness.REPLICA_READ);
+    return start != null
+        && ClusterTime.getCurrent(cluster, loop).getNanosSince(start)
+            <= Staleness.REPLICA_READ.maxNanos;
+  }
+
+  /**
+   * Reports whether the database {@code name} exists at {@code cut}. It reads only that key of a
+   * random shard, so DDL in doubt on other objects does not block it.
+   */
+  public void checkDatabase(
+      Cluster cluster, EventLoop loop, CutOptions cut, String name, Callback<Boolean> callback) {
+    List<Integer> shards = chooseShards(cluster, loop, false, 1);
+    ShardSession session = cluster.openCut(cut);
+    Consumer<List<Page>> onPages =
+        pages ->
+            // The initial catalog is not stored before the first DDL.
+            callback.onSuccess(
+                !RestorePrograms.decodeKeys(pages.getFirst().output()).isEmpty()
+                    || getCatalog().getGeneration() == 0);
+    session.execute(
+        List.of(
+            RestorePrograms.createFindRequest(
+                shards.isEmpty() ? 0 : shards.getFirst(),
+                List.of(CatalogKeys.getDatabaseKey(name)))),
+        Sessions.closeBefore(session, Callback.of(onPages, callback::onFailure)));
   }
 
   public static boolean hasUsableReplica(Cluster cluster, EventLoop loop) {

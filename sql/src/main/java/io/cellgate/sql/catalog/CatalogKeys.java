@@ -81,6 +81,10 @@ final class CatalogKeys {
     return startObjectKey(ACCOUNT).writeString(user).toByteArray();
   }
 
+  static byte[] getDatabaseKey(String name) {
+    return startObjectKey(DATABASE).writeString(name).toByteArray();
+  }
+
   static byte[] getVersionKey(long tableId) {
     return startKey('v').writeLong(tableId).toByteArray();
   }

@@ -131,9 +131,7 @@ final class CatalogObjects {
       entries.put(CatalogKeys.STOPPED_WRITES_KEY, encodeValue(_ -> {}));
     }
     databases.forEach((name, database) ->
-        entries.put(
-            CatalogKeys.startObjectKey(CatalogKeys.DATABASE).writeString(name).toByteArray(),
-            encodeValue(database::writeTo)));
+        entries.put(CatalogKeys.getDatabaseKey(name), encodeValue(database::writeTo)));
     accounts.forEach((user, account) ->
         entries.put(CatalogKeys.getAccountKey(user), encodeValue(account::writeTo)));
     tables.forEach((id, table) -> {

@@ -1,5 +1,7 @@
 package io.cellgate.sql.expression;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.type.Collation;
 import io.cellgate.sql.type.SqlType;
@@ -47,6 +49,13 @@ final class CollationResolution {
       return expression;
     }
     SqlType type = SqlType.ofString(collation);
+    if (collation == Collation.BINARY) {
+      return expression instanceof Constant constant
+          ? new Constant(
+              constant.value() instanceof String text ? text.getBytes(UTF_8) : constant.value(),
+              type)
+          : Call.of(Operator.CONVERT, type, expression);
+    }
     return switch (expression) {
       case Constant constant -> new Constant(constant.value(), type);
       case ParameterSlot parameter ->

@@ -27,7 +27,7 @@ public enum ConnectionEncoding {
 
   public static ConnectionEncoding forCharacterSet(String characterSet) {
     return switch (characterSet) {
-      case "utf8mb4" -> UTF8MB4;
+      case "utf8mb4", "binary" -> UTF8MB4;
       case "utf8mb3" -> UTF8MB3;
       default -> SINGLE_BYTE;
     };

@@ -29,8 +29,6 @@ final class InformationSchema {
           "SCHEMA_NAME TABLE_NAME COLUMN_NAME HISTOGRAM",
           "COLUMN_PRIVILEGES",
           "GRANTEE TABLE_CATALOG TABLE_SCHEMA TABLE_NAME COLUMN_NAME PRIVILEGE_TYPE IS_GRANTABLE",
-          "TABLE_PRIVILEGES",
-          "GRANTEE TABLE_CATALOG TABLE_SCHEMA TABLE_NAME PRIVILEGE_TYPE IS_GRANTABLE",
           "EVENTS",
           """
           EVENT_CATALOG EVENT_SCHEMA EVENT_NAME DEFINER TIME_ZONE EVENT_BODY EVENT_DEFINITION
@@ -71,6 +69,8 @@ final class InformationSchema {
     TABLES.put("SCHEMATA", InformationSchema::describeDatabases);
     TABLES.put(
         "TABLES", catalog -> SchemaTables.describeTables(catalog, getAllTablesAndViews(catalog)));
+    TABLES.put("TABLE_PRIVILEGES", PrivilegeTables::describeTablePrivileges);
+    TABLES.put("SCHEMA_PRIVILEGES", PrivilegeTables::describeDatabasePrivileges);
     TABLES.put("VIEWS", ViewTables::describeViews);
     TABLES.put("COLUMNS", catalog -> SchemaTables.describeColumns(getAllTablesAndViews(catalog)));
     TABLES.put("STATISTICS", catalog -> SchemaTables.describeIndexes(getAllTables(catalog)));
