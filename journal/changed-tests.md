@@ -114,6 +114,8 @@ A model that had not written the change compared each with its predecessor, by r
 | K4's expected failure in `RevertedMajorityTest` | The holder applies nothing, since it would now apply its own branch before a gap | It also changed four passing cases, which now apply again |
 | Every simulator seed | With N58, it also draws limits for gaps and delays their filling. Half of the site losses follow a catch-up that cannot end | No check changed. Half of all seeds have no limit on the log after a gap |
 | `HostedReplica.isMissingData`, in the simulator | A reverted replica has also caught up once it has applied its whole log, and that ends in a later term than the forgotten entries | The simulator was wrong. In seed 206334 on fef2f8b9 the forgotten tail was uncommitted and the log never reached its index, so `PrimaryReverter` kept the routers from a new primary for good. That seed passes there with this change. No check changed. A second model agreed |
+| `ExclusiveLease` in `LogInvariants` | A replica whose suspension is hidden from all its clocks may keep its lease until it gets the winner's position ([R130](bugs/R130-lease-check-ignores-hidden-suspension.md)) | It accepts that one case more. Its mutant fails as many seeds as before |
+| `ProbeMemoryTest` | Lost `primariesShareTheQueueOfSteps` and `onlyTheNewestUnusedPermitsOfTheNodeStay` | Their subject, `WideStepLimit`, was deleted with the [wait-for graph](deadlock-detection.md) |
 | R173's expected failure in `CleanRebootTest` | Accepts only a missing primary, instead of any failed assertion | Stricter. A second model agreed |
 | K21's case in `NamedCutScenarioTest`, and `RetainedSnapshotTest` | Share their steps with new expected failures. The blocked move must now end after the release, and the checkpoints have a stored entry | Every assertion remains. A second model agreed |
 

@@ -31,6 +31,12 @@ A step of all wall clocks shows no gain, so it is refuted as before. The new tes
 **Fix: a refuter's own proof.** The veto does not help a machine that sees no gain, as `b-1` in 342979. So a `Response` says when its sender last had a proof, and a reference from before that refutes nothing.
 This needs cluster version 8, and adds 8 bytes. It has not run beside a real 7db1afcd; `Version7FormsTest` has the old form. A refuter that restarts forgets its proof.
 
+**Fix: the gains of two peers.** Seed 123 with two nodes per site committed two entries at one index, on 1750bcff with a prototype's timing. The prototype was not the cause.
+`b-0` and `b-1` were reverted by 3.13 s, and `c-0` was suspended for 3.61 s. The three refuted each other, and elected `c-0` without the entries from 58 on.
+Nothing had corrected the wall clock of `c-0`, so it had no proof, although its position clock had stepped and both nodes of site a had gained 3.3 s on it 6 ms before the refutation.
+A step of any clock and the gains of two peers in one interval are now a proof too. The seed passes with it, and has the same schedule up to that proof.
+The first version failed `twoReturningPeersDoNotRepeatTheProofOfASuspension`: a returning site brings a position step of its own. So, as in [R219](R219-returning-peer-reopens-refuted-alarm.md), a peer's gain counts only until 2 s after the first end of an alarm in its interval.
+
 **Rejected.** A new clock id after each proof would need no field, but by reading it loses the evidence of peers' memory in a later revert. Letting every gain veto fails two new tests: one peer whose monotonic clock jumps makes all others unverified, and a returning peer repeats a suspension that has been handled.
 
 **Cost.** Machines that are suspended together no longer verify each other once they have seen a gain. If three of a shard's replicas are unverified, its next election needs all five.

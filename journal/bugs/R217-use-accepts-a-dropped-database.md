@@ -1,6 +1,6 @@
 # R217: USE accepts a dropped database while DDL is in doubt
 
-Verdict: open. Test: `RefusedConnectionSetupTest.useOfDroppedDatabaseFailsWithoutReplicas` (expected to fail)
+Verdict: fixed. Test: `RefusedConnectionSetupTest`
 
 Found by a model tester of transactions. In a repetition on real processes, `fault lag` delayed a router's RESOLVE. That router and one of two shards were stopped when its `DROP DATABASE` returned.
 `USE` of that database succeeded on another router 8 s later, while `SHOW DATABASES` got 9001. Without the delay it got 1049, and so it did once the processes resumed.
@@ -12,4 +12,6 @@ The connection is then like one that selected the database before the `DROP`: sh
 So did every other database, after 4 s, and a login that named one got 1053. That is the outage of [F100](F100-ddl-in-doubt-locks-out-accounts.md) on healthy shards.
 It also fails `useOfCachedDatabaseSucceedsWithoutReplicas`, which keeps a pool from lending a connection with the wrong database. It was not kept.
 
-**Not built.** A shard program could read that database's key alone, as one does for an account. Each login with a database would then wait for it while the catalog is overdue.
+**Fix.** If the last read of the catalog is over 5 s old, or the client's token is ahead and the read fails, `USE` and a login read that database's key alone, with the existing program `FIND_ENTRIES`. DDL in doubt on other objects does not block it.
+If that read fails too, the statement fails. A connection that has another database is closed then, since a pool would discard the error and lend it. The test of that case expects this 1053 instead of 9001.
+An administrator's login still succeeds, so that a router that is cut off can be inspected. The fix has run in the router's tests, not on real processes.

@@ -636,7 +636,7 @@ Of 640 files, 524 are fixed, 43 partly fixed, 27 are open, 8 were not reproduced
 | [R214](R214-forced-recovery-starts-epoch-below-its-generation.md) | A forced recovery can start an epoch below that of its generation | fixed | `DelayedAcceptanceIT` |
 | [R215](R215-ddl-ignores-a-dump-lock.md) | DDL ignores the table lock of a dump | fixed | `TableLockTest`, `TableLockJobTest` |
 | [R216](R216-unique-expression-key-before-finalization.md) | A unique expression key is built without its check before `finalize-upgrade` | fixed | `LongKeyExpressionTest` |
-| [R217](R217-use-accepts-a-dropped-database.md) | USE accepts a dropped database while DDL is in doubt | open | `RefusedConnectionSetupTest` |
+| [R217](R217-use-accepts-a-dropped-database.md) | USE accepts a dropped database while DDL is in doubt | fixed | `RefusedConnectionSetupTest` |
 | [R218](R218-follow-fails-on-fork-inside-command.md) | `backup --follow` fails at every start if a fork puts its cursor inside a large transaction | fixed | `LogDecoderTest` |
 | [R219](R219-returning-peer-reopens-refuted-alarm.md) | A node that returns from a lost site stops shards that were serving | fixed | `RevertedMachineTest` |
 | [R220](R220-replay-never-ends-at-gap-limit.md) | A replay never ends once the log after its gap reaches the node's limit | fixed | `LogGapTest` |
