@@ -250,6 +250,10 @@ public final class ReplicaCall {
         };
     if (maxStalenessNanos == ReadOptions.UNCHECKED) {
       links.getLink(replicaIndex).call(request, callback);
+    } else if (request instanceof CutRequest.Read read) {
+      client
+          .getClockChecks()
+          .callBesideCheck(links.getMember(replicaIndex), read, isTimed, callback);
     } else {
       client.getClockChecks().callAfterCheck(links.getLink(replicaIndex), request, callback);
     }

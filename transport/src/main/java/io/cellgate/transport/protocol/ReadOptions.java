@@ -21,6 +21,12 @@ public record ReadOptions(
     long uncertaintyLimit) {
   public static final long UNCHECKED = -1;
 
+  /**
+   * A replica shortens the default staleness bound by this, so that a router may send a read with a
+   * position that its clock check then shows to have lagged this much. Since cluster version 9.
+   */
+  public static final long MAX_POSITION_LAG_NANOS = 50_000_000;
+
   public ReadOptions(long position, long maxStalenessNanos, long waitNanos) {
     this(position, maxStalenessNanos, waitNanos, 0, 0);
   }
