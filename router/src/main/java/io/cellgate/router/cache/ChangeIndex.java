@@ -3,10 +3,11 @@ package io.cellgate.router.cache;
 import io.cellgate.transport.protocol.KeyChange;
 import io.cellgate.transport.protocol.Reply;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * What a router knows about each shard's changed keys. Its event loops share it, because one loop
@@ -41,14 +42,11 @@ final class ChangeIndex {
     }
   }
 
-  private static final class ShardState {
-    volatile Window window = new Window(0, 0, 0, 0, 0, KeyPositions.EMPTY, KeyPositions.EMPTY);
+  private final AtomicReferenceArray<Window> windows;
 
-    /** Since the last poll. Unsynchronized: a lost update only moves the next refresh. */
-    int readCount;
-  }
+  /** By shard, since the last poll. Unsynchronized: a lost update only moves the next refresh. */
+  private final int[] readCounts;
 
-  private final List<ShardState> shards;
   private final int readsPerRefresh;
   private final AtomicBoolean isPolled = new AtomicBoolean();
 
@@ -57,19 +55,25 @@ final class ChangeIndex {
 
   /** Creates an index. {@code bucketCount} must be a power of two. */
   ChangeIndex(int shardCount, int bucketCount, int readsPerRefresh) {
-    this.shards = Stream.generate(ShardState::new).limit(shardCount).toList();
+    Window empty = new Window(0, 0, 0, 0, 0, KeyPositions.EMPTY, KeyPositions.EMPTY);
+    this.windows =
+        new AtomicReferenceArray<>(Collections.nCopies(shardCount, empty).toArray(Window[]::new));
+    this.readCounts = new int[shardCount];
     this.readsPerRefresh = readsPerRefresh;
     this.changePositions = new AtomicLongArray(bucketCount);
   }
 
+  int getShardCount() {
+    return readCounts.length;
+  }
+
   Window getWindow(int shard) {
-    return shards.get(shard).window;
+    return windows.get(shard);
   }
 
   void recordRead(int shard) {
-    ShardState state = shards.get(shard);
-    if (state.readCount < readsPerRefresh) {
-      state.readCount++;
+    if (readCounts[shard] < readsPerRefresh) {
+      readCounts[shard]++;
     }
   }
 
@@ -89,10 +93,9 @@ final class ChangeIndex {
 
   /** Returns and resets the number of the shard's reads, which stops at {@code readsPerRefresh}. */
   int takeReadCount(int shard) {
-    ShardState state = shards.get(shard);
-    int readCount = state.readCount;
+    int readCount = readCounts[shard];
     if (readCount > 0) {
-      state.readCount = 0;
+      readCounts[shard] = 0;
     }
     return readCount;
   }
@@ -127,7 +130,8 @@ final class ChangeIndex {
             : changes.end();
     // Published after the table's updates. The end may be lower than before: the floor holds only
     // where its own replica had no doubt.
-    shards.get(shard).window =
+    windows.set(
+        shard,
         new Window(
             start,
             changes.end(),
@@ -135,7 +139,7 @@ final class ChangeIndex {
             expiryProofTime,
             changes.recoveryEpoch(),
             KeyPositions.copyOf(recentChanges),
-            KeyPositions.copyOf(changes.inDoubt()));
+            KeyPositions.copyOf(changes.inDoubt())));
   }
 
   private int getBucket(int shard, int keyHash) {

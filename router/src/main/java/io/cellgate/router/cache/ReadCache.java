@@ -1,10 +1,11 @@
 package io.cellgate.router.cache;
 
-import io.cellgate.core.codec.ByteWriter;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.router.cache.ChangeIndex.Window;
 import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.routing.ClusterMonitor;
 import io.cellgate.transport.protocol.Reply;
+import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,23 +19,32 @@ public final class ReadCache {
   /** A result that is fresh enough for a read that began before {@code expiryProofTime}. */
   public record Hit(Reply.Rows rows, long expiryProofTime) {}
 
-  private final ClusterClient client;
+  private static final int MAX_PROGRAMS = 256;
+
+  private final ClusterMonitor monitor;
   private final ResultStore results;
+  private final ResultTable table;
   private final ChangeIndex changes;
   private final ChangePoller poller;
-  private final KeyEncoder keys;
-  private final ByteWriter scratch = new ByteWriter();
+
+  /** A cached plan passes the same array each time, whose bytes then need no hashing. */
+  private final IdentityHashMap<byte[], Long> programIds = new IdentityHashMap<>();
 
   public ReadCache(ClusterClient client, ResultStore results) {
-    this.client = client;
+    this.monitor = client.getMonitor();
     this.results = results;
-    this.keys = new KeyEncoder(results);
+    this.table = results.getTable();
     this.changes = results.getChanges();
     this.poller = new ChangePoller(client, changes);
   }
 
-  /** Returns the result of {@code request} at the cut {@code position}, or null. */
-  public @Nullable Hit find(ShardRequest request, long position) {
+  /**
+   * Returns the result of {@code request} at the cut {@code position}, or null. The caller checks
+   * the hit's expiry again once another host has confirmed the clock.
+   *
+   * @param proofTime the {@link io.cellgate.core.position.PositionClock#getProofTime} of the read
+   */
+  public @Nullable Hit find(ShardRequest request, long position, long proofTime) {
     if (!results.accepts(request)) {
       return null;
     }
@@ -42,9 +52,9 @@ public final class ReadCache {
     Window window = changes.getWindow(shard);
     changes.recordRead(shard);
     poller.ensurePolling();
-    ResultStore.Result result =
-        hasValidProof(shard, window) && window.provesFreshness(position)
-            ? results.find(keys.encodeKey(request))
+    ResultTable.Result result =
+        hasValidProof(shard, window, proofTime) && window.provesFreshness(position)
+            ? table.findResult(getNamespace(request), request.arguments())
             : null;
     if (result == null || result.rows().readSet().recoveryEpoch() != window.recoveryEpoch()) {
       return null;
@@ -89,21 +99,34 @@ public final class ReadCache {
    * @param isSharedCut whether other reads of these keys will use that cut. If not, a result that
    *     is ahead of the window would only replace one that they can use
    */
-  public void add(ShardRequest request, long position, Reply.Rows rows, boolean isSharedCut) {
+  public void add(
+      ShardRequest request, long position, Reply.Rows rows, boolean isSharedCut, long proofTime) {
     int[] keyHashes = rows.readSet().keyHashes();
     Window window = changes.getWindow(request.shard());
     if (keyHashes.length == 0
         || !results.accepts(request)
-        || !hasValidProof(request.shard(), window)
+        || !hasValidProof(request.shard(), window, proofTime)
         || (position > window.end() && !isSharedCut)) {
       return;
     }
-    results.put(keys.encodeKey(request), position, rows, scratch);
+    table.putResult(getNamespace(request), request.arguments(), position, rows);
   }
 
-  private boolean hasValidProof(int shard, Window window) {
+  private long getNamespace(ShardRequest request) {
+    Long programId = programIds.get(request.program());
+    if (programId == null) {
+      if (programIds.size() >= MAX_PROGRAMS) {
+        programIds.clear();
+      }
+      programId = results.getProgramId(request.program());
+      programIds.put(request.program(), programId);
+    }
+    return programId * changes.getShardCount() + request.shard();
+  }
+
+  private boolean hasValidProof(int shard, Window window, long proofTime) {
     return window.end() > 0
-        && window.recoveryEpoch() >= client.getMonitor().getRoute(shard).recoveryEpoch()
-        && client.getMonitor().getClock().getProofTime() - window.expiryProofTime() < 0;
+        && window.recoveryEpoch() >= monitor.getRoute(shard).recoveryEpoch()
+        && proofTime - window.expiryProofTime() < 0;
   }
 }

@@ -41,8 +41,8 @@ public final class ReplyCollector {
 
   /** Returns the first error among {@code replies}, or null. */
   public static @Nullable DatabaseException findError(List<Reply> replies) {
-    for (Reply reply : replies) {
-      if (reply instanceof Reply.Failed(DatabaseException error)) {
+    for (int index = 0; index < replies.size(); index++) {
+      if (replies.get(index) instanceof Reply.Failed(DatabaseException error)) {
         return error;
       }
     }
@@ -52,8 +52,8 @@ public final class ReplyCollector {
   /** Returns the highest position that a {@link Reply.TooOld} asks for, or 0. */
   public static long findRequiredPosition(List<Reply> replies) {
     long required = 0;
-    for (Reply reply : replies) {
-      if (reply instanceof Reply.TooOld(long position)) {
+    for (int index = 0; index < replies.size(); index++) {
+      if (replies.get(index) instanceof Reply.TooOld(long position)) {
         required = Math.max(required, position);
       }
     }
@@ -62,6 +62,9 @@ public final class ReplyCollector {
 
   /** Returns the pages of the first {@code count} replies, which are all {@link Reply.Rows}. */
   public static List<Page> getPages(List<Reply> replies, int count) {
+    if (count == 1) {
+      return List.of(((Reply.Rows) replies.getFirst()).page());
+    }
     List<Page> pages = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       pages.add(((Reply.Rows) replies.get(index)).page());

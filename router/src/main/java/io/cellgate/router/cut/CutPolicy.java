@@ -4,9 +4,9 @@ import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.Footprint;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.router.cluster.ClusterClient;
+import io.cellgate.router.cluster.ReplicaCall;
 import io.cellgate.transport.protocol.Reply;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** Implements one {@link CutOptions.Recency} for one {@link CutSession}. */
@@ -50,7 +50,8 @@ interface CutPolicy {
    * Passes the uncertainty limit of {@code shard}, or 0 if the cut needs no check, to {@code
    * onLimit}, at once or later. Otherwise passes a refusal to {@code onRefusal}.
    */
-  default void findUncertaintyLimit(int shard, LongConsumer onLimit, Consumer<Reply> onRefusal) {
+  default void findUncertaintyLimit(
+      int shard, LongConsumer onLimit, ReplicaCall.Listener onRefusal) {
     onLimit.accept(0);
   }
 }

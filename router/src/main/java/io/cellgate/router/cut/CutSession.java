@@ -1,10 +1,10 @@
 package io.cellgate.router.cut;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.error.ClusterError;
 import io.cellgate.core.error.DatabaseException;
-import io.cellgate.core.position.PositionClock;
 import io.cellgate.core.runtime.Callback;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.core.shard.CutOptions;
@@ -15,6 +15,7 @@ import io.cellgate.core.shard.PageMeter;
 import io.cellgate.core.shard.ShardRequest;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.router.cache.ReadCache;
+import io.cellgate.router.cluster.ClockChecks;
 import io.cellgate.router.cluster.ClusterClient;
 import io.cellgate.router.cluster.ReplicaCall;
 import io.cellgate.router.cluster.ReplyCollector;
@@ -23,7 +24,7 @@ import io.cellgate.transport.protocol.CutRequest;
 import io.cellgate.transport.protocol.Reply;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class CutSession implements ShardSession {
   /** How long a long snapshot waits for every primary to answer. It outlasts a failover. */
   private static final long SNAPSHOT_ROUND_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  private static final ReplicaCall.Target NO_TARGET = new ReplicaCall.Target(0, 0, 0);
+  private static final Reply[] NO_REPLIES = {};
 
   private final ClusterClient client;
   private final ReadCache readCache;
@@ -103,12 +107,12 @@ public final class CutSession implements ShardSession {
               callback.onFailure(error);
             })) {
       @Override
-      void send(ReplicaCall.Target target, Consumer<List<Reply>> onReplies) {
-        retention.retainAllShards(target, onReplies);
+      void sendRequests() {
+        retention.retainAllShards(target, this::checkReplies);
       }
 
       @Override
-      ShardSession createResult(List<Reply> replies, ReplicaCall.Target target) {
+      ShardSession createResult(List<Reply> replies) {
         return CutSession.this;
       }
     }.start();
@@ -135,40 +139,7 @@ public final class CutSession implements ShardSession {
 
   @Override
   public void execute(List<ShardRequest> requests, Callback<List<Page>> callback) {
-    new Batch<>(requests, callback) {
-      private final ReplyMeter meter = new ReplyMeter(pageMeter);
-
-      @Override
-      void send(ReplicaCall.Target target, Consumer<List<Reply>> onReplies) {
-        meter.discardPages();
-        if (wideRequestCount > 0) {
-          client.getWideReads().recordRequests(programHash, wideRequestCount);
-        }
-        ReplyCollector.collect(
-            requests.size(),
-            (index, onReply) ->
-                sendRequest(
-                    requests.get(index),
-                    target,
-                    reply -> {
-                      if (wideRequestCount > 0 && requests.get(index).continuation() == null) {
-                        client.getWideReads().recordReply(programHash);
-                      }
-                      onReply.accept(meter.meterReply(reply));
-                    }),
-            onReplies);
-      }
-
-      @Override
-      List<Page> createResult(List<Reply> replies, ReplicaCall.Target target) {
-        List<Page> pages = ReplyCollector.getPages(replies, requests.size());
-        if (!longSnapshot) {
-          trackStatement(target);
-          retention.trackScans(requests, pages, position);
-        }
-        return pages;
-      }
-    }.start();
+    new ReadBatch(requests, callback).start();
   }
 
   @Override
@@ -212,13 +183,17 @@ public final class CutSession implements ShardSession {
   }
 
   /** Requests that run at one cut. Until the cut is fixed, they run again where it must move. */
-  private abstract class Batch<T> {
+  private abstract class Batch<T> implements LongConsumer {
     /** The first pages of a wide batch, else 0. Nodes give later pages only their spare time. */
     final int wideRequestCount;
 
     final int programHash;
 
-    private final List<ShardRequest> requests;
+    final List<ShardRequest> requests;
+
+    /** That of the running attempt. */
+    ReplicaCall.Target target = NO_TARGET;
+
     private final Callback<T> callback;
     private final long startNanoTime = client.getLoop().nanoTime();
     private Scope scope =
@@ -231,9 +206,10 @@ public final class CutSession implements ShardSession {
       this.programHash = wideRequestCount == 0 ? 0 : Arrays.hashCode(requests.getFirst().program());
     }
 
-    abstract void send(ReplicaCall.Target target, Consumer<List<Reply>> onReplies);
+    /** Starts an attempt at {@link #target}, which ends with {@link #checkReplies}. */
+    abstract void sendRequests();
 
-    abstract T createResult(List<Reply> replies, ReplicaCall.Target target);
+    abstract T createResult(List<Reply> replies);
 
     final void start() {
       if (closed) {
@@ -242,20 +218,33 @@ public final class CutSession implements ShardSession {
       }
       running = callback;
       if (position == 0) {
-        policy.findMinPosition(
-            requests, scope, minPosition -> runWhenAdmitted(() -> runAtOrAbove(minPosition)));
+        policy.findMinPosition(requests, scope, this);
       } else {
-        runWhenAdmitted(() -> runAttempt(position));
+        accept(position);
       }
     }
 
-    /** Only a statement's first wide batch waits, so that a refusal discards little work. */
-    private void runWhenAdmitted(Runnable attempt) {
+    /**
+     * Starts the first attempt at or above {@code minPosition}. Only a statement's first wide batch
+     * waits, so that a refusal discards little work.
+     */
+    @Override
+    public final void accept(long minPosition) {
       if (wideRequestCount == 0 || isStatementAdmitted) {
-        attempt.run();
+        runFirstAttempt(minPosition);
       } else {
         isStatementAdmitted = footprint != null;
-        client.getWideReads().submitBatch(programHash, () -> closed, attempt, this::fail);
+        client
+            .getWideReads()
+            .submitBatch(programHash, () -> closed, () -> runFirstAttempt(minPosition), this::fail);
+      }
+    }
+
+    private void runFirstAttempt(long minPosition) {
+      if (position == 0) {
+        runAtOrAbove(minPosition);
+      } else {
+        runAttempt(position);
       }
     }
 
@@ -268,12 +257,11 @@ public final class CutSession implements ShardSession {
     private void runAttempt(long cut) {
       long statementAgeNanos =
           statementTarget == null ? 0 : startNanoTime - statementTarget.startNanoTime();
-      ReplicaCall.Target target =
-          new ReplicaCall.Target(cut, maxStalenessNanos, startNanoTime, statementAgeNanos, 0);
-      send(target, replies -> checkReplies(replies, target));
+      target = new ReplicaCall.Target(cut, maxStalenessNanos, startNanoTime, statementAgeNanos, 0);
+      sendRequests();
     }
 
-    private void checkReplies(List<Reply> replies, ReplicaCall.Target target) {
+    final void checkReplies(List<Reply> replies) {
       if (closed) {
         return;
       }
@@ -300,7 +288,7 @@ public final class CutSession implements ShardSession {
         if (!longSnapshot) {
           client.sampleStaleness(position);
         }
-        callback.onSuccess(createResult(replies, target));
+        callback.onSuccess(createResult(replies));
       }
     }
 
@@ -316,13 +304,160 @@ public final class CutSession implements ShardSession {
     }
   }
 
+  /** Answers each request from the cache or by a replica. All cache hits share one clock check. */
+  private final class ReadBatch extends Batch<List<Page>> implements ClockChecks.Listener {
+    private final ReplyMeter meter = new ReplyMeter(pageMeter);
+    private final boolean allowsCache =
+        !longSnapshot
+            && !bypassesCache
+            && maxStalenessNanos == Cluster.MAX_STALENESS_NANOS
+            && policy.allowsCache();
+
+    private Reply[] replies = NO_REPLIES;
+    private int missingCount;
+    private long proofTime;
+
+    /** By request. Null unless the running attempt waits for its clock check. */
+    private ReadCache.@Nullable Hit @Nullable [] hits;
+
+    ReadBatch(List<ShardRequest> requests, Callback<List<Page>> callback) {
+      super(requests, callback);
+    }
+
+    @Override
+    void sendRequests() {
+      int requestCount = requests.size();
+      meter.discardPages();
+      if (wideRequestCount > 0) {
+        client.getWideReads().recordRequests(programHash, wideRequestCount);
+      }
+      replies = new Reply[requestCount];
+      // The extra count keeps a reply that comes at once from ending the attempt inside the loop.
+      missingCount = requestCount + 1;
+      proofTime = allowsCache ? client.getMonitor().getClock().getProofTime() : 0;
+      for (int index = 0; index < requestCount; index++) {
+        ShardRequest request = requests.get(index);
+        ReadCache.Hit hit =
+            isCacheable(request) ? readCache.find(request, target.position(), proofTime) : null;
+        if (hit == null) {
+          sendToReplica(index);
+        } else {
+          hits = hits == null ? new ReadCache.Hit[requestCount] : hits;
+          hits[index] = hit;
+        }
+      }
+      if (hits != null) {
+        client.getClockChecks().checkClock(this);
+      }
+      countReply();
+    }
+
+    /**
+     * The proof of a hit must outlast all time that a second host shows this one to have missed.
+     */
+    @Override
+    public void onChecked(boolean isCurrent) {
+      ReadCache.@Nullable Hit[] checkedHits = requireNonNull(hits);
+      hits = null;
+      missingCount++;
+      long startProofTime =
+          target.startNanoTime() + client.getMonitor().getClock().getMissedNanos();
+      int answeredCount = 0;
+      for (int index = 0; index < checkedHits.length; index++) {
+        ReadCache.Hit hit = checkedHits[index];
+        if (hit == null) {
+          continue;
+        }
+        if (!isCurrent || startProofTime - hit.expiryProofTime() >= 0) {
+          sendToReplica(index);
+          continue;
+        }
+        if (readListener != null) {
+          readListener.onRead(requests.get(index).shard(), "cache", target.position());
+        }
+        answeredCount++;
+        addReply(index, hit.rows());
+      }
+      client.getMetrics().cachedReads().add(answeredCount);
+      countReply();
+    }
+
+    @Override
+    List<Page> createResult(List<Reply> results) {
+      List<Page> pages = ReplyCollector.getPages(results, requests.size());
+      if (!longSnapshot) {
+        trackStatement(target);
+        retention.trackScans(requests, pages, position);
+      }
+      return pages;
+    }
+
+    private boolean isCacheable(ShardRequest request) {
+      return allowsCache && request.continuation() == null;
+    }
+
+    private void sendToReplica(int index) {
+      if (cacheMissError != null && position == 0) {
+        addReply(index, new Reply.Failed(cacheMissError));
+        return;
+      }
+      ShardRequest request = requests.get(index);
+      ReplicaCall.Listener listener = (reply, replicaIndex) -> onReply(index, reply, replicaIndex);
+      policy.findUncertaintyLimit(
+          request.shard(),
+          // A first page with a continuation has checked the whole shard.
+          limit ->
+              readShard(
+                  request,
+                  target.withUncertaintyLimit(request.continuation() == null ? limit : 0),
+                  listener),
+          listener);
+    }
+
+    private void onReply(int index, Reply reply, int replicaIndex) {
+      ShardRequest request = requests.get(index);
+      if (reply instanceof Reply.Rows rows) {
+        if (isCacheable(request)) {
+          readCache.add(request, target.position(), rows, options.isSingleStatement(), proofTime);
+        }
+        client.recordRead(request.shard(), replicaIndex);
+        if (readListener != null) {
+          readListener.onRead(
+              request.shard(),
+              client.getLinks(request.shard()).getLink(replicaIndex).getNodeId(),
+              target.position());
+        }
+      } else if (position != 0 || !(reply instanceof Reply.TooOld)) {
+        client.recordRefusal(request.shard(), reply);
+      }
+      addReply(index, reply);
+    }
+
+    private void addReply(int index, Reply reply) {
+      if (wideRequestCount > 0 && requests.get(index).continuation() == null) {
+        client.getWideReads().recordReply(programHash);
+      }
+      replies[index] = meter.meterReply(reply);
+      countReply();
+    }
+
+    private void countReply() {
+      if (--missingCount == 0) {
+        checkReplies(Arrays.asList(replies));
+      }
+    }
+  }
+
   private int countWideRequests(List<ShardRequest> requests) {
     // A token from the future is client input, and its wait must not delay other statements.
     if (requests.size() < WideReadQueue.MIN_REQUEST_COUNT
         || options.minPosition() > client.getMonitor().getClock().getPosition()) {
       return 0;
     }
-    int count = (int) requests.stream().filter(request -> request.continuation() == null).count();
+    int count = 0;
+    for (ShardRequest request : requests) {
+      count += request.continuation() == null ? 1 : 0;
+    }
     return count < WideReadQueue.MIN_REQUEST_COUNT ? 0 : count;
   }
 
@@ -331,86 +466,6 @@ public final class CutSession implements ShardSession {
         "Refused: the transaction's cut is older than max_staleness"
             + (policy instanceof StrongReadPolicy ? ", or lacks a write of a failover" : "")
             + "; restart it, or use START TRANSACTION WITH CONSISTENT SNAPSHOT");
-  }
-
-  private void sendRequest(
-      ShardRequest request, ReplicaCall.Target target, Consumer<Reply> callback) {
-    boolean cacheable =
-        request.continuation() == null
-            && !longSnapshot
-            && !bypassesCache
-            && maxStalenessNanos == Cluster.MAX_STALENESS_NANOS
-            && policy.allowsCache();
-    ReadCache.Hit hit = cacheable ? readCache.find(request, target.position()) : null;
-    if (hit == null) {
-      sendToReplica(request, target, cacheable, callback);
-    } else {
-      answerFromCache(request, target, hit, callback);
-    }
-  }
-
-  /**
-   * The proof of {@code hit} must outlast all time that a second host shows this one to have
-   * missed.
-   */
-  private void answerFromCache(
-      ShardRequest request,
-      ReplicaCall.Target target,
-      ReadCache.Hit hit,
-      Consumer<Reply> callback) {
-    PositionClock clock = client.getMonitor().getClock();
-    client
-        .getClockChecks()
-        .checkClock(isCurrent -> {
-          long startProofTime = target.startNanoTime() + clock.getMissedNanos();
-          if (!isCurrent || startProofTime - hit.expiryProofTime() >= 0) {
-            sendToReplica(request, target, /* cacheable= */ true, callback);
-            return;
-          }
-          client.getMetrics().cachedReads().increment();
-          if (readListener != null) {
-            readListener.onRead(request.shard(), "cache", target.position());
-          }
-          callback.accept(hit.rows());
-        });
-  }
-
-  private void sendToReplica(
-      ShardRequest request,
-      ReplicaCall.Target target,
-      boolean cacheable,
-      Consumer<Reply> callback) {
-    if (cacheMissError != null && position == 0) {
-      callback.accept(new Reply.Failed(cacheMissError));
-      return;
-    }
-    ReplicaCall.Listener listener =
-        (reply, replicaIndex) -> {
-          if (reply instanceof Reply.Rows rows) {
-            if (cacheable) {
-              readCache.add(request, target.position(), rows, options.isSingleStatement());
-            }
-            client.recordRead(request.shard(), replicaIndex);
-            if (readListener != null) {
-              readListener.onRead(
-                  request.shard(),
-                  client.getLinks(request.shard()).getLink(replicaIndex).getNodeId(),
-                  target.position());
-            }
-          } else if (position != 0 || !(reply instanceof Reply.TooOld)) {
-            client.recordRefusal(request.shard(), reply);
-          }
-          callback.accept(reply);
-        };
-    policy.findUncertaintyLimit(
-        request.shard(),
-        // A first page with a continuation has checked the whole shard.
-        limit ->
-            readShard(
-                request,
-                target.withUncertaintyLimit(request.continuation() == null ? limit : 0),
-                listener),
-        refusal -> listener.onReply(refusal, -1));
   }
 
   private void readShard(

@@ -61,7 +61,8 @@ final class StrongReadPolicy implements CutPolicy {
   }
 
   @Override
-  public void findUncertaintyLimit(int shard, LongConsumer onLimit, Consumer<Reply> onRefusal) {
+  public void findUncertaintyLimit(
+      int shard, LongConsumer onLimit, ReplicaCall.Listener onRefusal) {
     Long limit = limitByShard.get(shard);
     if (requireNonNull(cut).isComplete()) {
       onLimit.accept(0);
@@ -73,11 +74,12 @@ final class StrongReadPolicy implements CutPolicy {
           ReplicaCall.TIMEOUT_NANOS,
           late -> {
             if (late.getLimit(shard) == StrongCut.NO_ANSWER) {
-              onRefusal.accept(
+              onRefusal.onReply(
                   new Reply.Failed(
                       ClusterError.NO_PRIMARY,
                       "Refused: shard %d has no reachable primary, which a strong read or a router that has just started needs"
-                          .formatted(shard)));
+                          .formatted(shard)),
+                  -1);
             } else {
               onLimit.accept(limitByShard.merge(shard, late.getLimit(shard), Math::min));
             }
