@@ -12,8 +12,8 @@ final class BinaryRowEncoder {
   private BinaryRowEncoder() {}
 
   static void writeRow(ByteBuf output, ResultColumns columns, byte[] row, int rowOffset) {
-    int bitmapIndex = output.writeByte(0).writerIndex();
-    output.writeZero(Math.ceilDiv(columns.getCount() + RESERVED_BITMAP_BITS, Byte.SIZE));
+    int bitmapIndex = output.writerIndex() + 1;
+    output.writeZero(1 + Math.ceilDiv(columns.getCount() + RESERVED_BITMAP_BITS, Byte.SIZE));
     int offset = rowOffset;
     for (int column = 0; column < columns.getCount(); column++) {
       int firstByte = row[offset] & 0xFF;
@@ -26,7 +26,7 @@ final class BinaryRowEncoder {
       }
       int start = offset + 1 + WireFormat.getLengthByteCount(firstByte);
       offset = WireFormat.findValueEnd(row, offset);
-      writeValue(output, columns.getDefinitions().get(column).type(), row, start, offset);
+      writeValue(output, columns.getType(column), row, start, offset);
     }
   }
 

@@ -16,6 +16,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.Ticker;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -41,6 +42,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private static final int QUIT_PACKET_BYTES = PacketDecoder.HEADER_LENGTH + 1;
 
   private final Channel channel;
+  private final Ticker ticker;
   private final int id;
   private final ServerSettings settings;
   private final ClientBatch batch;
@@ -62,6 +64,9 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   /** Whether {@link #input} has bytes for which {@link #processInput} has yet to run. */
   private boolean isInputBatched;
 
+  /** Whether {@link #processInput} has left input, or the channel unread, when it last ran. */
+  private boolean hasPendingInput;
+
   private boolean isClosed;
 
   /** Whether the channel has closed before {@link #isClosed}, with commands left to finish. */
@@ -82,6 +87,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   public MysqlConnection(Channel channel, int id, ServerSettings settings, ClientBatch batch) {
     this.channel = channel;
+    this.ticker = channel.eventLoop().ticker();
     this.id = id;
     this.settings = settings;
     this.batch = batch;
@@ -158,12 +164,13 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   /** Returns false while the handler should wait for {@link CommandHandler#resumeOutput}. */
   public boolean isWritable() {
-    return (isDisconnected ? !isClosed : channel.isWritable()) && !responses.isWaitingForFile();
+    return (isDisconnected ? !isClosed : !packets.mayHaveQueuedOutput() || channel.isWritable())
+        && !responses.isWaitingForFile();
   }
 
   /** Returns the time since a command last started or ended. */
   public Duration getTimeSinceActivity() {
-    return Duration.ofNanos(channel.eventLoop().ticker().nanoTime() - lastActivityNanos);
+    return Duration.ofNanos(ticker.nanoTime() - lastActivityNanos);
   }
 
   /** Returns whether no command runs, and none has for {@code duration}. */
@@ -306,6 +313,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   /** Passes the bytes after the TLS request through TLS too, so that none count as encrypted. */
   void startTls(ServerSettings.Tls tls) {
+    packets.usePipeline();
     channel
         .eventLoop()
         .execute(() -> {
@@ -318,6 +326,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   private void finishHandshake(List<Object> decrypted) {
     handshake = null;
+    hasPendingInput = true;
     decrypted.forEach(this::appendInput);
     if (!channel.isActive()) {
       releaseResources();
@@ -451,8 +460,14 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     }
     if (input.isReadable() && !isClosed) {
       input.discardSomeReadBytes();
-    } else {
+    } else if (hasInputBuffer()) {
       batch.buffers.releaseBuffer(takeInput());
+    }
+    // Usually a command comes whole and alone, and the rest of this method has nothing to change.
+    boolean hadInput = hasPendingInput;
+    hasPendingInput = input.isReadable() || decoder.isInPayload();
+    if (!hadInput && !hasPendingInput && !isDisconnected) {
+      return;
     }
     reserveInputMemory();
     if (isDisconnected) {
@@ -537,11 +552,19 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void recordActivity() {
-    lastActivityNanos = channel.eventLoop().ticker().nanoTime();
+    lastActivityNanos = ticker.nanoTime();
   }
 
   private void appendInput(Object bytes) {
-    input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), input, (ByteBuf) bytes);
+    input =
+        hasInputBuffer()
+            ? ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), input, (ByteBuf) bytes)
+            : (ByteBuf) bytes;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Any other buffer must be released, even an empty one.
+  private boolean hasInputBuffer() {
+    return input != Unpooled.EMPTY_BUFFER;
   }
 
   private ByteBuf takeInput() {

@@ -5,8 +5,12 @@ import static io.cellgate.mysql.PacketDecoder.MAX_PACKET_LENGTH;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,10 +24,17 @@ final class PacketWriter {
   private static final int SMALL_BUFFER_BYTES = 16 * 1024;
 
   private final Channel channel;
+  private final ByteBufAllocator allocator;
   private final BufferStack buffers;
   private final ConnectionBudget outputBudget;
   private final ConnectionBudget bufferBudget;
   private final PacketSequence sequence;
+
+  /** Null if output must pass the channel's pipeline. */
+  private @Nullable Socket socket;
+
+  /** Whether the channel has been given output since its queue was last seen to be empty. */
+  private boolean mayHaveQueuedOutput;
 
   /** Null between responses, so that an idle connection holds no buffer. */
   private @Nullable ByteBuf buffer;
@@ -48,6 +59,10 @@ final class PacketWriter {
     this.bufferBudget = bufferBudget;
     this.outputBudget = outputBudget;
     this.channel = channel;
+    this.allocator = channel.alloc();
+    this.socket =
+        channel instanceof UnixChannel unix && unix.fd() instanceof Socket opened ? opened : null;
+    this.mayHaveQueuedOutput = socket == null;
     this.buffers = buffers;
     this.sequence = sequence;
   }
@@ -117,9 +132,15 @@ final class PacketWriter {
     }
   }
 
-  /** Appends complete packets, each shorter than the maximum, and sets their sequence ids. */
-  void writePackets(byte[] packets) {
+  /**
+   * Appends {@code count} complete packets with consecutive sequence ids, each shorter than the
+   * maximum, and corrects those ids.
+   */
+  void writePackets(byte[] packets, int count) {
     ByteBuf output = getBuffer().writeBytes(packets);
+    if (count > 0 && sequence.tryTakeIds(packets[HEADER_LENGTH - 1] & 0xFF, count)) {
+      completeLength += packets.length;
+    }
     while (completeLength < output.writerIndex()) {
       output.setByte(completeLength + HEADER_LENGTH - 1, sequence.takeId());
       completeLength += HEADER_LENGTH + output.getUnsignedMediumLE(completeLength);
@@ -130,22 +151,60 @@ final class PacketWriter {
     return buffer != null;
   }
 
+  /** Returns false if the channel's queue is known to be empty, and it is therefore writable. */
+  boolean mayHaveQueuedOutput() {
+    return mayHaveQueuedOutput;
+  }
+
+  /** Sends all later output through the channel's pipeline, which is about to encrypt it. */
+  void usePipeline() {
+    socket = null;
+    mayHaveQueuedOutput = true;
+  }
+
   void flush() {
-    if (buffer != null) {
-      int capacity = buffer.capacity();
-      ByteBuf output = takeBuffer(buffer.writerIndex(completeLength));
+    if (buffer == null) {
+      return;
+    }
+    ByteBuf output = takeBuffer(buffer.writerIndex(completeLength));
+    if (trySendDirectly(output)) {
+      buffers.releaseBuffer(output);
+    } else {
+      int capacity = output.capacity();
       sendBuffer(output.retain());
       buffers.releaseBuffer(output);
       if (reservedBytes == 0 && reservedResultBytes == 0 && hasQueuedOutput()) {
         reserveQueuedBuffer(capacity);
       }
-      releaseAfterWrite();
     }
+    releaseAfterWrite();
+  }
+
+  /**
+   * Writes to the socket without the channel's queue, whose objects would all be out of the
+   * processor's cache. Returns false if {@code output} has bytes left for the channel.
+   */
+  private boolean trySendDirectly(ByteBuf output) {
+    if (socket == null || !output.hasMemoryAddress()) {
+      return false;
+    }
+    mayHaveQueuedOutput = mayHaveQueuedOutput && hasQueuedOutput();
+    // A closed socket's descriptor can belong to another connection.
+    if (mayHaveQueuedOutput || !socket.isOpen()) {
+      return false;
+    }
+    try {
+      output.skipBytes(socket.sendAddress(output.memoryAddress(), 0, output.writerIndex()));
+    } catch (IOException _) {
+      // The channel's write fails too, and closes it.
+      return false;
+    }
+    return !output.isReadable();
   }
 
   private ByteBuf getBuffer() {
     if (buffer == null) {
-      buffer = buffers.takeBuffer(channel.alloc());
+      buffer = buffers.takeBuffer(allocator);
     }
     return buffer.writerIndex(completeLength);
   }
@@ -162,7 +221,7 @@ final class PacketWriter {
     output.skipBytes(HEADER_LENGTH);
     for (int remaining = payloadLength; remaining >= 0; remaining -= MAX_PACKET_LENGTH) {
       int length = Math.min(remaining, MAX_PACKET_LENGTH);
-      sendBuffer(channel.alloc().ioBuffer(HEADER_LENGTH).writeIntLE(createHeader(length)));
+      sendBuffer(allocator.ioBuffer(HEADER_LENGTH).writeIntLE(createHeader(length)));
       sendBuffer(output.readRetainedSlice(length));
     }
     output.release();
@@ -205,6 +264,7 @@ final class PacketWriter {
   // A failed write reaches the connection's exception handler through the void promise.
   @SuppressWarnings("FutureReturnValueIgnored")
   private void sendBuffer(ByteBuf output) {
+    mayHaveQueuedOutput = true;
     if (channel.isActive()) {
       channel.writeAndFlush(output, channel.voidPromise());
     } else {

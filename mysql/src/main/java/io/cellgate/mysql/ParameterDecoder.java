@@ -2,10 +2,10 @@ package io.cellgate.mysql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -87,11 +87,9 @@ final class ParameterDecoder {
 
   /** Some drivers send binary data with a string type, so invalid UTF-8 stays a byte string. */
   private static Object decodeText(byte[] bytes) {
-    try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-    } catch (CharacterCodingException e) {
-      return bytes;
-    }
+    return ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), UTF_8)
+        ? new String(bytes, UTF_8)
+        : bytes;
   }
 
   /** Restores the trailing zero fields that the sender omitted. */

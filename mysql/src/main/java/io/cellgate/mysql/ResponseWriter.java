@@ -105,6 +105,10 @@ public final class ResponseWriter {
     }
   }
 
+  public boolean hasStoredRows() {
+    return storedResult != null;
+  }
+
   /**
    * Sends the stored rows, if any, and runs {@code onSent}, which ends the result set. On an error
    * it calls {@link CommandHandler#failCommand} instead, and neither if the connection closes.
@@ -297,7 +301,8 @@ public final class ResponseWriter {
     packets.writePackets(
         characterSet == null
             ? columns.getPackets(convertsResults)
-            : columns.getPackets(characterSet));
+            : columns.getPackets(characterSet),
+        columns.getCount());
   }
 
   private void writeColumns(ResultColumns columns) {
@@ -319,13 +324,19 @@ public final class ResponseWriter {
         handler.getStatusFlags()
             | commandFlags
             | (changes.isEmpty() ? 0 : StatusFlags.SESSION_STATE_CHANGED);
-    ByteBuf output = packets.beginPacket().writeByte(header);
-    writeLengthEncoded(output, affectedRows);
-    writeLengthEncoded(output, lastInsertId);
-    output.writeShortLE(status).writeShortLE(limitWarningCount(warningCount));
+    ByteBuf output = packets.beginPacket();
+    if (affectedRows == 0 && lastInsertId == 0) {
+      output.writeMediumLE(header);
+    } else {
+      writeLengthEncoded(output.writeByte(header), affectedRows);
+      writeLengthEncoded(output, lastInsertId);
+    }
+    output.writeIntLE(status | limitWarningCount(warningCount) << Short.SIZE);
     // MySQL writes a length before the text even for a client without session tracking.
-    if (!info.isEmpty() || !changes.isEmpty()) {
+    if (!info.isEmpty()) {
       writeLengthEncoded(output, info);
+    } else if (!changes.isEmpty()) {
+      output.writeByte(0);
     }
     if (!changes.isEmpty()) {
       StateChange.writeAll(output, changes);

@@ -3,6 +3,7 @@ package io.cellgate.mysql;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 public final class ResultColumns {
   public static final ResultColumns NONE = new ResultColumns(List.of());
 
+  /** That of the first definition in a command's first result, after the column count. */
+  private static final int FIRST_SEQUENCE_ID = 2;
+
   private final List<ColumnDefinition> definitions;
+  private final FieldType[] types;
   private final byte[] packets;
   private final byte[] unconvertedPackets;
   private final int lastFloatIndex;
@@ -22,8 +27,8 @@ public final class ResultColumns {
 
   public ResultColumns(List<ColumnDefinition> columns) {
     definitions = List.copyOf(columns);
-    lastFloatIndex =
-        columns.stream().map(ColumnDefinition::type).toList().lastIndexOf(FieldType.FLOAT);
+    types = columns.stream().map(ColumnDefinition::type).toArray(FieldType[]::new);
+    lastFloatIndex = Arrays.asList(types).lastIndexOf(FieldType.FLOAT);
     packets = encodePackets(columns, null);
     unconvertedPackets =
         columns.stream().anyMatch(ColumnDefinition::isStoredText)
@@ -34,9 +39,10 @@ public final class ResultColumns {
   private static byte[] encodePackets(
       List<ColumnDefinition> columns, @Nullable ClientCharacterSet characterSet) {
     ByteBuf output = Unpooled.buffer();
+    int sequenceId = FIRST_SEQUENCE_ID;
     for (ColumnDefinition column : columns) {
       int start = output.writerIndex();
-      column.writeTo(output.writeIntLE(0), characterSet);
+      column.writeTo(output.writeIntLE(sequenceId++ << 24), characterSet);
       output.setMediumLE(start, output.writerIndex() - start - PacketDecoder.HEADER_LENGTH);
     }
     byte[] bytes = ByteBufUtil.getBytes(output);
@@ -45,7 +51,11 @@ public final class ResultColumns {
   }
 
   public int getCount() {
-    return definitions.size();
+    return types.length;
+  }
+
+  FieldType getType(int column) {
+    return types[column];
   }
 
   List<ColumnDefinition> getDefinitions() {
@@ -57,7 +67,7 @@ public final class ResultColumns {
     return lastFloatIndex;
   }
 
-  /** Returns one packet per column, without sequence ids. */
+  /** Returns one packet per column, with the sequence ids that they usually have. */
   byte[] getPackets(boolean convertsResults) {
     return convertsResults ? packets : unconvertedPackets;
   }

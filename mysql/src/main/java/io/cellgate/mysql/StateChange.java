@@ -39,12 +39,12 @@ public final class StateChange {
 
   static void writeAll(ByteBuf output, List<StateChange> changes) {
     int length = 0;
-    for (StateChange change : changes) {
-      length += change.entry.length;
+    for (int index = 0; index < changes.size(); index++) {
+      length += changes.get(index).entry.length;
     }
     writeLengthEncoded(output, length);
-    for (StateChange change : changes) {
-      output.writeBytes(change.entry);
+    for (int index = 0; index < changes.size(); index++) {
+      output.writeBytes(changes.get(index).entry);
     }
   }
 }
