@@ -12,6 +12,7 @@ import io.cellgate.sql.ast.ShowStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
+import io.cellgate.sql.catalog.Grants;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,15 @@ public final class AccessControl {
     if (denial != null) {
       throw denial;
     }
+  }
+
+  /** Returns whether the account may run the query {@code template} with {@code compiled}. */
+  static boolean isPermitted(
+      StatementTemplate template, StatementTemplate.CompiledPlan compiled, SessionState state) {
+    Grants grants = state.getGrants();
+    return findDenial(template, state) == null
+        && compiled.tables().stream()
+            .allMatch(table -> grants.allowsAccess(table, AccessLevel.READ_ONLY));
   }
 
   private static @Nullable DatabaseException findDenial(
@@ -96,14 +106,18 @@ public final class AccessControl {
     if (needsCurrentAccounts(statement, state)) {
       return Staleness.CURRENT;
     }
-    if (transaction.hasFixedCut()) {
-      return Staleness.REPLICA_READ;
-    }
     boolean usesPrimaries =
         (transaction.readsPrimaries()
                 || getRequiredLevel(statement, state.getUser()) == AccessLevel.READ_WRITE)
             && state.hasAccess(AccessLevel.READ_WRITE);
-    return usesPrimaries || state.getSettings().replicaRecency == CutOptions.Recency.STRONG
+    return usesPrimaries && !transaction.hasFixedCut()
+        ? Staleness.CURRENT
+        : getReplicaReadStaleness(state);
+  }
+
+  static Staleness getReplicaReadStaleness(SessionState state) {
+    return state.getSettings().replicaRecency == CutOptions.Recency.STRONG
+            && !state.transaction.hasFixedCut()
         ? Staleness.CURRENT
         : Staleness.REPLICA_READ;
   }

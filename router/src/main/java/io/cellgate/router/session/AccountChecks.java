@@ -7,6 +7,7 @@ import io.cellgate.core.runtime.Cancellable;
 import io.cellgate.mysql.ProtocolError;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Account;
+import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ final class AccountChecks {
   }
 
   boolean isExempt() {
-    return state.getUser().equals(Account.ROOT_USER);
+    return state.isRoot();
   }
 
   /** See {@link AccountFreshness#checkRemainingNanos}. */
@@ -66,7 +67,7 @@ final class AccountChecks {
    */
   void confirmLogin(Account account) {
     loginWait.cancel();
-    loginHash = account.passwordHash();
+    setLoginHash(account.passwordHash());
     if (checkRemainingNanos(Staleness.CURRENT) < 0) {
       awaitLoginConfirmation();
     }
@@ -75,6 +76,7 @@ final class AccountChecks {
   /** Keeps the connection valid after it has changed its own password. */
   void setLoginHash(PasswordHash hash) {
     loginHash = hash;
+    state.forgetAccount();
   }
 
   /**
@@ -99,7 +101,11 @@ final class AccountChecks {
   }
 
   boolean hasPasswordChanged() {
-    Account account = isExempt() ? null : state.getCatalog().findAccount(state.getUser());
+    Catalog catalog = state.getCatalog();
+    Account account =
+        isExempt() || state.findValidAccount(catalog) != null
+            ? null
+            : catalog.findAccount(state.getUser());
     return account != null
         && account.id() == state.getPrincipal().accountId()
         && !isLoginValid(account);

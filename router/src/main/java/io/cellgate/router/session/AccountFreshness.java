@@ -87,7 +87,16 @@ final class AccountFreshness {
    * host's clock alone. It is negative if that time has passed.
    */
   long checkRemainingNanos(String user) {
-    long ageNanos = getAgeNanos(user, ClusterTime.getCurrent(cluster, loop));
+    return checkRemainingNanos(user, cluster.getMissedNanos());
+  }
+
+  /** {@code missedNanos} is the present {@link Cluster#getMissedNanos}. */
+  long checkRemainingNanos(String user, long missedNanos) {
+    ClusterTime now = new ClusterTime(loop.nanoTime() + missedNanos, cluster.chooseCut(0));
+    long ageNanos = computeAgeNanos(catalogs.getLastReadStart(staleness), now);
+    if (ageNanos > REFRESH_AGE_NANOS) {
+      ageNanos = getAgeNanos(user, now);
+    }
     if (ageNanos > REFRESH_AGE_NANOS) {
       overdueUsers.add(user);
       startRead();

@@ -123,6 +123,35 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     }
   }
 
+  /**
+   * Like {@link #run} for the {@link ShortPath}, which has found {@code bound} in {@code catalog}.
+   */
+  void runAuthorized(
+      StatementTemplate statement,
+      @Nullable Object[] values,
+      StatementTemplate.BoundPlan bound,
+      Catalog catalog,
+      @Nullable DeferredCheck check) {
+    waitedNanos = 0;
+    deferredCheck = check;
+    beginStatement(statement, values);
+    attemptCount = 1;
+    usesShards = false;
+    catalogGeneration = catalog.getGeneration();
+    plan = bound.compiled().plan();
+    Execution created;
+    try {
+      if (transaction.isOpen()) {
+        catalogChecks.checkUsedTables(plan);
+      }
+      created = createExecution(bound, catalog);
+    } catch (DatabaseException e) {
+      onFailure(e);
+      return;
+    }
+    resumeExecution(created);
+  }
+
   /** Runs a write, and passes its outcome to {@code callback} instead of the client. */
   void runWrite(
       StatementTemplate statement,
@@ -442,10 +471,7 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
         requireNonNull(template).bindPlan(catalog, parameters, state);
     CompiledPlan compiled = bound.compiled();
     plan = compiled.plan();
-    ScopedAccess.checkPlan(template, plan, catalog, state);
-    if (state.isPrepared()) {
-      state.planListener.accept(plan);
-    }
+    ScopedAccess.checkPlan(template, compiled, catalog, state);
     if (writeCheck != null) {
       writeCheck.accept(plan);
     }
@@ -457,6 +483,15 @@ final class QueryRunner implements RowSink, Callback<StatementResult> {
     }
     if (state.exceedsUtf8mb3 && !hasBinaryColumn(plan)) {
       throw MalformedText.createError();
+    }
+    ShortPath.recordAuthorization(template, compiled, state);
+    return createExecution(bound, catalog);
+  }
+
+  private Execution createExecution(StatementTemplate.BoundPlan bound, Catalog catalog) {
+    CompiledPlan compiled = bound.compiled();
+    if (state.isPrepared()) {
+      state.tableListener.accept(compiled.tables());
     }
     columns = compiled.columns();
     Plan.Access access = compiled.plan().getAccess();

@@ -124,7 +124,11 @@ public final class Responder {
   }
 
   void endResultSet() {
-    responses.sendStoredRows(this::finishResultSet);
+    if (responses.hasStoredRows()) {
+      responses.sendStoredRows(this::finishResultSet);
+    } else {
+      finishResultSet();
+    }
   }
 
   private void finishResultSet() {
@@ -185,13 +189,19 @@ public final class Responder {
   }
 
   private void writeResponse(Runnable writeLastPacket, @Nullable Runnable next) {
-    state.transaction.whenLocksReleased(() -> {
-      if (!state.connection.isClosed()) {
-        state.timer.finishStatement();
-        writeLastPacket.run();
-        scheduleStatement(next);
-      }
-    });
+    if (state.transaction.mayHoldLocks()) {
+      state.transaction.whenLocksReleased(() -> writeLastPacket(writeLastPacket, next));
+    } else {
+      writeLastPacket(writeLastPacket, next);
+    }
+  }
+
+  private void writeLastPacket(Runnable write, @Nullable Runnable next) {
+    if (!state.connection.isClosed()) {
+      state.timer.finishStatement();
+      write.run();
+      scheduleStatement(next);
+    }
   }
 
   boolean isLoggedIn() {

@@ -1,6 +1,7 @@
 package io.cellgate.router.session;
 
 import io.cellgate.core.error.DatabaseException;
+import io.cellgate.router.session.StatementTemplate.CompiledPlan;
 import io.cellgate.sql.SqlError;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.DdlStatement;
@@ -52,7 +53,8 @@ final class ScopedAccess {
    * to write them if the statement locks the view's rows.
    */
   static void checkPlan(
-      StatementTemplate template, Plan plan, Catalog catalog, SessionState state) {
+      StatementTemplate template, CompiledPlan compiled, Catalog catalog, SessionState state) {
+    Plan plan = compiled.plan();
     Grants grants = state.getGrants();
     if (grants
         .getGlobalLevel()
@@ -63,7 +65,7 @@ final class ScopedAccess {
       return;
     }
     checkTables(
-        listTables(plan),
+        compiled.tables(),
         locksViews(template, plan, catalog) ? AccessLevel.READ_WRITE : AccessLevel.READ_ONLY,
         state);
   }

@@ -459,7 +459,7 @@ final class Session implements CommandHandler {
   }
 
   /** Keeps only the text strongly, so that the statement cache bounds the memory of all plans. */
-  private final class Prepared implements PreparedStatement {
+  private final class Prepared implements PreparedStatement, Consumer<List<GrantScope>> {
     private final byte[] text;
     private final ParseCost cost;
     private final @Nullable String database;
@@ -485,6 +485,11 @@ final class Session implements CommandHandler {
     @Override
     public int getParameterCount() {
       return parameterCount;
+    }
+
+    @Override
+    public void accept(List<GrantScope> tables) {
+      executedTables = tables;
     }
 
     private StatementTemplate getTemplate() {
@@ -532,7 +537,7 @@ final class Session implements CommandHandler {
                     || Arrays.stream(parameters).anyMatch(Session::exceedsUtf8mb3));
         state.setPreparedCollation(collation);
         state.parameterHistory = parameterHistory;
-        state.planListener = plan -> executedTables = ScopedAccess.listTables(plan);
+        state.tableListener = this;
         executedTables = List.of();
         checkedGrants = state.getGrants();
         StatementTemplate template = getTemplate();

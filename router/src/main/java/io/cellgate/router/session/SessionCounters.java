@@ -15,6 +15,7 @@ final class SessionCounters {
   final LongAdder redirectedClients;
   final LongAdder failedLogins;
   final LongAdder statements;
+  final LongAdder shortPathStatements;
   final LongAdder replicaStatements;
   final LongAdder primaryStatements;
   final LongAdder statementRetries;
@@ -31,6 +32,7 @@ final class SessionCounters {
     redirectedClients = counters.getCounter("sql_redirected_clients_total");
     failedLogins = counters.getCounter("sql_failed_logins_total");
     statements = counters.getCounter("sql_statements_total");
+    shortPathStatements = counters.getCounter("sql_short_path_statements_total");
     replicaStatements = counters.getCounter("sql_replica_statements_total");
     primaryStatements = counters.getCounter("sql_primary_statements_total");
     statementRetries = counters.getCounter("sql_statement_retries_total");

@@ -20,6 +20,7 @@ import io.cellgate.sql.SqlError;
 import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.GrantScope;
 import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
@@ -32,7 +33,6 @@ import io.cellgate.sql.expression.BoundExpression;
 import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.expression.ParameterHistory;
 import io.cellgate.sql.expression.SessionValue;
-import io.cellgate.sql.plan.Plan;
 import io.cellgate.sql.plan.VariableReader;
 import io.cellgate.sql.schema.TableDefinition;
 import io.cellgate.sql.type.Collation;
@@ -61,6 +61,8 @@ import org.jspecify.annotations.Nullable;
 public final class SessionState implements StatementEnvironment, VariableReader {
   /** Far above the lag at which replicas serve reads, so that only a forged token exceeds it. */
   private static final Duration MAX_TOKEN_LEAD = Duration.ofSeconds(60);
+
+  private static final long NO_GENERATION = -1;
 
   final ServerState server;
   final StatementTimer timer = new StatementTimer(this);
@@ -93,6 +95,16 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   private SessionSettings initialSettings;
 
   private Principal principal = Principal.NONE;
+  private boolean isRoot;
+
+  /** The result of {@link #findValidAccount} for the catalog of {@link #accountGeneration}. */
+  private @Nullable Account validAccount;
+
+  private long accountGeneration = NO_GENERATION;
+
+  /** The generation of the catalog for which {@link #isPlain} is known to hold. */
+  private long plainGeneration = NO_GENERATION;
+
   private @Nullable String database;
 
   /** The default database of the running statement, which a prepared one keeps from PREPARE. */
@@ -104,8 +116,10 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   /** That of the running statement, if it {@link #isPrepared}. */
   ParameterHistory parameterHistory = new ParameterHistory();
 
-  /** Receives each plan with which the running statement executes, if it {@link #isPrepared}. */
-  Consumer<Plan> planListener = _ -> {};
+  /**
+   * Receives the tables of each plan that the running statement uses, if it {@link #isPrepared}.
+   */
+  Consumer<List<GrantScope>> tableListener = _ -> {};
 
   /** By variable name, or by "" for the database; null while there are none. */
   private @Nullable Map<String, StateChange> unreportedChanges;
@@ -137,6 +151,8 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     temporaryTables.releaseAllTables();
     namedLocks.releaseAll(_ -> {});
     principal = newPrincipal;
+    isRoot = principal.user().equals(Account.ROOT_USER);
+    forgetAccount();
     initialSettings = newSettings;
     settings = newSettings;
     connection
@@ -195,22 +211,61 @@ public final class SessionState implements StatementEnvironment, VariableReader 
    * {@link Grants#getSessionLevel}. {@link ScopedAccess} checks each table.
    */
   boolean hasAccess(AccessLevel required) {
-    Account account = findValidAccount();
+    Account account = findValidAccount(getCatalog());
     return account != null && account.grants().getSessionLevel().includes(required);
   }
 
   Grants getGrants() {
-    Account account = findValidAccount();
+    Account account = findValidAccount(getCatalog());
     return account == null ? Grants.ofGlobalLevel(AccessLevel.NONE) : account.grants();
   }
 
-  private @Nullable Account findValidAccount() {
-    Account account = server.findAccount(getCatalog(), principal.user());
-    return account != null
-            && account.id() == principal.accountId()
-            && accountChecks.isLoginValid(account)
-        ? account
-        : null;
+  /** Returns the connection's account, unless {@code catalog} has dropped it or its password. */
+  @Nullable Account findValidAccount(Catalog catalog) {
+    if (catalog.getGeneration() != accountGeneration) {
+      Account account = server.findAccount(catalog, principal.user());
+      accountGeneration = catalog.getGeneration();
+      validAccount =
+          account != null
+                  && account.id() == principal.accountId()
+                  && accountChecks.isLoginValid(account)
+              ? account
+              : null;
+    }
+    return validAccount;
+  }
+
+  /** Must follow a change of the principal or of its login's password. */
+  void forgetAccount() {
+    accountGeneration = NO_GENERATION;
+    forgetPlainState();
+  }
+
+  /** Must precede whatever can change the connection's settings, locks or temporary tables. */
+  void forgetPlainState() {
+    plainGeneration = NO_GENERATION;
+  }
+
+  /**
+   * Returns whether nothing but its account restricts what the connection reads with {@code
+   * catalog}, and no lease or snapshot must be renewed or taken first.
+   */
+  boolean isPlain(Catalog catalog) {
+    if (catalog.getGeneration() != plainGeneration
+        && !catalog.hasLocks()
+        && !settings.retainsSnapshot
+        && !transaction.readCut.isSet()
+        && !connection.isDumpProgram()
+        && namedLocks.isEmpty()
+        && tableLocks.isEmpty()
+        && temporaryTables.isEmpty()) {
+      plainGeneration = catalog.getGeneration();
+    }
+    return catalog.getGeneration() == plainGeneration;
+  }
+
+  boolean isRoot() {
+    return isRoot;
   }
 
   BudgetReservation createValueMemory() {

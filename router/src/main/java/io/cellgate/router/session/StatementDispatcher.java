@@ -45,6 +45,7 @@ final class StatementDispatcher {
   private final TransactionState transaction;
   private final Responder responder;
   private final QueryRunner queries;
+  private final ShortPath shortPath;
   private Cancellable runningDdl = Cancellable.NONE;
 
   /** The last long snapshot's cut, which outlives the history from which replicas compute it. */
@@ -57,11 +58,20 @@ final class StatementDispatcher {
     this.transaction = state.transaction;
     this.responder = responder;
     this.queries = new QueryRunner(state, responder);
+    this.shortPath = new ShortPath(state, responder, this, queries);
   }
 
   /** {@code hintToken} is the token in the statement's POSITION_TOKEN hint. */
   void execute(
       StatementTemplate template, @Nullable Object[] parameters, @Nullable String hintToken) {
+    if (!shortPath.tryExecute(template, parameters, hintToken)) {
+      checkAndExecute(template, parameters, hintToken);
+    }
+  }
+
+  private void checkAndExecute(
+      StatementTemplate template, @Nullable Object[] parameters, @Nullable String hintToken) {
+    state.forgetPlainState();
     if (!state.namedLocks.checkLeases()) {
       return;
     }
@@ -90,21 +100,49 @@ final class StatementDispatcher {
       StatementTemplate template, @Nullable Object[] parameters, boolean usesAccounts) {
     Statement statement = template.getStatement();
     Staleness staleness = AccessControl.getAccountStaleness(statement, state);
-    long missedNanos = state.loop.cluster.getMissedNanos();
-    long remainingNanos =
-        Math.min(
-            usesAccounts ? state.accountChecks.checkRemainingNanos(staleness) : Long.MAX_VALUE,
-            state.namedLocks.isEmpty() ? Long.MAX_VALUE : state.namedLocks.getRemainingNanos());
-    if (remainingNanos >= 0 && isPlainRead(statement)) {
-      queries.setDeferredCheck(
-          new DeferredCheck(
-              missedNanos, remainingNanos, () -> execute(template, parameters, null)));
+    DeferredCheck check =
+        deferCheck(
+            template, parameters, usesAccounts ? staleness : null, state.namedLocks.isEmpty());
+    if (check != null && isPlainRead(statement)) {
+      queries.setDeferredCheck(check);
       executeAtToken(template, parameters);
     } else if (usesAccounts) {
       awaitAccounts(statement, staleness, () -> confirmLeasesAndExecute(template, parameters));
     } else {
       confirmLeasesAndExecute(template, parameters);
     }
+  }
+
+  /** Returns the check of the account for a read on replicas, or null if it cannot be deferred. */
+  @Nullable DeferredCheck deferAccountCheck(
+      StatementTemplate template, @Nullable Object[] parameters) {
+    return deferCheck(template, parameters, AccessControl.getReplicaReadStaleness(state), true);
+  }
+
+  /**
+   * Returns null if the account or a named lock has expired by this host's clock.
+   *
+   * @param staleness that of the account, or null if the statement does not use it
+   */
+  private @Nullable DeferredCheck deferCheck(
+      StatementTemplate template,
+      @Nullable Object[] parameters,
+      @Nullable Staleness staleness,
+      boolean hasNoLocks) {
+    long missedNanos = state.loop.cluster.getMissedNanos();
+    long remainingNanos =
+        Math.min(
+            staleness == null
+                ? Long.MAX_VALUE
+                : state
+                    .loop
+                    .getAccountFreshness(staleness)
+                    .checkRemainingNanos(state.getUser(), missedNanos),
+            hasNoLocks ? Long.MAX_VALUE : state.namedLocks.getRemainingNanos());
+    return remainingNanos < 0
+        ? null
+        : new DeferredCheck(
+            missedNanos, remainingNanos, () -> checkAndExecute(template, parameters, null));
   }
 
   /** A node on the router's host serves a retained snapshot without a check of the clock. */
@@ -141,7 +179,8 @@ final class StatementDispatcher {
     if (state.tableLocks.isRenewalDue()
         && !(template.getStatement() instanceof SessionStatement)
         && state.hasAccess(AccessLevel.READ_WRITE)) {
-      state.tableLocks.renew(responder.continueWith(_ -> execute(template, parameters, null)));
+      state.tableLocks.renew(
+          responder.continueWith(_ -> checkAndExecute(template, parameters, null)));
     } else if (AccessControl.needsAccountsAtToken(template, state)) {
       transaction.catalogChecks.readAccountsAtToken(
           responder.continueUnlessAbandoned(_ -> authorizeAndExecute(template, parameters)));

@@ -7,6 +7,7 @@ import io.cellgate.mysql.ResultColumns;
 import io.cellgate.mysql.StatementDescription;
 import io.cellgate.router.statistics.Digest;
 import io.cellgate.sql.ast.Expression;
+import io.cellgate.sql.ast.GrantScope;
 import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.Catalog;
@@ -43,7 +44,12 @@ import org.jspecify.annotations.Nullable;
 final class StatementTemplate {
   private static final int MAX_PLANS = 8;
 
-  /** A plan, with the column packets that precede its rows. */
+  /**
+   * A plan, with the column packets that precede its rows.
+   *
+   * @param tables those of the plan, including the ones behind views
+   * @param authorizedAccounts those that may run it on the {@link ShortPath}
+   */
   record CompiledPlan(
       Plan plan,
       ResultColumns columns,
@@ -51,7 +57,9 @@ final class StatementTemplate {
       int clusterVersion,
       Collation connectionCollation,
       PlanOptions options,
-      List<BoundExpression> parameters) {
+      List<BoundExpression> parameters,
+      List<GrantScope> tables,
+      AuthorizedAccounts authorizedAccounts) {
     boolean isValidFor(Catalog catalog, SessionState state) {
       return catalogGeneration == catalog.getGeneration()
           && clusterVersion == ClusterVersion.PROCESS.getActiveVersion()
@@ -97,6 +105,10 @@ final class StatementTemplate {
   private volatile SoftReference<List<CompiledPlan>> plans = new SoftReference<>(List.of());
 
   private volatile @Nullable Digest digest;
+  private final ShortPath.Kind shortPathKind;
+
+  /** Spares the other queries a second binding of their parameters. */
+  private volatile boolean hasAuthorizedPlan;
 
   StatementTemplate(ParsedStatement parsed, @Nullable String database) {
     this(parsed, database, false);
@@ -109,6 +121,10 @@ final class StatementTemplate {
     this.database = database;
     this.isMetadataQuery = MetadataQueries.isMetadataQuery(parsed.statement(), database);
     this.lockExpressions = LockCalls.findExpressions(parsed.statement());
+    this.shortPathKind =
+        isMetadataQuery || !lockExpressions.isEmpty()
+            ? ShortPath.Kind.OTHER
+            : ShortPath.Kind.classifyStatement(parsed.statement());
   }
 
   static StatementTemplate ofNormalized(ParsedStatement parsed, @Nullable String database) {
@@ -135,6 +151,18 @@ final class StatementTemplate {
       digest = result;
     }
     return result;
+  }
+
+  ShortPath.Kind getShortPathKind() {
+    return shortPathKind;
+  }
+
+  boolean hasAuthorizedPlan() {
+    return hasAuthorizedPlan;
+  }
+
+  void markAuthorizedPlan() {
+    hasAuthorizedPlan = true;
   }
 
   List<TableUse> getTableUses() {
@@ -244,15 +272,9 @@ final class StatementTemplate {
               state),
           values);
     }
-    List<CompiledPlan> cachedPlans = Objects.requireNonNullElse(plans.get(), List.of());
-    for (int index = 0; index < cachedPlans.size(); index++) {
-      CompiledPlan cached = cachedPlans.get(index);
-      if (cached.isValidFor(catalog, state)
-          && (binding == null
-              ? cached.hasTypesOf(values)
-              : cached.parameters().equals(binding.expressions()))) {
-        return new BoundPlan(cached, values);
-      }
+    CompiledPlan cached = findPlan(catalog, binding, values, state);
+    if (cached != null) {
+      return new BoundPlan(cached, values);
     }
     CompiledPlan compiled =
         createPlan(
@@ -264,12 +286,68 @@ final class StatementTemplate {
       // The plan of a long snapshot's older catalog must not evict those of other connections.
       plans =
           new SoftReference<>(
-              Stream.concat(Stream.of(compiled), cachedPlans.stream())
+              Stream.concat(Stream.of(compiled), getCachedPlans().stream())
                   .filter(plan -> plan.catalogGeneration() >= catalog.getGeneration())
                   .limit(MAX_PLANS)
                   .toList());
     }
     return new BoundPlan(compiled, values);
+  }
+
+  /**
+   * Like {@link #bindPlan} for a connection without temporary tables, but returns null instead of
+   * planning. It needs no scope for warnings.
+   */
+  @Nullable BoundPlan findCachedPlan(
+      Catalog catalog, @Nullable Object[] parameters, SessionState state) {
+    ParameterSignature.Binding binding = null;
+    if (!isNormalized && parameters.length > 0) {
+      CachedSignature cached = findSignature(signatures, catalog, state);
+      if (cached == null) {
+        return null;
+      }
+      binding = state.parameterHistory.bindUnchangedValues(cached.signature(), parameters);
+      if (binding == null) {
+        binding = state.getWarnings().callCollecting(() -> bindValues(cached, parameters, state));
+      }
+    }
+    @Nullable Object[] values = binding == null ? parameters : binding.values();
+    CompiledPlan compiled = findPlan(catalog, binding, values, state);
+    return compiled == null ? null : new BoundPlan(compiled, values);
+  }
+
+  private @Nullable CompiledPlan findPlan(
+      Catalog catalog,
+      ParameterSignature.@Nullable Binding binding,
+      @Nullable Object[] values,
+      SessionState state) {
+    List<CompiledPlan> cachedPlans = getCachedPlans();
+    for (int index = 0; index < cachedPlans.size(); index++) {
+      CompiledPlan cached = cachedPlans.get(index);
+      if (cached.isValidFor(catalog, state)
+          && (binding == null
+              ? cached.hasTypesOf(values)
+              : cached.parameters().equals(binding.expressions()))) {
+        return cached;
+      }
+    }
+    return null;
+  }
+
+  private List<CompiledPlan> getCachedPlans() {
+    return Objects.requireNonNullElse(plans.get(), List.of());
+  }
+
+  private static @Nullable CachedSignature findSignature(
+      List<CachedSignature> cachedSignatures, Catalog catalog, SessionState state) {
+    for (int index = 0; index < cachedSignatures.size(); index++) {
+      CachedSignature cached = cachedSignatures.get(index);
+      if (cached.catalogGeneration() == catalog.getGeneration()
+          && cached.connectionCollation() == state.getStatementCollation()) {
+        return cached;
+      }
+    }
+    return null;
   }
 
   /**
@@ -307,10 +385,9 @@ final class StatementTemplate {
     long generation = catalog.getGeneration();
     Collation collation = state.getStatementCollation();
     List<CachedSignature> cachedSignatures = catalog.hasTemporaryTables() ? List.of() : signatures;
-    for (CachedSignature cached : cachedSignatures) {
-      if (cached.catalogGeneration() == generation && cached.connectionCollation() == collation) {
-        return cached;
-      }
+    CachedSignature found = findSignature(cachedSignatures, catalog, state);
+    if (found != null) {
+      return found;
     }
     PlanContext context =
         createContext(
@@ -346,7 +423,9 @@ final class StatementTemplate {
         clusterVersion,
         context.connectionCollation(),
         context.options(),
-        parameters);
+        parameters,
+        ScopedAccess.listTables(plan),
+        new AuthorizedAccounts());
   }
 
   private PlanContext createContext(

@@ -465,6 +465,11 @@ public final class TransactionState {
     }
   }
 
+  /** Returns false if {@link #whenLocksReleased} would do nothing but run its argument. */
+  boolean mayHoldLocks() {
+    return transaction != null || closedTransaction != null || skippedShardsPosition != 0;
+  }
+
   /** Delays {@code response} until other connections can take the locks that it reports free. */
   void whenLocksReleased(Runnable response) {
     Transaction releasing = closedTransaction == null ? transaction : closedTransaction;
@@ -578,13 +583,30 @@ public final class TransactionState {
     sendCommit(Step.REQUEST_COMMIT_FOR_BEGIN, characteristics, callback);
   }
 
+  /** Returns whether the connection has neither a transaction on primaries nor a long snapshot. */
+  boolean isLocal() {
+    return transaction == null && snapshotCatalog == null;
+  }
+
+  /** Commits a transaction that {@link #isLocal}, on a connection without table locks. */
+  void commitLocally(boolean isForBegin) {
+    TransactionCharacteristics next =
+        isForBegin ? characteristics : TransactionCharacteristics.OF_SESSION;
+    applyEvent(isForBegin ? Step.REQUEST_COMMIT_FOR_BEGIN : Step.REQUEST_COMMIT);
+    finishCommit(state.getPosition(), next);
+  }
+
+  private void finishCommit(long position, TransactionCharacteristics next) {
+    state.raisePosition(position);
+    endTransaction(Step.FINISH_COMMIT);
+    characteristics = next;
+  }
+
   private void sendCommit(Step request, TransactionCharacteristics next, Callback<Long> callback) {
     applyEvent(request);
     Consumer<Long> finishCommit =
         position -> {
-          state.raisePosition(position);
-          endTransaction(Step.FINISH_COMMIT);
-          characteristics = next;
+          finishCommit(position, next);
           callback.onSuccess(position);
         };
     Consumer<DatabaseException> onFailure =

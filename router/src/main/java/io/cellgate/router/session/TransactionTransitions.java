@@ -61,8 +61,12 @@ final class TransactionTransitions {
   /** Returns the next phase. It also applies to an event that {@link #isRefused}. */
   static TransactionPhase applyEvent(
       TransactionPhase phase, TransactionEvent event, boolean isAutocommit) {
-    // Each autocommit statement has three such steps, and pattern switches on constants are slow.
+    // Each statement has three such steps, and pattern switches on constants are slow.
     if (phase instanceof Idle && event instanceof Step) {
+      return phase;
+    }
+    if (phase instanceof Active
+        && (event == Step.START_STATEMENT || event == Step.READ || event == Step.REPORT_SUCCESS)) {
       return phase;
     }
     return switch (phase) {

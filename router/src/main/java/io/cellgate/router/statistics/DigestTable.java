@@ -2,6 +2,7 @@ package io.cellgate.router.statistics;
 
 import static java.util.stream.Collectors.toMap;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,18 +24,37 @@ public final class DigestTable {
     }
   }
 
+  private static final class Totals {
+    long count;
+    long errorCount;
+    long totalNanos;
+    long maxNanos;
+  }
+
   /** In access order. */
-  private final SequencedMap<Digest, Row> rows = new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedMap<Digest, Totals> totalsByDigest = new LinkedHashMap<>(16, 0.75f, true);
 
   public void recordStatement(Digest digest, long nanos, boolean hasFailed) {
-    rows.merge(digest, new Row(digest, 1, hasFailed ? 1 : 0, nanos, nanos), Row::addRow);
-    if (rows.size() > MAX_DIGESTS) {
-      rows.pollFirstEntry();
+    Totals totals = totalsByDigest.get(digest);
+    if (totals == null) {
+      totals = new Totals();
+      totalsByDigest.put(digest, totals);
+      if (totalsByDigest.size() > MAX_DIGESTS) {
+        totalsByDigest.pollFirstEntry();
+      }
     }
+    totals.count++;
+    totals.errorCount += hasFailed ? 1 : 0;
+    totals.totalNanos += nanos;
+    totals.maxNanos = Math.max(totals.maxNanos, nanos);
   }
 
   public List<Row> listRows() {
-    return List.copyOf(rows.values());
+    List<Row> rows = new ArrayList<>();
+    totalsByDigest.forEach((digest, totals) ->
+        rows.add(
+            new Row(digest, totals.count, totals.errorCount, totals.totalNanos, totals.maxNanos)));
+    return rows;
   }
 
   /** Sums the rows of several tables by digest, and puts the highest total time first. */

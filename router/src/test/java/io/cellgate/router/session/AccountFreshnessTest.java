@@ -106,6 +106,21 @@ class AccountFreshnessTest extends SessionFixture {
     assertThat(queryRow(otherRouter, TOTAL)).isEqualTo("60");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revokedRightIsDeniedOnTheShortPath(boolean isPauseHidden) throws SQLException {
+    String read = "SELECT quantity FROM stock WHERE id = 1";
+    long count = server.getCounter("sql_short_path_statements_total");
+    execute(client, read, read, read);
+    assertThat(server.getCounter("sql_short_path_statements_total")).isGreaterThan(count);
+    if (isPauseHidden) {
+      executeDuringHiddenSuspension("REVOKE ALL ON *.* FROM ann");
+    } else {
+      executeDuringPause("REVOKE ALL ON *.* FROM ann");
+    }
+    assertFails(client, read, 1142);
+  }
+
   @Test
   void droppedAccountCannotLogInAfterHiddenSuspension() throws SQLException {
     executeDuringHiddenSuspension("DROP USER ann");

@@ -21,12 +21,15 @@ public interface Execution {
     ExecutionContext complete = context.appendSessionValues(plan.sessionValues());
     SafeUpdates.checkPatterns(plan.keyPatterns(), complete.parameters());
     return switch (plan.operation()) {
-      case Operation.PointRead read -> new PointReadExecution(read, complete, sink, callback);
+      case Operation.PointRead read -> new KeyReadExecution(read, complete, sink, callback);
       case Operation.KeyListRead read ->
           complete.session() instanceof Transaction
                   || !read.isCheaperThanScan(complete.getShardCount())
               ? new QueryExecution(read.query(), complete, sink, callback)
-              : new KeyListExecution(read, complete, sink, callback);
+              : new KeyReadExecution(read, complete, sink, callback);
+      case Operation.Query query
+          when context.parameters().length == 0 && query.selectsShortValues() ->
+          new SingleRowExecution(query, complete, sink, callback);
       case Operation.Query query -> new QueryExecution(query, complete, sink, callback);
       case Operation.Insert insert -> new InsertExecution(insert, complete, callback);
       case Operation.Modify modify

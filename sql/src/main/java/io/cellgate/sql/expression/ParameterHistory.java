@@ -21,6 +21,12 @@ public final class ParameterHistory {
 
   private @Nullable Replacement replacement;
 
+  /** Like {@link #bindValues}, but only for {@link ParameterSignature#bindUnchangedValues}. */
+  public ParameterSignature.@Nullable Binding bindUnchangedValues(
+      ParameterSignature derived, @Nullable Object[] parameters) {
+    return replacement == null ? derived.bindUnchangedValues(parameters) : null;
+  }
+
   /**
    * {@code derived} and {@code guards} are those of the statement in the current catalog. One
    * execution can bind its {@code parameters} several times, so this may modify them.

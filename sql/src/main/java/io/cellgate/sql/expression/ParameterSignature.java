@@ -108,6 +108,26 @@ public final class ParameterSignature {
         : parameter;
   }
 
+  /**
+   * Returns the result of {@link #bindValues} if each parameter is an integer or a string that its
+   * derived type holds as it is, and otherwise null. It raises no warning.
+   */
+  public @Nullable Binding bindUnchangedValues(@Nullable Object[] parameters) {
+    for (int index = 0; index < parameters.length; index++) {
+      SqlType type = slots.get(index).type();
+      boolean isUnchanged =
+          parameters[index] instanceof Long
+              ? type.getFamily() == TypeFamily.INTEGER && !type.unsigned()
+              : parameters[index] instanceof String
+                  && type.getFamily() == TypeFamily.STRING
+                  && type.kind() != TypeKind.JSON;
+      if (!isUnchanged || modes.get(index) != Mode.DERIVED) {
+        return null;
+      }
+    }
+    return new Binding(parameters, slots, true);
+  }
+
   /** {@code parameters} are values, with BigInteger for the integers that were sent as unsigned. */
   public Binding bindValues(@Nullable Object[] parameters) {
     @Nullable Object[] values = parameters.clone();

@@ -44,6 +44,10 @@ final class LiteralSelector {
   private final byte[] text;
   private boolean started;
   private boolean cacheable;
+
+  /** Whether the statement starts with SET. Only {@code SET position_token = '...'} is cached. */
+  private boolean isSet;
+
   private boolean extracting;
   private int depth;
 
@@ -86,6 +90,10 @@ final class LiteralSelector {
       return false;
     }
     boolean extracted = false;
+    boolean isEqualsSign = type == TokenType.SYMBOL && text[start] == '=';
+    if (isSet && !(extracting && (type == TokenType.STRING || isEqualsSign))) {
+      cacheable = false;
+    }
     if (type == TokenType.SYMBOL) {
       acceptSymbol(text[start]);
     } else if (extracting && depth < constantDepth && type.isLiteral()) {
@@ -101,6 +109,12 @@ final class LiteralSelector {
       started = true;
       extracting = isAnyWord(DATA_STATEMENTS) || isWord("WITH");
       cacheable = extracting || isWord("SELECT") || isAnyWord(TRANSACTION_STATEMENTS);
+      isSet = isWord("SET");
+      cacheable |= isSet;
+    } else if (isSet) {
+      // Clients send it with another value before many of their reads.
+      cacheable = !extracting && isWord("POSITION_TOKEN");
+      extracting = true;
     } else if (isWord("FROM") || isWord("LIMIT")) {
       extracting = depth == 0 || (outerStates & 1) != 0;
     } else if (isWord("GROUP") || isWord("ORDER") || isWord("HAVING") || isWord("SELECT")) {

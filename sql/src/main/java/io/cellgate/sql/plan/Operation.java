@@ -2,12 +2,15 @@ package io.cellgate.sql.plan;
 
 import io.cellgate.sql.catalog.ForeignKeyGraph;
 import io.cellgate.sql.expression.BoundExpression;
+import io.cellgate.sql.expression.Constant;
+import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.operator.PlanNode;
 import io.cellgate.sql.operator.Subquery;
 import io.cellgate.sql.program.ColumnAssignment;
 import io.cellgate.sql.program.EntryProgram;
 import io.cellgate.sql.program.GuardedTable;
 import io.cellgate.sql.program.InsertProgram;
+import io.cellgate.sql.program.KeyCondition;
 import io.cellgate.sql.program.Projection;
 import io.cellgate.sql.program.RowChange;
 import io.cellgate.sql.program.RowUpdate;
@@ -22,17 +25,38 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link Plan} does. */
 public sealed interface Operation {
-  /** The short path of a SELECT of plain columns by the whole primary key. */
-  record PointRead(Route route, byte[] program, @Nullable BoundExpression limit)
-      implements Operation {}
+  /** A SELECT of plain columns that can run as one call of {@code program} per key. */
+  sealed interface KeyRead extends Operation {
+    Route route();
 
-  /**
-   * A {@code query} of plain columns by a few whole primary keys. On replicas it runs as one {@code
-   * pointProgram} per key.
-   */
-  record KeyListRead(Query query, byte[] pointProgram, int keyCount) implements Operation {
+    /** Returns null if the route has a global lookup. */
+    @Nullable KeyTemplate keys();
+
+    byte[] program();
+
+    @Nullable BoundExpression limit();
+  }
+
+  /** A {@link KeyRead} by the whole primary key, or by a global unique key. */
+  record PointRead(
+      Route route, @Nullable KeyTemplate keys, byte[] program, @Nullable BoundExpression limit)
+      implements KeyRead {}
+
+  /** A {@code query} by a few whole primary keys. It is a {@link KeyRead} only on replicas. */
+  record KeyListRead(Query query, KeyTemplate keys, byte[] program, int keyCount)
+      implements KeyRead {
     private static final int MIN_KEY_LIMIT = 32;
     private static final int MAX_KEYS_PER_SHARD = 2;
+
+    @Override
+    public Route route() {
+      return query.route();
+    }
+
+    @Override
+    public @Nullable BoundExpression limit() {
+      return null;
+    }
 
     /** Keys that miss the cache and share a shard cost less in one scan. */
     public boolean isCheaperThanScan(int shardCount) {
@@ -56,6 +80,33 @@ public sealed interface Operation {
       @Nullable BoundExpression limit,
       @Nullable BoundExpression offset)
       implements Operation {
+    /**
+     * Returns whether the result is one row of integer constants and session values, provided that
+     * the statement has no parameters.
+     */
+    public boolean selectsShortValues() {
+      if (inlineRows == null
+          || inlineRows.size() != 1
+          || program.scans().size() != 1
+          || !(program.rowOutput() instanceof Projection)
+          || having != null
+          || limit != null
+          || offset != null
+          || route.constantCondition() != null
+          || !program.scans().getFirst().filters().isEmpty()
+          || !route.path().conditions().getFirst().equals(KeyCondition.ALL_KEYS)
+          || !projection.sortKeys().isEmpty()) {
+        return false;
+      }
+      for (BoundExpression output : projection.outputs()) {
+        if (!(output instanceof ParameterSlot
+            || (output instanceof Constant constant && constant.value() instanceof Long))) {
+          return false;
+        }
+      }
+      return true;
+    }
+
     /** Returns the size of the expressions that the router evaluates for each group. */
     public long countRouterNodes() {
       return Stream.of(

@@ -46,4 +46,20 @@ public record Plan(
   public boolean isCacheable() {
     return cacheable;
   }
+
+  /**
+   * Returns whether an execution on replicas, with {@code parameterCount} short parameters, only
+   * copies values. It then raises no warning, and needs no {@code ValueBudget}.
+   */
+  public boolean copiesValues(int parameterCount, int shardCount) {
+    if (operation instanceof Operation.Query query) {
+      return parameterCount == 0 && query.selectsShortValues();
+    }
+    return access == Access.READ
+        && operation instanceof Operation.KeyRead read
+        && read.keys() != null
+        && read.keys().hasOnlyPlainValues()
+        && (read.limit() == null || KeyTemplate.isPlainValue(read.limit()))
+        && !(read instanceof Operation.KeyListRead list && !list.isCheaperThanScan(shardCount));
+  }
 }

@@ -28,13 +28,18 @@ final class PointReadPlanner {
       return query;
     }
     TableScan scan = query.program().scans().getFirst();
-    if (scan.path().selectsAtMostOneRow()) {
-      return new Operation.PointRead(query.route(), encodeProgram(query), query.limit());
+    Route route = query.route();
+    boolean hasShardKey =
+        scan.path().index().isPrimary()
+            && scan.path().index().columns().contains(route.table().shardKeyColumn());
+    if (scan.path().selectsAtMostOneRow() && (hasShardKey || route.lookup() != null)) {
+      KeyTemplate keys = route.lookup() == null ? new KeyTemplate(route) : null;
+      return new Operation.PointRead(route, keys, encodeProgram(query), query.limit());
     }
     int keyCount =
         (int) scan.path().conditions().stream().mapToDouble(KeyCondition::getSpanCount).sum();
-    return scan.path().index().isPrimary() && isShortKeyList(query, keyCount)
-        ? new Operation.KeyListRead(query, encodeProgram(query), keyCount)
+    return hasShardKey && route.constantCondition() == null && isShortKeyList(query, keyCount)
+        ? new Operation.KeyListRead(query, new KeyTemplate(route), encodeProgram(query), keyCount)
         : query;
   }
 

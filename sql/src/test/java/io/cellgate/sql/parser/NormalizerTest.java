@@ -35,6 +35,21 @@ class NormalizerTest {
   private final Normalizer normalizer = new Normalizer();
 
   @Test
+  void cachesOnlyTheSetOfAToken() {
+    NormalizedStatement statement = normalizeText("set Position_Token='cg1.x'");
+    assertThat(statement.getParameters()).containsExactly(Literal.ofString("cg1.x"));
+    assertThat(statement.getShape()).isEqualTo(normalizeText("set Position_Token='y'").getShape());
+    assertThat(
+            List.of(
+                "SET NAMES 'utf8mb4'",
+                "SET @position_token = 'x'",
+                "SET sql_mode = ''",
+                "SET position_token = @saved",
+                "SET position_token = 'x', time_zone = 'UTC'"))
+        .allSatisfy(text -> assertThat(normalizeText(text).getShape()).isNull());
+  }
+
+  @Test
   void extractsValuesButKeepsLiteralsThatDetermineMeaning() {
     NormalizedStatement statement =
         normalizeText(
