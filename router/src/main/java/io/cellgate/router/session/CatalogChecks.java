@@ -54,9 +54,6 @@ final class CatalogChecks {
   /** Joins the token when the open transaction ends, since its snapshot may be older. */
   private long deferredPosition;
 
-  /** The newest token from the client that the cached accounts are known to include. */
-  private long accountsPosition;
-
   CatalogChecks(SessionState state) {
     this.state = state;
   }
@@ -131,22 +128,13 @@ final class CatalogChecks {
   }
 
   boolean hasUncheckedToken() {
-    return state.getRequestedPosition() > accountsPosition;
+    return !state.server.catalogs.includesPosition(state.getRequestedPosition());
   }
 
   /** Makes the router's cached accounts include the token that the client has presented. */
   void readAccountsAtToken(Callback<Catalog> callback) {
-    long position = state.getRequestedPosition();
-    Consumer<Catalog> onCatalog =
-        catalog -> {
-          accountsPosition = position;
-          callback.onSuccess(catalog);
-        };
     state.server.catalogs.refreshFromReplicas(
-        state.loop.cluster,
-        state.loop.loop,
-        createCutOptions(),
-        Callback.of(onCatalog, callback::onFailure));
+        state.loop.cluster, state.loop.loop, createCutOptions(), callback);
   }
 
   /** Returns a catalog that decides whether the database {@code name} exists. */

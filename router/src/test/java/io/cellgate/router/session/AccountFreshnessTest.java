@@ -122,6 +122,27 @@ class AccountFreshnessTest extends SessionFixture {
   }
 
   @Test
+  void writesReadTheAccountsOnlyForATokenThatNoReadHasCovered() throws SQLException {
+    execute(otherRouter, INCREMENT);
+    copyTokenOfOtherRouter(client);
+    execute(client, INCREMENT);
+    Connection second = server.connectAs("ann", "secret");
+    copyTokenOfOtherRouter(second);
+    cluster.catalogFailure = ClusterError.NOT_FRESH;
+    execute(second, INCREMENT);
+    cluster.catalogFailure = null;
+
+    execute(otherRouter, "REVOKE INSERT, UPDATE, DELETE ON *.* FROM ann");
+    copyTokenOfOtherRouter(second);
+    assertFails(second, INCREMENT, 1142);
+  }
+
+  private void copyTokenOfOtherRouter(Connection target) throws SQLException {
+    execute(
+        target, "SET position_token = '" + queryRow(otherRouter, "SELECT @@position_token") + "'");
+  }
+
+  @Test
   void droppedAccountCannotLogInAfterHiddenSuspension() throws SQLException {
     executeDuringHiddenSuspension("DROP USER ann");
     assertFails(() -> server.connectAs("ann", "secret"), 1045);

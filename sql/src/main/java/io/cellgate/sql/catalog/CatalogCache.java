@@ -1,5 +1,7 @@
 package io.cellgate.sql.catalog;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -69,6 +71,9 @@ public final class CatalogCache {
   /** By user, for {@link #confirmAccount}. A later read of the whole catalog replaces them. */
   private final Map<String, ClusterTime> confirmationStarts = new ConcurrentHashMap<>();
 
+  /** The highest cut at which replicas have shown the catalog. The cached one is no older. */
+  private final AtomicLong confirmedPosition = new AtomicLong();
+
   /** The start of the first successful read after a gap, until a read is recorded again. */
   private @Nullable ClusterTime gapEnd;
 
@@ -98,6 +103,11 @@ public final class CatalogCache {
    */
   public @Nullable ClusterTime getLastConfirmationStart(String user) {
     return confirmationStarts.get(user);
+  }
+
+  /** Returns whether the cached catalog is known to have every change up to {@code position}. */
+  public boolean includesPosition(long position) {
+    return position <= confirmedPosition.get();
   }
 
   /** Asks one random shard, and runs {@code onConfirmed} if the cached {@code user} is current. */
@@ -289,13 +299,20 @@ public final class CatalogCache {
         shards.size() == 1
             ? callback::onFailure
             : _ -> readFromReplicas(cluster, loop, cut, shards.subList(1, shards.size()), callback);
+    ShardSession session = cluster.openCut(cut);
+    Consumer<Catalog> onCatalog =
+        result -> {
+          long position = Math.max(cut.minPosition(), session.getPosition());
+          confirmedPosition.accumulateAndGet(position, Math::max);
+          callback.onSuccess(result);
+        };
     readAndClose(
         cluster,
         loop,
-        cluster.openCut(cut),
+        session,
         cut.maxStalenessNanos(),
         shards.getFirst(),
-        Callback.of(callback::onSuccess, onFailure));
+        Callback.of(onCatalog, onFailure));
   }
 
   private void readAndClose(
@@ -377,10 +394,13 @@ public final class CatalogCache {
   static List<Integer> chooseShards(Cluster cluster, EventLoop loop, boolean primary, int limit) {
     int shardCount = cluster.getShardCount();
     int first = loop.getRandom().nextInt(shardCount);
-    return IntStream.range(first, first + shardCount)
-        .mapToObj(shard -> shard % shardCount)
-        .filter(shard -> cluster.findReplicaId(shard, primary) != null)
-        .limit(limit)
-        .toList();
+    List<Integer> shards = new ArrayList<>(limit);
+    for (int index = 0; index < shardCount && shards.size() < limit; index++) {
+      int shard = (first + index) % shardCount;
+      if (cluster.findReplicaId(shard, primary) != null) {
+        shards.add(shard);
+      }
+    }
+    return shards;
   }
 }
