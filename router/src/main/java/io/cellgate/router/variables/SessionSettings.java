@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The system variables of a session, with those that statements need parsed in advance. Immutable,
- * so a SET applies wholly or not at all, and sessions share the defaults.
+ * so a SET applies wholly or not at all, and sessions with equal values share one object.
  */
 public final class SessionSettings {
   public final boolean isAutocommit;
@@ -129,7 +129,7 @@ public final class SessionSettings {
     }
     Map<String, @Nullable Object> merged = new HashMap<>(changedValues);
     merged.putAll(values);
-    return new SessionSettings(variables, merged);
+    return variables.sharedSettings.get(merged, _ -> new SessionSettings(variables, merged));
   }
 
   /** Returns these settings for a client that logs in with {@code collationId}. */

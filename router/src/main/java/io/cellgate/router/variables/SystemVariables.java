@@ -1,5 +1,7 @@
 package io.cellgate.router.variables;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Cache;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cellgate.router.session.SessionLimits;
@@ -53,6 +55,7 @@ public final class SystemVariables {
    */
   static final Set<String> GLOBALS_OF_DUMPS = Set.of("gtid_purged", STATISTICS_RECALCULATION);
 
+  private static final int MAX_SHARED_SETTINGS = 256;
   private static final long SECONDS_PER_YEAR = 31_536_000;
   private static final long EIGHT_HOURS_SECONDS = 28_800;
 
@@ -65,6 +68,17 @@ public final class SystemVariables {
   /** {@code converter} is null for a read-only variable. */
   record Definition(
       String name, Object defaultValue, boolean isBoolean, @Nullable Converter converter) {}
+
+  /**
+   * The settings in use, by their changed values. The connections of a pool then read the same
+   * memory, and a driver that switches between two settings parses neither again.
+   */
+  final Cache<Map<String, @Nullable Object>, SessionSettings> sharedSettings =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_SHARED_SETTINGS)
+          .weakValues()
+          .build();
 
   private final Map<String, Definition> definitions = new TreeMap<>();
 

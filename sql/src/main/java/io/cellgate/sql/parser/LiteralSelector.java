@@ -45,7 +45,7 @@ final class LiteralSelector {
   private boolean started;
   private boolean cacheable;
 
-  /** Whether the statement starts with SET. Only {@code SET position_token = '...'} is cached. */
+  /** Whether the statement starts with SET. Only the value of a token is then extracted. */
   private boolean isSet;
 
   private boolean extracting;
@@ -90,10 +90,11 @@ final class LiteralSelector {
       return false;
     }
     boolean extracted = false;
-    boolean isEqualsSign = type == TokenType.SYMBOL && text[start] == '=';
-    if (isSet && !(extracting && (type == TokenType.STRING || isEqualsSign))) {
+    // Any other string of a SET can be a password, and a user variable's value rarely repeats.
+    if (isSet && (precedesVariableName || (type == TokenType.STRING && !extracting))) {
       cacheable = false;
     }
+    extracting &= !(isSet && type == TokenType.SYMBOL && text[start] != '=');
     if (type == TokenType.SYMBOL) {
       acceptSymbol(text[start]);
     } else if (extracting && depth < constantDepth && type.isLiteral()) {
@@ -113,8 +114,7 @@ final class LiteralSelector {
       cacheable |= isSet;
     } else if (isSet) {
       // Clients send it with another value before many of their reads.
-      cacheable = !extracting && isWord("POSITION_TOKEN");
-      extracting = true;
+      extracting = isWord("POSITION_TOKEN");
     } else if (isWord("FROM") || isWord("LIMIT")) {
       extracting = depth == 0 || (outerStates & 1) != 0;
     } else if (isWord("GROUP") || isWord("ORDER") || isWord("HAVING") || isWord("SELECT")) {

@@ -35,12 +35,14 @@ class NormalizerTest {
   private final Normalizer normalizer = new Normalizer();
 
   @Test
-  void cachesOnlyTheSetOfAToken() {
+  void cachesASetWithoutUserVariablesAndOtherStringsThanAToken() {
     NormalizedStatement statement = normalizeText("set Position_Token='cg1.x'");
     assertThat(statement.getParameters()).containsExactly(Literal.ofString("cg1.x"));
     assertThat(statement.getShape()).isEqualTo(normalizeText("set Position_Token='y'").getShape());
+    assertThat(normalizeText("SET autocommit = 0").getShape()).hasToString("SET autocommit = 0");
     assertThat(
             List.of(
+                "SET PASSWORD = 'secret'",
                 "SET NAMES 'utf8mb4'",
                 "SET @position_token = 'x'",
                 "SET sql_mode = ''",
