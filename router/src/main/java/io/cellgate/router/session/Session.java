@@ -54,6 +54,8 @@ final class Session implements CommandHandler {
   /** The syntax tree and plan of the running statement. */
   private final QueryMemory parseMemory;
 
+  private boolean hasParseBytes;
+
   private long commandStartNanoTime;
   private Runnable closeListener = () -> {};
 
@@ -100,7 +102,10 @@ final class Session implements CommandHandler {
 
   @Override
   public void finishCommand() {
-    parseMemory.releaseAll();
+    if (hasParseBytes) {
+      hasParseBytes = false;
+      parseMemory.releaseAll();
+    }
   }
 
   @Override
@@ -291,7 +296,11 @@ final class Session implements CommandHandler {
 
   /** Adds a small payload, and its copy in parameters or text. */
   private void setParseBytes(long byteCount) {
-    parseMemory.setBytes(byteCount + 2L * connection.getUnreservedPayloadBytes());
+    long totalBytes = byteCount + 2L * connection.getUnreservedPayloadBytes();
+    hasParseBytes |= totalBytes > QueryMemory.MIN_STEP_BYTES;
+    if (hasParseBytes) {
+      parseMemory.setBytes(totalBytes);
+    }
   }
 
   private boolean needsConversion(byte[] text, int start, int end) {

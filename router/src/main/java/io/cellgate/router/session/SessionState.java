@@ -264,6 +264,11 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     return catalog.getGeneration() == plainGeneration;
   }
 
+  /** Returns whether the running statement has taken the {@link ShortPath}. */
+  boolean isOnShortPath() {
+    return plainGeneration != NO_GENERATION;
+  }
+
   boolean isRoot() {
     return isRoot;
   }

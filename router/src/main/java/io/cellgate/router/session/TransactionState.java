@@ -427,6 +427,9 @@ public final class TransactionState {
     endStatement();
     if (isOpen()) {
       isPinned = session != null;
+    } else if (state.isOnShortPath()) {
+      // Such a read outside a transaction has left nothing but its session.
+      releaseSession();
     } else {
       releaseResources();
     }
@@ -670,8 +673,6 @@ public final class TransactionState {
 
   /** Idempotent. */
   private void releaseResources() {
-    characteristics = TransactionCharacteristics.OF_SESSION;
-    hasOpenedSession = false;
     hasSharedLocks = false;
     savepoints.clear();
     catalogChecks.endTransaction();
@@ -680,6 +681,12 @@ public final class TransactionState {
       heldPermits.releaseAll();
       heldPermits = null;
     }
+    releaseSession();
+  }
+
+  private void releaseSession() {
+    characteristics = TransactionCharacteristics.OF_SESSION;
+    hasOpenedSession = false;
     closeSession();
   }
 

@@ -1,9 +1,9 @@
 package io.cellgate.router.variables;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Cache;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cellgate.router.session.SessionLimits;
 import io.cellgate.router.session.SqlServerOptions;
 import io.cellgate.sql.SqlError;

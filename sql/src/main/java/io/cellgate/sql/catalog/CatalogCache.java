@@ -1,7 +1,5 @@
 package io.cellgate.sql.catalog;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -16,15 +14,16 @@ import io.cellgate.core.shard.CutOptions;
 import io.cellgate.core.shard.Page;
 import io.cellgate.core.shard.ShardSession;
 import io.cellgate.core.shard.TransactionOptions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

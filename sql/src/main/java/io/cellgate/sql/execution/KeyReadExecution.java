@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * shard gives the row's key.
  */
 final class KeyReadExecution implements Execution, Callback<List<Page>>, PageMeter {
-  /** Pages below this total need no counter: {@link QueryMemory} would not charge them either. */
-  private static final int UNCOUNTED_BYTES = 2 << 10;
-
   private final Route route;
 
   /** Null for a global unique key. */
@@ -122,7 +119,7 @@ final class KeyReadExecution implements Execution, Callback<List<Page>>, PageMet
       return null;
     }
     StatementEnvironment environment = context.environment();
-    if (memory == null && pendingBytes + byteCount > UNCOUNTED_BYTES) {
+    if (memory == null && pendingBytes + byteCount > QueryMemory.MIN_STEP_BYTES) {
       memory = environment.getResources().createQueryMemory(environment::getBudgetOwner);
     }
     try {

@@ -15,9 +15,12 @@ public final class QueryMemory {
   /** The two uncharged steps of each of 20,000 connections take a twelfth of the heap. */
   private static final int STEPS_PER_HEAP = 12 * 2 * 20_000;
 
+  /** A counter that stays at or below this reserves nothing, so its user may skip it. */
+  public static final int MIN_STEP_BYTES = 2 << 10;
+
   /** Reserving in steps keeps small statements off the budget that event loops share. */
   private static final long STEP_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / STEPS_PER_HEAP, 2 << 10, 16 << 10);
+      Math.clamp(Runtime.getRuntime().maxMemory() / STEPS_PER_HEAP, MIN_STEP_BYTES, 16 << 10);
 
   private static final int MAX_CHUNK_BYTES = 32 << 10;
   private static final int CHUNKS_PER_LIMIT = 1024;
