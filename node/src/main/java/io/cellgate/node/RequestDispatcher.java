@@ -25,6 +25,8 @@ import io.cellgate.transport.protocol.ReplicaRequest;
 import io.cellgate.transport.protocol.Reply;
 import io.cellgate.transport.protocol.Request;
 import io.cellgate.transport.protocol.SnapshotRequest;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +77,9 @@ final class RequestDispatcher {
 
   private final class RequestHandler implements Connection.Handler {
     private final Connection connection;
+
+    /** The requests that wait for the write cycle. */
+    private final Queue<Runnable> heldTasks = new ArrayDeque<>(0);
 
     RequestHandler(Connection connection) {
       this.connection = connection;
@@ -134,11 +139,34 @@ final class RequestDispatcher {
             context.state().recordAbsence(absent.commitId(), absent.position());
         case Request.InDoubt _ ->
             call.fail(ClusterError.INTERNAL, "The request is for a router, not for a node");
+        case PrimaryRequest.Execute request when request.opens() && request.commitId() != null ->
+            holdAsPrimary(() -> handleAsPrimary(call, request));
         case PrimaryRequest request -> submitAsPrimary(() -> handleAsPrimary(call, request));
       }
     }
 
+    /** A whole transaction holds no lock yet, and its entry would wait for the cycle anyway. */
+    private void holdAsPrimary(Runnable task) {
+      if (context.log().tryHoldUntilCycle(this::releaseTasks)) {
+        heldTasks.add(task);
+      } else {
+        submitAsPrimary(task);
+      }
+    }
+
+    private void releaseTasks() {
+      while (!heldTasks.isEmpty()) {
+        queueAsPrimary(heldTasks.remove());
+      }
+    }
+
+    /** Keeps the order of the connection's requests. */
     private void submitAsPrimary(Runnable task) {
+      releaseTasks();
+      queueAsPrimary(task);
+    }
+
+    private void queueAsPrimary(Runnable task) {
       deferredRequests.submitRequest(() -> primaryQueue.submit(loop.guardTask(task)));
     }
 
@@ -165,7 +193,7 @@ final class RequestDispatcher {
     @Override
     public boolean isIdle() {
       PrimaryTerm primary = primaryTerm.get();
-      return primary == null || !primary.hasOpenTransaction(connection);
+      return heldTasks.isEmpty() && (primary == null || !primary.hasOpenTransaction(connection));
     }
   }
 }

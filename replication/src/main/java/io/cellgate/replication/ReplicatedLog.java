@@ -19,6 +19,12 @@ public interface ReplicatedLog {
   LogEntry append(byte[] payload);
 
   /**
+   * Under load, a node sends and syncs new entries once per write cycle. It then returns true, and
+   * runs {@code task} just before the next one, so an entry that it appends is committed no later.
+   */
+  boolean tryHoldUntilCycle(Runnable task);
+
+  /**
    * Asks the primary, this replica or another, to close {@code position} without waiting for its
    * idle interval. It is a hint that never moves a clock; repeated calls are coalesced.
    */

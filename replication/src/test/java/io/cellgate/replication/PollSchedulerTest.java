@@ -90,6 +90,31 @@ final class PollSchedulerTest {
     assertThat(pollTimes).containsExactly(loop.nanoTime(), loop.nanoTime());
   }
 
+  @Test
+  void tasksAreHeldOnlyUnderLoadAndPrecedeThePollsOfTheirRound() {
+    assertThat(scheduler.tryHoldUntilRound(() -> {})).isFalse();
+    requestPollsFor(2 * PollScheduler.LOAD_WINDOW_NANOS + MILLISECONDS.toNanos(1));
+    scheduler.setPoll(3, this::recordPoll);
+    loop.runFor(PollScheduler.BUSY_INTERVAL_NANOS);
+    pollTimes.clear();
+
+    List<Long> taskTimes = new ArrayList<>();
+    long holdTime = loop.nanoTime();
+    Runnable task =
+        () -> {
+          taskTimes.add(loop.nanoTime());
+          scheduler.requestPoll(3);
+        };
+    for (int count = 0; count < PollScheduler.MAX_HELD_TASKS; count++) {
+      assertThat(scheduler.tryHoldUntilRound(task)).isTrue();
+    }
+    assertThat(scheduler.tryHoldUntilRound(task)).isFalse();
+    loop.runFor(PollScheduler.BUSY_INTERVAL_NANOS);
+
+    assertThat(pollTimes).hasSize(1).allMatch(time -> time > holdTime);
+    assertThat(taskTimes).hasSize(PollScheduler.MAX_HELD_TASKS).containsOnly(pollTimes.getFirst());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {100, 10_000})
   void pollsAreNeverEarlyAndAtMostOneIntervalLate(int maxRequestGapMicros) {

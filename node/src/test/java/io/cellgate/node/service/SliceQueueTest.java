@@ -29,6 +29,16 @@ class SliceQueueTest {
   }
 
   @Test
+  void pauseStartsANewSlice() {
+    for (int number = 0; number < 5; number++) {
+      submitTask(number, SliceQueue.SLICE_NANOS);
+      loop.advanceTime(SliceQueue.SLICE_NANOS);
+    }
+
+    assertThat(finishedNumbers).containsExactly(0, 1, 2, 3, 4);
+  }
+
+  @Test
   void fullQueueRunsItsOldestTask() {
     int taskCount = 2 * SliceQueue.MAX_QUEUED_TASKS;
     IntStream.range(0, taskCount).forEach(number -> submitTask(number, 0));

@@ -13,13 +13,14 @@ import java.util.List;
  */
 final class BatchSchedule {
   static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+
+  /** Below a node's write cycle, so that a batch does not wait for the cycle after the next. */
+  private static final long SHARED_INTERVAL_NANOS = MILLISECONDS.toNanos(3);
+
   private static final long MAX_DISK_INTERVAL_NANOS = MILLISECONDS.toNanos(32);
 
-  /** A shared log syncs anyway, and reads of a router's own writes wait for what is held back. */
-  private static final long SHARED_DISK_INTERVAL_NANOS = MIN_INTERVAL_NANOS;
-
   /** A busy node's near quorum takes two rounds of polls on each node, and a sync. */
-  private static final long SHARED_QUORUM_TIMEOUT_NANOS = MILLISECONDS.toNanos(12);
+  private static final long SHARED_QUORUM_TIMEOUT_NANOS = MILLISECONDS.toNanos(14);
 
   private static final long RANKING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
@@ -56,6 +57,11 @@ final class BatchSchedule {
   BatchSchedule(List<FollowerProgress> followers, boolean sharesLog) {
     this.sharesLog = sharesLog;
     this.followers = new ArrayList<>(followers);
+  }
+
+  /** Returns the least time between two batches for one follower. */
+  static long getMinIntervalNanos(boolean sharesLog) {
+    return sharesLog ? SHARED_INTERVAL_NANOS : MIN_INTERVAL_NANOS;
   }
 
   void update(long lastIndex, long now) {
@@ -122,9 +128,10 @@ final class BatchSchedule {
         timings[rank] = Timing.PROMPT;
       }
     }
+    // A shared log syncs anyway, and reads of a router's own writes wait for what is held back.
     diskIntervalNanos =
         sharesLog
-            ? SHARED_DISK_INTERVAL_NANOS
+            ? SHARED_INTERVAL_NANOS
             : Math.clamp(spareNanos / 4 * 3, MIN_INTERVAL_NANOS, MAX_DISK_INTERVAL_NANOS);
     for (int rank = 0; rank < followers.size(); rank++) {
       followers.get(rank).setTiming(timings[rank], diskIntervalNanos / 2);

@@ -58,6 +58,7 @@ final class FollowerProgress {
   private final BulkPacer pacer;
   private final int bulkMessageBytes;
   private final long skipDelayNanos;
+  private final long batchIntervalNanos;
   private @Nullable Acknowledgement acknowledgement;
   private long responsiveUntil = Long.MIN_VALUE;
 
@@ -112,6 +113,7 @@ final class FollowerProgress {
     this.lastSent = log.getLast();
     this.bulkMessageBytes = Math.min(options.messageBytes(), BulkPacer.MAX_MESSAGE_BYTES);
     this.pacer = replica.host.getPacer(index);
+    this.batchIntervalNanos = BatchSchedule.getMinIntervalNanos(replica.host.sharesLog());
     this.skipDelayNanos = options.gaps().skipDelayNanos();
   }
 
@@ -367,12 +369,8 @@ final class FollowerProgress {
     nextIndex += entries.size();
     notifiedCommitIndex = getCommitToNotify(conditionalCommitIndex);
     if (!entries.isEmpty()) {
-      busy = now - BatchSchedule.MIN_INTERVAL_NANOS < nextBatchTime;
-      nextBatchTime =
-          now
-              + (hasSentAllEntries()
-                  ? BatchSchedule.MIN_INTERVAL_NANOS
-                  : FULL_BATCH_INTERVAL_NANOS);
+      busy = now - batchIntervalNanos < nextBatchTime;
+      nextBatchTime = now + (hasSentAllEntries() ? batchIntervalNanos : FULL_BATCH_INTERVAL_NANOS);
     }
     lastSendTime = now;
     nextHeartbeatTime =

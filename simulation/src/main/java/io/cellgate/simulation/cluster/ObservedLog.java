@@ -74,6 +74,11 @@ final class ObservedLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean tryHoldUntilCycle(Runnable task) {
+    return log.tryHoldUntilCycle(task);
+  }
+
+  @Override
   public boolean prefetchEntry(long index) {
     return log.prefetchEntry(index);
   }
