@@ -158,6 +158,11 @@ public interface ReplicatedLog {
 
   /** Receives the log's events on the event loop. */
   interface Listener {
+    /** Returns the slot that the state machine shares with the log, which asks for it once. */
+    default ShardSlot getSlot() {
+      return new ShardSlot();
+    }
+
     /** {@link #getCommitted} advanced. The state machine pulls entries at its own pace. */
     void onCommit();
 

@@ -11,9 +11,11 @@ import io.cellgate.replication.LogTail;
 import io.cellgate.replication.ReplicatedLog;
 import io.cellgate.replication.ReplicationStatus;
 import io.cellgate.replication.ShardConfiguration;
+import io.cellgate.replication.ShardSlot;
 import io.cellgate.replication.copy.CopyService;
 import io.cellgate.replication.health.BackgroundThrottle;
 import io.cellgate.simulation.check.SinglePrimary;
+import io.cellgate.simulation.check.SlotMatchesLog;
 import io.cellgate.simulation.runtime.Machine;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A log that reports its elections, leases and committed entries to {@link SinglePrimary}. */
 final class ObservedLog implements ReplicatedLog {
   private final ReplicatedLog log;
+  private final ShardSlot slot;
   private final String nodeId;
   private final Machine machine;
   private final SinglePrimary check;
@@ -35,12 +38,14 @@ final class ObservedLog implements ReplicatedLog {
 
   private ObservedLog(
       ReplicatedLog log,
+      ShardSlot slot,
       String nodeId,
       Machine machine,
       SinglePrimary check,
       FragmentListener fragmentListener) {
     this.fragmentListener = fragmentListener;
     this.log = log;
+    this.slot = slot;
     this.nodeId = nodeId;
     this.machine = machine;
     this.check = check;
@@ -56,6 +61,7 @@ final class ObservedLog implements ReplicatedLog {
         new ObservedLog(
             factory.start(
                 new ObservedListener(listener, nodeId, machine, check), snapshots, stored),
+            listener.getSlot(),
             nodeId,
             machine,
             check,
@@ -97,6 +103,7 @@ final class ObservedLog implements ReplicatedLog {
   @Override
   public LogEntry append(byte[] payload) {
     LogEntry entry = log.append(payload);
+    SlotMatchesLog.checkSlot(nodeId, slot, log);
     List<byte[]> payloads = fragments.add(payload);
     if (payloads != null && payloads.size() > 1) {
       fragmentListener.onCommand(entry.position(), Fragments.join(payloads));
@@ -129,6 +136,7 @@ final class ObservedLog implements ReplicatedLog {
 
   @Override
   public boolean canServeReads() {
+    SlotMatchesLog.checkSlot(nodeId, slot, log);
     return log.canServeReads();
   }
 
@@ -229,6 +237,11 @@ final class ObservedLog implements ReplicatedLog {
 
   private record ObservedListener(
       Listener listener, String nodeId, Machine machine, SinglePrimary check) implements Listener {
+    @Override
+    public ShardSlot getSlot() {
+      return listener.getSlot();
+    }
+
     @Override
     public void onElected(long term, long firstIndex) {
       check.recordElection(nodeId, term, machine.getTime());
