@@ -57,6 +57,19 @@ Six nodes, 256 shards and 1,000,000 buyers on eight cores of a busy machine, at 
 
 One run. The data fits in the cache, so this shows the row cache; the other changes have only the prototype's figures.
 
+## Preloading
+
+After a start, and after table files are ingested, no row has been written, so each first read still went to RocksDB: 13% of a node's samples in the first minute.
+A replica whose point reads have missed 32 times now scans its rows into the cache, 256 at a time and two replicas at once. It does so only if its tables are no larger than its share of the cache, and while that has room.
+**So it does nothing for data that exceeds the cache**, where a scan would fill it with rows that nobody reads. A batch is dropped if the engine was written since its snapshot.
+
+| 35 to 55 s after a start, at 16,000 reads/s and 5,300 writes/s; one run, two nodes each | Without | With |
+|---|---|---|
+| Loads on other threads, per second | 887 | 23 |
+| Cores of loops and blocking threads | 1.13 | 1.07, with the end of the scan |
+
+A scanned row cost about 1.5 µs, and a first read by key about 100. Reading ahead from each missed key was rejected on paper: it needs no size estimate, but on large data it fills the cache with neighbors.
+
 ## Tests
 
-`RowCacheTest` is new. The simulator's row cache shrank to 1 KiB, because with written rows in a large one, no point read would reach the simulated disk.
+`RowCacheTest` and `RowPreloaderTest` are new. The simulator's row cache shrank to 1 KiB, because with written rows in a large one, no point read would reach the simulated disk.

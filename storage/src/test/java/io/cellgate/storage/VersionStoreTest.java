@@ -77,6 +77,7 @@ class VersionStoreTest {
         new ArrayList<>(List.of(new TreeMap<>()));
     Map<Integer, SnapshotView> snapshotsByPosition = new HashMap<>();
     Eviction eviction = null;
+    RowBatch batch = null;
     boolean written = false;
     for (int position = 1; position <= 3000; position++) {
       NavigableMap<Integer, Integer> state = new TreeMap<>(statesByPosition.getLast());
@@ -108,6 +109,15 @@ class VersionStoreTest {
           }
         }
         case 3 -> store.releaseStored();
+        case 4 -> {
+          if (batch != null) {
+            var _ = store.tryCacheRows(batch);
+            batch = null;
+          } else if (eviction == null) {
+            batch = store.createRowBatch(KeyRange.ALL_KEYS);
+            batch.readRows();
+          }
+        }
         default -> {}
       }
 

@@ -59,6 +59,7 @@ public record NodeBudgets(
     ConcurrencyLimit commandDecodings,
     ConcurrencyLimit ingestions,
     ConcurrencyLimit flushes,
+    ConcurrencyLimit rowPreloads,
     ConcurrencyLimit snapshotScans,
     ConcurrencyLimit snapshotCopies,
     ConcurrencyLimit awaitedCheckpoints,
@@ -75,6 +76,7 @@ public record NodeBudgets(
   private static final int MIN_LOADED_ROW_BYTES = 4 << 20;
   private static final int MAX_FLUSHES = 2;
   private static final int MAX_INGESTIONS = 2;
+  private static final int MAX_ROW_PRELOADS = 2;
   private static final int MAX_SNAPSHOT_SCANS = 8;
   private static final int MAX_SNAPSHOT_COPIES = 8;
   private static final int MAX_STATE_IMPORTS = 8;
@@ -117,6 +119,7 @@ public record NodeBudgets(
         new ConcurrencyLimit(1),
         new ConcurrencyLimit(MAX_INGESTIONS),
         new ConcurrencyLimit(MAX_FLUSHES),
+        new ConcurrencyLimit(MAX_ROW_PRELOADS),
         new ConcurrencyLimit(MAX_SNAPSHOT_SCANS),
         new ConcurrencyLimit(MAX_SNAPSHOT_COPIES),
         new ConcurrencyLimit(1),

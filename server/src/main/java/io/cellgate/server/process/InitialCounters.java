@@ -21,6 +21,7 @@ final class InitialCounters {
           NodeStatus.PARTIAL_TRANSACTIONS_COUNTER,
           "node_outcome_horizons_total",
           "node_resolve_report_requests_total",
+          "node_rows_preloaded_total",
           "node_recovered_transactions_total",
           "replication_snapshots_installed_total",
           "replication_snapshot_received_bytes_total",
