@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * The messages that wait for a replica's next poll, which is when they first have a visible effect.
+ * The messages that wait under load for a replica's next poll, when they first have an effect.
  * Handling both together reads the replica's state into the processor's caches once. To consensus,
  * the wait is a delay of the network.
  */

@@ -45,6 +45,8 @@ final class OversizedTransactionScenarioTest extends Scenario {
     assertThat(waiting.isFinished()).isFalse();
 
     assertThat(oversized.run(PUT_LARGE, 5, 0)).isEqualTo("0");
+    // A node measures its transactions at least every 150 ms.
+    runForMillis(150);
     assertThat(oversized.run(INCREMENT, 1, 0)).isEqualTo("error 1197");
     oversized.close();
 
