@@ -44,6 +44,17 @@ Six nodes, 256 shards and 1,000,000 buyers on eight cores of a busy machine, at 
 
 That is 3 to 4%, and within this machine's noise. The saturated cores already spaced the old rounds by 2.7 ms, and all sites gain from a peer's fewer packets.
 
+A quiet 32-core machine then ran the mix at 180,000 reads/s on 2,000,000 buyers, once for each row. Its speed drifted by about 15% between runs, which the unchanged routers show.
+
+| Build | Cores of node loops; of router loops | Reads per CPU second | Point read p50; p99, ms | Write p50; p99 |
+|---|---|---|---|---|
+| 1750bcff's nodes | 5.17; 8.72 | 11,647 | 3.6; 16 | 103; 136 |
+| With the [row cache](row-cache.md) | 3.69; 7.19 | 13,409 | 3.1; 24 | 99; 133 |
+| With the cycle and [slots](shard-slots.md) too | 3.77; 8.44 | 13,333 | 3.2; 12 | 103; 127 |
+| The same with a cycle of 8 ms | Not measured | 14,907 | 3.0; 10 | 116; 145 |
+
+Relative to the routers, the loops fell from 0.59 to 0.51 and then 0.45. The cycle of 8 ms is not used, because a write waits for it about four times, and took 17 ms longer.
+
 ## Tests
 
 `OversizedTransactionScenarioTest` passed only if no maintenance run fell into one of its pauses, which depended on the phase of a timer. It now waits for the run that measures the transaction, with the same assertions.

@@ -54,6 +54,22 @@ class VersionStoreTest {
   }
 
   @Test
+  void preloadedRowThatAnIngestionReplacesIsNotCached() {
+    Engine engine = new MemoryEngine();
+    engine.tryWrite(List.of(new Write(toBytes(1), toBytes(7))), List.of());
+    VersionStore store = new VersionStore(engine, 0, 0, new RowCache(1 << 10));
+    RowBatch batch = store.createRowBatch(KeyRange.ALL_KEYS);
+    batch.readRows();
+    assertThat(store.tryCacheRows(batch)).isTrue();
+
+    store.startIngestion();
+    engine.tryWrite(List.of(new Write(toBytes(1), toBytes(8))), List.of());
+    store.finishIngestion(KeyRange.ofKey(toBytes(1)));
+
+    assertThat(store.get(toBytes(1), 0)).isEqualTo(toBytes(8));
+  }
+
+  @Test
   void rowOfADiscardedRangeIsNotCached() {
     VersionStore store = new VersionStore(new MemoryEngine(), 0, 0, new RowCache(1 << 10));
     Version version = new Version(new Write(toBytes(1), toBytes(7)), 1, 1);
