@@ -18,6 +18,7 @@
     <module>server</module>
     <module>export</module>
     <module>backup</module>
+    <module>importer</module>
     <module>simulation</module>
     <module>workload</module>
     <module>cli</module>

@@ -40,6 +40,11 @@
     </dependency>
     <dependency>
       <groupId>io.cellgate</groupId>
+      <artifactId>cellgate-importer</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cellgate</groupId>
       <artifactId>cellgate-workload</artifactId>
       <version>${project.version}</version>
     </dependency>

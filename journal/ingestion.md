@@ -36,6 +36,20 @@ The file's size comes from there too, since a node with a heap of 256 MiB takes 
 
 A fifth of the simulator's seeds loads files, writes and discards beside the faults, and compares replicas with a model (`SimulatedIngestion`).
 
+## Rates
+
+A backup of 370 MB, taken by 1750bcff from `bench --buyers 1500000`, was restored into new clusters of 12 shards, in three alternating rounds. Six cold nodes, three routers and the command shared three cores, at times with a build.
+Every restore had the source's checksum.
+
+| Build | Seconds | Nodes' CPU seconds, until 10 s later | Command's CPU seconds |
+|---|---|---|---|
+| 1750bcff | 58.3, 40.3, 35.0 | 187, 119, 99 | 12.7, 9.7, 7.8 |
+| Table files | 19.0, 19.3, 30.2 (beside a compiler) | 51, 51, 77 | 12.8, 16.1, 15.4 |
+
+The medians are 2.1 times the rate and 2.3 times the MB per CPU second of the nodes, short of the goal of five times. In a profile of such a short load, 21% was the kernel clearing new pages and 14% the JIT compiler; most of the rest copied bytes.
+
+The new `bench` loaded the 1750bcff cluster through `INSERT`, and the new `restore` refused it for its cluster version.
+
 ## Wrong guesses
 
 - **`verifyChecksum` finds every corruption.** Of 241 inverted bits it missed 28: with default options it reads no filter partition. With the engine's options it missed 7 bytes, the global sequence number, which no checksum covers. The file now also ends with a CRC32C.

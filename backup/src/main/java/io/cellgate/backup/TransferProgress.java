@@ -47,4 +47,27 @@ public final class TransferProgress {
         byteCount / 1e6 / seconds);
     output.flush();
   }
+
+  public Counter createCounter() {
+    return new Counter();
+  }
+
+  /** Adds the many small counts of one thread in large steps. */
+  public final class Counter {
+    private static final int STEP_BYTES = 1 << 20;
+
+    private long unreportedBytes;
+
+    public void addBytes(long count) {
+      unreportedBytes += count;
+      if (unreportedBytes >= STEP_BYTES) {
+        flushBytes();
+      }
+    }
+
+    public void flushBytes() {
+      TransferProgress.this.addBytes(unreportedBytes);
+      unreportedBytes = 0;
+    }
+  }
 }

@@ -22,6 +22,7 @@ class ArchitectureTest {
           "cli",
           "workload",
           "simulation",
+          "importer",
           "backup",
           "export",
           "server",

@@ -6,6 +6,8 @@ import io.cellgate.core.position.PositionToken;
 import io.cellgate.export.cut.DurableCut;
 import io.cellgate.export.format.FileFormat;
 import io.cellgate.sql.schema.ColumnDefinition;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -54,6 +56,21 @@ public record Manifest(
 
   /** {@code path} is relative to the manifest. */
   public record DataFile(String path, int shard, long rowCount, long byteCount, String sha256) {}
+
+  /** Returns the manifest of the export in {@code directory}, or null if there is no export. */
+  public static @Nullable Manifest findIn(Path directory) throws IOException {
+    try (OutputStore store = new LocalOutputStore(directory)) {
+      OutputDirectory export = new OutputDirectory(store);
+      Manifest manifest = export.findManifest();
+      if (manifest == null && export.findJob() != null) {
+        throw new ExportException("the export in " + directory + " is incomplete; resume it first");
+      }
+      if (manifest != null && manifest.version > VERSION) {
+        throw new ExportException("the export in " + directory + " is from a newer release");
+      }
+      return manifest;
+    }
+  }
 
   static Manifest create(ExportJob job, List<TablePlan> plans, List<ShardProgress> states) {
     DurableCut cut = job.cut();

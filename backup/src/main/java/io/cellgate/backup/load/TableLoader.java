@@ -36,8 +36,10 @@ public final class TableLoader {
   private final TargetCluster target;
   private final TableLoad load;
   private final Catalog catalog;
+  private final boolean isJoined;
 
-  private TableLoader(TargetCluster target, TableLoad load, Catalog catalog) {
+  private TableLoader(TargetCluster target, TableLoad load, Catalog catalog, boolean isJoined) {
+    this.isJoined = isJoined;
     this.target = target;
     this.load = load;
     this.catalog = catalog;
@@ -51,12 +53,12 @@ public final class TableLoader {
   public static TableLoader beginLoad(TargetCluster target, List<TableName> names, long ownerId)
       throws InterruptedException {
     int shardCount = target.getShardCount();
-    while (true) {
+    for (boolean isJoined = true; ; isJoined = false) {
       Catalog catalog = target.readCatalog();
       catalog.requireWritable();
       TableLoad load = TableLoad.find(catalog, names, ownerId, shardCount);
       if (load != null) {
-        return new TableLoader(target, load, catalog);
+        return new TableLoader(target, load, catalog, isJoined);
       }
       try {
         target.changeCatalog((executor, callback) ->
@@ -91,6 +93,19 @@ public final class TableLoader {
   public static void cancelLoads(TargetCluster target, List<TableDefinition> tables)
       throws InterruptedException {
     target.changeCatalog((executor, callback) -> TableLoad.cancelLoads(executor, tables, callback));
+  }
+
+  /** Returns whether the load had begun before this process tried to begin it. */
+  public boolean isJoined() {
+    return isJoined;
+  }
+
+  /**
+   * Returns the first AUTO_INCREMENT value that an INSERT into the empty {@code table} would get.
+   */
+  public long readNextId(TableDefinition table) throws InterruptedException {
+    Page counter = target.executeAndRollBack(List.of(load.createCounterRequest(table))).getFirst();
+    return Math.max(TableLoad.decodeNextId(counter.output()), catalog.getAutoIncrementStart(table));
   }
 
   public TableLoad getLoad() {

@@ -121,6 +121,10 @@ public final class TargetCluster implements AutoCloseable {
     var _ = timer.scheduleWithFixedDelay(admin::refreshConfig, 2, 2, SECONDS);
   }
 
+  public long getClusterId() {
+    return clusterId;
+  }
+
   public int getShardCount() {
     return cluster.getShardCount();
   }

@@ -261,7 +261,7 @@ public final class Restore {
       throws InterruptedException {
     for (TableDefinition table : target.readCatalog().listLockedTables()) {
       output.printf(
-          "Warning: a dump was loading table %s.%s at this point, so load it again.%n",
+          "Warning: a dump or import was loading table %s.%s at this point, so load it again.%n",
           table.database(), table.name());
     }
   }

@@ -24,8 +24,6 @@ public final class DatasetIngestion {
   /** Every load of one of these tables has the same rows, since the names have the sizes. */
   private static final long OWNER_ID = 0;
 
-  private static final int REPORT_BYTES = 1 << 20;
-
   private final TargetCluster target;
   private final String database;
 
@@ -79,7 +77,7 @@ public final class DatasetIngestion {
       TransferProgress progress)
       throws InterruptedException {
     int shardCount = target.getShardCount();
-    long byteCount = 0;
+    TransferProgress.Counter counter = progress.createCounter();
     for (long key = 1; key <= rows.keyCount(); key++) {
       if (ShardHash.getShard(SqlType.BIGINT, key, shardCount) != shard) {
         continue;
@@ -88,14 +86,10 @@ public final class DatasetIngestion {
         // A secondary index would break the key order, which the table file refuses.
         for (RowCopy.Entry entry : RowCopy.listEntries(table, values)) {
           files.addEntry(entry.key(), entry.value());
-          byteCount += entry.key().length + entry.value().length;
+          counter.addBytes(entry.key().length + entry.value().length);
         }
       }
-      if (byteCount >= REPORT_BYTES) {
-        progress.addBytes(byteCount);
-        byteCount = 0;
-      }
     }
-    progress.addBytes(byteCount);
+    counter.flushBytes();
   }
 }

@@ -43,6 +43,7 @@ public final class CellgateCommand {
           CutsCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          ImportCommand.class,
           BenchCommand.class,
           VerifyCommand.class,
           TopologyCommand.class,

@@ -78,7 +78,7 @@ class StandbyIT {
             assertReadersKeepNoLocks(reader);
           }
           assertThat(restore.terminateProcess().requireSuccess())
-              .contains("a dump was loading table app.wide_0");
+              .contains("a dump or import was loading table app.wide_0");
         }
       }
       assertThat(target.runCommand("restore", "--end").requireFailure())

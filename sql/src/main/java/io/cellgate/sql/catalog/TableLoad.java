@@ -72,6 +72,13 @@ public final class TableLoad {
     for (CatalogTable table : tables) {
       TableDefinition definition = table.definition();
       TableLock lock = catalog.findLock(definition.id());
+      if (catalog.isImporting(definition.id())) {
+        callback.onFailure(
+            ClusterError.UNSUPPORTED.toException(
+                "table '%s' has an unfinished import, and its files, its options or the table have changed since; run 'cellgate import cancel' first"
+                    .formatted(definition.name())));
+        return;
+      }
       if (lock != null || !table.getRunningJobs().isEmpty()) {
         callback.onFailure(
             lock != null
@@ -144,6 +151,16 @@ public final class TableLoad {
   /** Returns a number that is the same for every worker and attempt of this load, and no other. */
   public long getId() {
     return tables.getFirst().version();
+  }
+
+  /** Returns a request whose output {@link #decodeNextId} takes. */
+  public ShardRequest createCounterRequest(TableDefinition table) {
+    return IdCounter.createReadRequest(table.id(), shardCount);
+  }
+
+  /** Returns the lowest AUTO_INCREMENT value that the counter has not handed out. */
+  public static long decodeNextId(byte[] output) {
+    return IdCounter.getSuccessor(IdCounter.decode(output).highestReserved());
   }
 
   /** See {@link ShardView#ingestFile}. */

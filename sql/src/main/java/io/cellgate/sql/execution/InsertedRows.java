@@ -34,8 +34,6 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
       ExecutionContext context,
       List<@Nullable Object[]> sourceRows,
       QueryMemory memory) {
-    TableDefinition table = insert.program().table().definition();
-    List<ColumnDefinition> columns = table.columns();
     // MySQL warns when it parses the statement, so not when it executes a prepared one.
     for (int call = 0;
         call < insert.valuesCallCount() && !context.environment().isPrepared();
@@ -51,32 +49,15 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
               ? Row.EMPTY
               : Row.of(sourceRows.get(insert.hasQuery() ? rows.size() : 0));
       Warnings.setRowNumber(rows.size() + 1L);
-      @Nullable Object[] values = new Object[columns.size()];
+      @Nullable Object[] values;
       try {
-        for (ColumnAssignment assignment : assignments) {
-          Object value = assignment.value().evaluate(sourceRow, context.parameters());
-          values[assignment.column()] =
-              convertValue(columns.get(assignment.column()), value, context.environment());
-        }
-        if (assignments.size() < values.length) {
-          fillOmittedColumns(columns, assignments, values);
-        }
-        Runnable evaluateExpressions =
-            () -> {
-              if (assignments.size() < values.length) {
-                GeneratedColumns.fillValues(table, values);
-              }
-              if (insert.program().isStrict()) {
-                TableConstraints.requireChecks(table, Row.of(values));
-              }
-            };
-        if (insert.isLoadingDump()) {
-          // The dumped table can have a row for which an expression warns, as of a division by
-          // zero.
-          Warnings.runLeniently(evaluateExpressions);
-        } else {
-          evaluateExpressions.run();
-        }
+        values =
+            evaluateRow(
+                insert,
+                assignments,
+                sourceRow,
+                context.parameters(),
+                context.environment().isZeroAutoIncrementKept());
       } catch (DatabaseException e) {
         if (rows.isEmpty() || !InsertResult.isRowError(e)) {
           throw e;
@@ -89,6 +70,41 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
       rows.add(values);
     }
     return new InsertedRows(rows, null);
+  }
+
+  static @Nullable Object[] evaluateRow(
+      Operation.Insert insert,
+      List<ColumnAssignment> assignments,
+      Row sourceRow,
+      @Nullable Object[] parameters,
+      boolean keepsZeroId) {
+    TableDefinition table = insert.program().table().definition();
+    List<ColumnDefinition> columns = table.columns();
+    @Nullable Object[] values = new Object[columns.size()];
+    for (ColumnAssignment assignment : assignments) {
+      Object value = assignment.value().evaluate(sourceRow, parameters);
+      values[assignment.column()] =
+          convertValue(columns.get(assignment.column()), value, keepsZeroId);
+    }
+    if (assignments.size() < values.length) {
+      fillOmittedColumns(columns, assignments, values);
+    }
+    Runnable evaluateExpressions =
+        () -> {
+          if (assignments.size() < values.length) {
+            GeneratedColumns.fillValues(table, values);
+          }
+          if (insert.program().isStrict()) {
+            TableConstraints.requireChecks(table, Row.of(values));
+          }
+        };
+    if (insert.isLoadingDump()) {
+      // The dumped table can have a row for which an expression warns, as of a division by zero.
+      Warnings.runLeniently(evaluateExpressions);
+    } else {
+      evaluateExpressions.run();
+    }
+    return values;
   }
 
   private static void fillOmittedColumns(
@@ -108,13 +124,11 @@ record InsertedRows(List<@Nullable Object[]> rows, InsertResult.@Nullable Failur
   }
 
   private static @Nullable Object convertValue(
-      ColumnDefinition column, @Nullable Object value, StatementEnvironment environment) {
+      ColumnDefinition column, @Nullable Object value, boolean keepsZeroId) {
     if (!column.autoIncrement()) {
       return column.convertValue(value);
     }
     Object id = value == null ? null : column.convertValue(value);
-    return id instanceof Long number && number == 0 && !environment.isZeroAutoIncrementKept()
-        ? null
-        : id;
+    return id instanceof Long number && number == 0 && !keepsZeroId ? null : id;
   }
 }

@@ -1,0 +1,26 @@
+# Importing files
+
+**Problem.** Dumps load at 2 to 7 MB/s. [Table files](ingestion.md) are faster, but must be sorted, and nothing on a node checks their keys.
+
+## Design
+
+The command locks the tables, converts each record with the code of `INSERT` (`RowConverter`), and sorts rows and index entries by table, shard and key in compressed runs on its own disk.
+Each shard's merge finds duplicates as adjacent equal keys. A foreign key adds an entry that sorts just after its parent's, so the same merge finds orphans. Every entry carries its file and line.
+
+| Question | Choice | Rejected, by reasoning |
+|---|---|---|
+| Sorting | Runs of zstd blocks, merged once | A local RocksDB, whose compactions rewrite the data, and whose equal keys overwrite the duplicates that must be named |
+| One large CSV file | Threads take turns to parse a chunk, and convert in parallel | Splitting at byte offsets, which cannot know whether a line break is quoted |
+| Libraries | FastCSV and Hardwood | parquet-java, which needs Hadoop |
+| Ambiguous values, such as `01/02/2030`, `1.000` for an integer, or an unquoted `NULL` | An error that names the option | Guessing, and `INSERT`'s own reading of them |
+| Resuming | The runs on disk, and each shard's record of its parts | Converting again, since defaults such as `UUID()` would differ from those of the loaded parts |
+
+## Measured
+
+- 326 MB of CSV in three files, 1,800,000 rows with one secondary index, into 12 shards: 28.8 s, or 11 MB/s, in one run with a profiler. The cluster's nine processes and the command shared three cores. Reading and sorting took 7.7 s, and the command 32 CPU seconds in all. `benchmarks/backup_rate.py --import-format csv` measures it.
+- Of 74 variants of one CSV file as spreadsheets and people save it, 38 gave the same rows, 26 were refused, and 9 had other values on purpose, which were stored as typed. In one, every field was quoted, and its `""` became empty text instead of NULL. That is PostgreSQL's rule, and exports need it.
+
+## What remains
+
+- One host does all the work, and needs disk space for all of it.
+- The tables must be empty.
