@@ -6,14 +6,23 @@ import io.cellgate.sql.ast.TableName;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.JobStatus;
+import io.cellgate.sql.catalog.TableSize;
 import io.cellgate.sql.metadata.MetadataQueries;
 import io.cellgate.sql.schema.TableDefinition;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of SHOW and ALTER TABLE that need AUTO_INCREMENT counters, which the catalog lacks. */
 record AutoIncrementStatements(SessionState state, Responder responder) {
-  /** Returns {@code catalog} with the next values and the job progress that {@code query} shows. */
-  void readCounters(StatementTemplate query, Catalog catalog, Callback<Catalog> callback) {
+  /**
+   * Returns {@code catalog} with the next values, job progress and sizes that {@code query} shows.
+   */
+  void readCounters(StatementTemplate query, Catalog catalog, Callback<Catalog> onCatalog) {
+    // A dump program asks for the status of all tables once for each, and reads no size.
+    Callback<Catalog> callback =
+        MetadataQueries.showsSizes(query.getStatement(), query.getDatabase())
+                && !state.connection.isDumpProgram()
+            ? Callback.of(withIds -> estimateSizes(query, withIds, onCatalog), onCatalog::onFailure)
+            : onCatalog;
     readNextIds(
         query,
         catalog,
@@ -22,6 +31,16 @@ record AutoIncrementStatements(SessionState state, Responder responder) {
                 withIds -> JobStatus.readProgress(state.loop.cluster, withIds, callback),
                 callback::onFailure)
             : callback);
+  }
+
+  private void estimateSizes(StatementTemplate query, Catalog catalog, Callback<Catalog> callback) {
+    TableSize.estimateSizes(
+        state.loop.cluster,
+        state.loop.loop,
+        catalog,
+        MetadataQueries.findShownTables(query.getStatement(), catalog, query.getDatabase()),
+        state.getPosition(),
+        callback::onSuccess);
   }
 
   private void readNextIds(StatementTemplate query, Catalog catalog, Callback<Catalog> callback) {

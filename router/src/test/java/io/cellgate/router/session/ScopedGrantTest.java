@@ -57,6 +57,15 @@ class ScopedGrantTest extends SessionFixture {
   }
 
   @Test
+  void tableSizesAreEstimated() throws SQLException {
+    assertThat(
+            queryRow(
+                ann,
+                "SELECT table_rows FROM information_schema.tables WHERE table_name = 'stock' AND data_length > 0"))
+        .isEqualTo("3");
+  }
+
+  @Test
   void viewShowsItsQueryOnlyToAReaderOfItsTables() throws SQLException {
     String query = "SELECT view_definition, security_type FROM information_schema.views";
     assertFails(ann, "SHOW CREATE VIEW cards", 1345);

@@ -45,6 +45,7 @@ public final class Catalog {
   private final CatalogObjects objects;
   private final ForeignKeyGraph foreignKeys;
   private final Map<SchemaJob, Long> doneRowCounts;
+  private final Map<Long, TableSize> sizes;
   private final Map<String, NavigableMap<String, TableDefinition>> tablesByDatabase;
 
   /** 0 until it is first needed. Threads that race compute the same value. */
@@ -57,6 +58,7 @@ public final class Catalog {
     this.objects = objects;
     temporaryTables = Map.of();
     doneRowCounts = new HashMap<>();
+    sizes = new HashMap<>();
     tablesByDatabase = new HashMap<>();
     objects.locks.keySet().retainAll(objects.tables.keySet());
     objects.statistics.keySet().retainAll(objects.tables.keySet());
@@ -76,6 +78,7 @@ public final class Catalog {
     objects = base.objects;
     foreignKeys = base.foreignKeys;
     doneRowCounts = base.doneRowCounts;
+    sizes = base.sizes;
     tablesByDatabase = base.tablesByDatabase;
   }
 
@@ -291,6 +294,21 @@ public final class Catalog {
     Catalog copy = new Catalog(generation, position, visible);
     copy.doneRowCounts.putAll(doneRowCounts);
     return copy;
+  }
+
+  /** Returns a copy, only for display, with the sizes of tables by id. */
+  Catalog withSizes(Map<Long, TableSize> sizesByTableId) {
+    Catalog copy = new Catalog(generation, position, copyObjects());
+    copy.doneRowCounts.putAll(doneRowCounts);
+    copy.sizes.putAll(sizesByTableId);
+    return copy;
+  }
+
+  /** Without {@link #withSizes}, it has only the row count of the last ANALYZE TABLE. */
+  public TableSize getSize(long tableId) {
+    TableStatistics statistics = findStatistics(tableId);
+    return sizes.getOrDefault(
+        tableId, new TableSize(statistics == null ? 0 : statistics.rowCount(), 0, 0));
   }
 
   @Nullable Long findDoneRowCount(SchemaJob job) {

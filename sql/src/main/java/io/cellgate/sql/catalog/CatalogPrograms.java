@@ -44,7 +44,8 @@ public final class CatalogPrograms {
     LOCK_EMPTY_TABLE(LoadPrograms::lockEmptyTable),
     MARK_LOADED(LoadPrograms::markLoaded),
     READ_LOADED(LoadPrograms::readLoaded),
-    PUBLISH_LOADED(LoadPrograms::publishLoaded);
+    PUBLISH_LOADED(LoadPrograms::publishLoaded),
+    SAMPLE_RANGE(RangeSample::samplePage);
 
     @SuppressWarnings("ImmutableEnumChecker") // A ShardProgram is immutable by contract.
     private final ShardProgram program;

@@ -11,10 +11,14 @@ import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.schema.TableDefinition;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Rewrites SHOW, DESCRIBE and queries on information_schema as a SELECT from constant rows. */
 public final class MetadataQueries {
+  private static final Pattern SIZE_COLUMN =
+      Pattern.compile("(?i)TABLE_ROWS|(ROW|DATA|INDEX)_LENGTH");
+
   private MetadataQueries() {}
 
   public static boolean isMetadataQuery(Statement statement, @Nullable String currentDatabase) {
@@ -35,6 +39,19 @@ public final class MetadataQueries {
       case Select select ->
           readsTable("TABLES", select.from(), currentDatabase)
               || showsJobs(select, currentDatabase);
+      default -> false;
+    };
+  }
+
+  /** Returns whether the result can depend on the sizes of tables, which are costly to estimate. */
+  public static boolean showsSizes(Statement statement, @Nullable String currentDatabase) {
+    return switch (statement) {
+      case ShowStatement show -> show.subject() == ShowStatement.Subject.TABLE_STATUS;
+      // The text of the syntax tree has the name of every column in it.
+      case Select select ->
+          readsTable("TABLES", select.from(), currentDatabase)
+              && (select.items().stream().anyMatch(Select.AllColumns.class::isInstance)
+                  || SIZE_COLUMN.matcher(select.toString()).find());
       default -> false;
     };
   }

@@ -4,6 +4,7 @@ import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.KeyPartColumns;
 import io.cellgate.sql.catalog.RowIdColumn;
+import io.cellgate.sql.catalog.TableSize;
 import io.cellgate.sql.expression.SessionTimeZone;
 import io.cellgate.sql.schema.ColumnDefinition;
 import io.cellgate.sql.schema.DefaultKind;
@@ -23,7 +24,6 @@ final class SchemaTables {
 
   private SchemaTables() {}
 
-  /** Row counts and sizes would need a read of every shard, so they are 0. */
   static MetadataTable describeTables(Catalog catalog, List<TableDefinition> tables) {
     MetadataTable result =
         new MetadataTable(
@@ -37,6 +37,7 @@ final class SchemaTables {
         result.addRow(ViewTables.createTableRow(table));
         continue;
       }
+      TableSize size = catalog.getSize(table.id());
       result.addRow(
           CATALOG_NAME,
           table.database(),
@@ -45,11 +46,11 @@ final class SchemaTables {
           ENGINE,
           10,
           "Dynamic",
+          size.rowCount(),
+          size.rowBytes() / Math.max(1, size.rowCount()),
+          size.rowBytes(),
           0,
-          0,
-          0,
-          0,
-          0,
+          size.indexBytes(),
           0,
           table.findAutoIncrementColumn() < RowIdColumn.getFirstVisibleColumn(table)
               ? null

@@ -93,6 +93,8 @@ final class ProgramBoundsTest {
     assertCallsAreBounded("ANALYZE TABLE");
     assertThat(isTableEmpty("files")).isFalse();
     assertCallsAreBounded("the search for a row");
+    assertThat(database.estimateSize("files").rowCount()).isPositive();
+    assertCallsAreBounded("the estimate of a size");
     loadPriorCatalog();
     assertCallsAreBounded("the read of the prior catalog");
     repairLostKeyChange();

@@ -1,6 +1,7 @@
 package io.cellgate.sql.execution;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,8 +18,10 @@ import io.cellgate.sql.Warnings;
 import io.cellgate.sql.ast.DdlStatement;
 import io.cellgate.sql.ast.Statement;
 import io.cellgate.sql.catalog.AutoIncrementAllocator;
+import io.cellgate.sql.catalog.Catalog;
 import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.DdlExecutor;
+import io.cellgate.sql.catalog.TableSize;
 import io.cellgate.sql.expression.Constant;
 import io.cellgate.sql.expression.ParameterSlot;
 import io.cellgate.sql.expression.SessionTimeZone;
@@ -172,6 +175,15 @@ final class TestDatabase implements StatementEnvironment {
     StatementResult result = statement.result;
     return List.of(
         "affected %d, matched %d".formatted(result.affectedRows(), result.matchedRows()));
+  }
+
+  TableSize estimateSize(String tableName) {
+    Catalog catalog = catalogCache.getCatalog();
+    TableDefinition table = requireNonNull(catalog.findTable("app", tableName));
+    CompletableFuture<Catalog> result = new CompletableFuture<>();
+    TableSize.estimateSizes(cluster, loop, catalog, List.of(table), 0, result::complete);
+    loop.runUntil(result::isDone);
+    return result.join().getSize(table.id());
   }
 
   Transaction beginTransaction() {
