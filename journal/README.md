@@ -152,6 +152,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Foreign keys, CHECK constraints and generated columns](constraints.md)
 - [AUTO_INCREMENT beside explicit values](auto-increment.md)
 - [Temporary tables and CREATE TABLE ... SELECT](temporary-tables.md)
+- [Estimating the sizes of tables](table-sizes.md)
 
 ## Data in and out
 
@@ -167,6 +168,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The change stream](change-stream.md)
 - [Dumps and warnings](dumps-and-warnings.md)
 - [LOCK TABLES in a dump file](dump-table-locks.md)
+- [Loading table files through the log](ingestion.md)
 
 ## Test methods
 

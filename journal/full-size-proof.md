@@ -20,7 +20,7 @@ Without them, it answered 200,000 until the site loss, and no lower rate was run
 
 ## Method
 
-[`benchmarks/multi_host/run-step`](../benchmarks/multi_host/run-step) has the steps. They ran first on one machine, at 1,500 reads/s on 4 shards. The runs used 449 core-hours.
+`benchmarks/multi_host/run-step` has the steps. They ran first on one machine, at 1,500 reads/s on 4 shards. The runs used 449 core-hours.
 
 - **Cluster.** 256 shards, TLS, and three sites at a 40 ms round trip. 48 nodes, each on a host of 4 cores. Routers on hosts of 5 cores, clients and exports on hosts of 4: 400 cores in run 1, then 520.
 - **Machines.** AMD EPYC virtual machines, whose speed differs by a factor of 2. Traffic passes a tunnel that uses their cores. **The hypervisor withheld 45 to 95 cores**, up to 60% of a single host, and the affected hosts changed within minutes.

@@ -30,6 +30,7 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>prometheus/alerts.yml</include>
         <include>systemd/**</include>
       </includes>

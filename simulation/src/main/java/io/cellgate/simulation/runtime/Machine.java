@@ -172,7 +172,7 @@ public final class Machine {
   /**
    * Returns how much of its suspensions the process cannot know of: neither its wall clock nor a
    * message has shown that this time passed. The checks allow a lease or a proof to be that much
-   * older, which is a known issue in README.md.
+   * older, which is a limit in docs/faults.md.
    */
   public long getUndetectableNanos() {
     return scheduler.getTime() - resumeTime < MAX_PROOF_AGE_NANOS ? undetectableNanos : 0;
