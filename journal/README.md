@@ -32,6 +32,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Closing all of a node's shards at once](closed-position-batches.md)
 - [Choosing replicas by latency](latency-routing.md)
 - [Slow scans](slow-scans.md)
+- [Clock checks beside reads](concurrent-clock-checks.md)
 
 ## Transactions and locks
 

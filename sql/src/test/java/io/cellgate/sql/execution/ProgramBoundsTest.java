@@ -54,7 +54,19 @@ final class ProgramBoundsTest {
 
   /** No statement sends these. Exports and restores choose and test their own page sizes. */
   private static final Set<String> KINDS_OF_TOOLS =
-      Set.of("EXPORT", "SCAN_ENTRIES", "CLEAR_ENTRIES", "RESTORE_ENTRIES", "FIND_ENTRIES");
+      Set.of(
+          "EXPORT",
+          "SCAN_ENTRIES",
+          "CLEAR_ENTRIES",
+          "RESTORE_ENTRIES",
+          "FIND_ENTRIES",
+          "READ_FILE_OPTIONS",
+          "INGEST_RESTORED_FILE",
+          "INGEST_LOADED_FILE",
+          "LOCK_EMPTY_TABLE",
+          "MARK_LOADED",
+          "READ_LOADED",
+          "PUBLISH_LOADED");
 
   private final TestDatabase database = new TestDatabase(2, PageLimits.ON_PRIMARIES);
   private final MemoryCluster cluster = database.cluster;

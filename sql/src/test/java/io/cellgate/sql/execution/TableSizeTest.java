@@ -44,7 +44,6 @@ class TableSizeTest {
 
     TableSize size = database.estimateSize("t");
 
-    System.out.println("SIZE " + key + " " + size);
     assertThat(size.rowCount()).isBetween(ROW_COUNT / 2L, ROW_COUNT * 2L);
     assertThat(size.rowBytes() / size.rowCount()).isBetween(200L, 400L);
     assertThat(size.indexBytes()).isBetween(ROW_COUNT * 4L, size.rowBytes() / 2);
