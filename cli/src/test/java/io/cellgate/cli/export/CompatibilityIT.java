@@ -39,7 +39,8 @@ import org.junit.jupiter.params.provider.ValueSource;
       "8202c94-killed",
       "8202c94-stopped",
       "b02c3719-killed",
-      "7db1afcd-killed"
+      "7db1afcd-killed",
+      "1750bcff-killed"
     })
 class CompatibilityIT {
   private static final List<String> UNICODE_14_FIXTURES = List.of("format-1", "711bf83-stopped");

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * was killed. In each table, {@code amount} is {@code id * 37 % ROW_COUNT}.
  */
 @ParameterizedClass
-@ValueSource(strings = {"b02c3719-killed", "7db1afcd-killed"})
+@ValueSource(strings = {"b02c3719-killed", "7db1afcd-killed", "1750bcff-killed"})
 class UnfinishedWorkIT {
   private static final int ROW_COUNT = 240;
 
