@@ -6,7 +6,8 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The small I/O buffers of one event loop's clients. It reuses the most recent one, which is still
@@ -39,8 +40,11 @@ final class BufferStack {
     }
   }
 
-  /** Returns an allocator that uses this stack for small reads while {@code isOnLoop} holds. */
-  RecvByteBufAllocator createReceiveAllocator(BooleanSupplier isOnLoop) {
+  /**
+   * Returns an allocator that uses the stack of the channel's present loop, if any, for small
+   * reads.
+   */
+  static RecvByteBufAllocator createReceiveAllocator(Supplier<@Nullable BufferStack> findStack) {
     return new DefaultMaxMessagesRecvByteBufAllocator() {
       @Override
       public ExtendedHandle newHandle() {
@@ -54,9 +58,8 @@ final class BufferStack {
 
           @Override
           public ByteBuf allocate(ByteBufAllocator allocator) {
-            return nextBytes == BUFFER_BYTES && isOnLoop.getAsBoolean()
-                ? takeBuffer(allocator)
-                : super.allocate(allocator);
+            BufferStack stack = nextBytes == BUFFER_BYTES ? findStack.get() : null;
+            return stack == null ? super.allocate(allocator) : stack.takeBuffer(allocator);
           }
 
           @Override

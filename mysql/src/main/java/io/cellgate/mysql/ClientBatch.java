@@ -33,6 +33,11 @@ public final class ClientBatch {
     outputs.addItem(writer);
   }
 
+  /** Sends the waiting responses now, so that this batch refers to none of their connections. */
+  void flushOutputs() {
+    outputs.run();
+  }
+
   private static final class Stage<T> implements Runnable {
     private final Executor loop;
     private final Consumer<T> action;

@@ -97,6 +97,10 @@ final class CommandDispatcher {
     }
   }
 
+  boolean hasOpenCursor() {
+    return statements.hasOpenCursor();
+  }
+
   void closeStatements() {
     statements.clear();
   }

@@ -12,6 +12,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +48,6 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private final Ticker ticker;
   private final int id;
   private final ServerSettings settings;
-  private final ClientBatch batch;
   private final PacketSequence sequence = new PacketSequence();
   private final ConnectionBudget memoryBudget;
   private final BudgetReservation inputMemory;
@@ -54,6 +56,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private final ResponseWriter responses;
   private final Authenticator authenticator;
   private final CommandDispatcher dispatcher;
+  private ClientBatch batch;
   private @Nullable CommandHandler handler;
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private int capabilities;
@@ -74,6 +77,9 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   /** Not null while the channel is on another loop. */
   private @Nullable TlsHandshake handshake;
+
+  /** Whether {@link #moveToLoop} has begun, so that input waits for the new loop. */
+  private boolean isMoving;
 
   private boolean isDumpProgram;
   private boolean isMariaDbCLibrary;
@@ -113,7 +119,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     channel
         .config()
         .setRecvByteBufAllocator(
-            batch.buffers.createReceiveAllocator(channel.eventLoop()::inEventLoop));
+            BufferStack.createReceiveAllocator(() -> handshake == null ? batch.buffers : null));
     channel.pipeline().addLast(this);
     loginTimeout = scheduleClose(settings.loginTimeout());
     authenticator.writeGreeting(id);
@@ -189,6 +195,55 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /**
+   * Sends the last response, and returns whether {@link #moveToLoop} may follow. It must be called
+   * from a task of its own.
+   */
+  public boolean prepareMove() {
+    if (!isAuthenticated || isCommandRunning || isClosed || isDisconnected || isMoving) {
+      return false;
+    }
+    batch.flushOutputs();
+    packets.flush();
+    return channel.isActive()
+        && !isInputBatched
+        && !input.isReadable()
+        && !decoder.isInPayload()
+        && !packets.hasQueuedOutput()
+        && !dispatcher.hasOpenCursor();
+  }
+
+  /**
+   * Moves the channel to {@code target}, whose batch is {@code targetBatch}, and cancels its idle
+   * timeout. No method may be called until {@code onEnd} runs: with true on {@code target}, or with
+   * false on the present loop if the channel has closed first.
+   */
+  public void moveToLoop(EventLoop target, ClientBatch targetBatch, Consumer<Boolean> onEnd) {
+    isMoving = true;
+    idleCheck.cancel();
+    Runnable finishMove =
+        () -> {
+          batch = targetBatch;
+          packets.setBuffers(targetBatch.buffers);
+          isMoving = false;
+          onEnd.accept(true);
+          processInput();
+        };
+    channel
+        .deregister()
+        .addListener(_ -> {
+          if (channel.isOpen()) {
+            // The listener is added first, so it runs before the target's first read.
+            target.register(
+                new DefaultChannelPromise(channel, target).addListener(_ -> finishMove.run()));
+          } else {
+            isMoving = false;
+            onEnd.accept(false);
+            processInput();
+          }
+        });
+  }
+
   public boolean isClosed() {
     return isClosed;
   }
@@ -237,7 +292,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     }
     appendInput(message);
     // Input is charged to its budget only when it is processed, so only a short one may wait.
-    if (isAuthenticated && !isInputBatched && input.readableBytes() < BufferStack.BUFFER_BYTES) {
+    if (isAuthenticated
+        && !isInputBatched
+        && !isMoving
+        && input.readableBytes() < BufferStack.BUFFER_BYTES) {
       isInputBatched = true;
       batch.addInput(this);
     } else {
@@ -442,7 +500,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void processInput() {
-    if (isProcessingInput || handshake != null) {
+    if (isProcessingInput || isMoving || handshake != null) {
       return;
     }
     isProcessingInput = true;

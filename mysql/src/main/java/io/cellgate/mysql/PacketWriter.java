@@ -25,10 +25,10 @@ final class PacketWriter {
 
   private final Channel channel;
   private final ByteBufAllocator allocator;
-  private final BufferStack buffers;
   private final ConnectionBudget outputBudget;
   private final ConnectionBudget bufferBudget;
   private final PacketSequence sequence;
+  private BufferStack buffers;
 
   /** Null if output must pass the channel's pipeline. */
   private @Nullable Socket socket;
@@ -147,6 +147,10 @@ final class PacketWriter {
     }
   }
 
+  void setBuffers(BufferStack newBuffers) {
+    buffers = newBuffers;
+  }
+
   boolean hasUnsentPackets() {
     return buffer != null;
   }
@@ -228,7 +232,7 @@ final class PacketWriter {
     releaseAfterWrite();
   }
 
-  private boolean hasQueuedOutput() {
+  boolean hasQueuedOutput() {
     return channel.isActive()
         && channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
   }

@@ -63,6 +63,10 @@ final class StatementBinding {
     return cursor;
   }
 
+  boolean hasOpenCursor() {
+    return cursor != null && !cursor.isClosed();
+  }
+
   void closeCursor() {
     if (cursor != null) {
       cursor.close();

@@ -65,6 +65,10 @@ final class StatementTable {
     }
   }
 
+  boolean hasOpenCursor() {
+    return entries.values().stream().anyMatch(entry -> entry.binding().hasOpenCursor());
+  }
+
   void clear() {
     entries.values().forEach(this::releaseMemory);
     entries.clear();

@@ -136,7 +136,7 @@ final class TopologyCommand {
               .createPlacement(routerHostsBySite, this);
       ClusterSettings settings =
           ClusterSettings.create(
-              dataDirectory, !noTls, allowFaults, Duration.ZERO, CacheSize.AUTOMATIC, 0);
+              dataDirectory, !noTls, allowFaults, Duration.ZERO, CacheSize.AUTOMATIC);
       ClusterConfig config = new ClusterConfig(file, settings, placement);
       for (Path path : List.of(config.getFile(), config.getSecrets().directory())) {
         if (Files.exists(path)) {

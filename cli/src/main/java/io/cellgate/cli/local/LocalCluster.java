@@ -142,14 +142,13 @@ public final class LocalCluster {
     int shardCount = Objects.requireNonNullElse(options.shardCount(), DEFAULT_SHARD_COUNT);
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    LocalSizing sizing =
-        LocalSizing.compute(shardCount, Runtime.getRuntime().availableProcessors());
+    int nodesPerSite =
+        LocalSizing.computeNodesPerSite(shardCount, Runtime.getRuntime().availableProcessors());
     PlacementPlanner planner =
         new PlacementPlanner(
             HOSTS_BY_SITE,
             shardCount,
-            Objects.requireNonNullElse(
-                options.layout(), NodeLayout.createPerSite(sizing.nodesPerSite())));
+            Objects.requireNonNullElse(options.layout(), NodeLayout.createPerSite(nodesPerSite)));
     long nodeCount = planner.getNodeIds().size();
     if (nodeCount * MIN_PROCESS_BYTES > memoryBytes) {
       throw new CommandException(
@@ -171,8 +170,7 @@ public final class LocalCluster {
             true,
             Objects.requireNonNullElse(options.linkRoundTrip(), DEFAULT_LINK_ROUND_TRIP),
             Math.clamp(
-                (memoryBytes >> 20) / 8 / nodeCount, 4, placement.computeLocalCacheMebibytes()),
-            sizing.routerThreadCount());
+                (memoryBytes >> 20) / 8 / nodeCount, 4, placement.computeLocalCacheMebibytes()));
     return new ClusterConfig(
         dataDirectory.resolve(ClusterConfig.LOCAL_FILE_NAME),
         settings.withReplaceAfter(

@@ -30,9 +30,19 @@ public final class CoalescedTimer {
     }
   }
 
-  private void runTask() {
+  /** Wakes the loop no more, until the next {@link #runIfDue} that runs the task. */
+  public void suspend() {
+    timer.cancel();
+  }
+
+  /** Starts a new interval. */
+  public void restart() {
     lastRunNanoTime = loop.nanoTime();
     restartTimer();
+  }
+
+  private void runTask() {
+    restart();
     task.run();
   }
 

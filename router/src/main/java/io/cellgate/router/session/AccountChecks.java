@@ -67,6 +67,7 @@ final class AccountChecks {
    */
   void confirmLogin(Account account) {
     loginWait.cancel();
+    loginWait = Cancellable.NONE;
     setLoginHash(account.passwordHash());
     if (checkRemainingNanos(Staleness.CURRENT) < 0) {
       awaitLoginConfirmation();
@@ -116,6 +117,11 @@ final class AccountChecks {
     return loginHash == null || loginHash.equals(account.passwordHash());
   }
 
+  /** See {@link SessionState#isMovable}. */
+  boolean isMovable() {
+    return loginWait.equals(Cancellable.NONE);
+  }
+
   void close() {
     cancelCommandWait();
     loginWait.cancel();
@@ -132,6 +138,7 @@ final class AccountChecks {
   }
 
   private void finishLoginConfirmation(@Nullable Account account) {
+    loginWait = Cancellable.NONE;
     if (account != null && !isLoginValid(account)) {
       state.connection.close();
     }

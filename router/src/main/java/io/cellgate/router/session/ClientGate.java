@@ -10,7 +10,6 @@ import io.cellgate.sql.ast.SessionStatement;
 import io.cellgate.sql.ast.Statement;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -223,16 +222,13 @@ public final class ClientGate {
   }
 
   private long countActiveSessions() {
-    return server.loops.stream()
-        .map(loop ->
-            CompletableFuture.supplyAsync(
-                () ->
-                    loop.sessions.values().stream()
-                        .filter(session -> isActive(session.getState()))
-                        .count(),
-                loop.loop::execute))
-        .mapToLong(CompletableFuture::join)
-        .sum();
+    return server
+        .visitLoops(loop ->
+            loop.sessions.values().stream()
+                .filter(session -> isActive(session.getState()))
+                .toList())
+        .join()
+        .size();
   }
 
   private static boolean holdsLocks(SessionState state) {

@@ -61,6 +61,11 @@ final class HeldTableLocks {
     return tables.isEmpty();
   }
 
+  /** See {@link SessionState#isMovable}. */
+  boolean isMovable() {
+    return tables.isEmpty() && !isRemovingExpiredLocks;
+  }
+
   long getOwnerId() {
     return ownerId;
   }

@@ -3,7 +3,6 @@ package io.cellgate.router.session;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.cellgate.core.position.PositionToken;
-import io.cellgate.core.runtime.EventLoop;
 import io.cellgate.core.shard.Cluster;
 import io.cellgate.mysql.ClientBatch;
 import io.cellgate.mysql.StateChange;
@@ -15,6 +14,7 @@ import io.cellgate.sql.catalog.CatalogCache;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.sql.parser.Normalizer;
 import io.cellgate.transport.netty.LoopPacer;
+import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.PeerLiveness;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +29,10 @@ final class LoopState {
   /** A prime, since a coarse clock makes all positions multiples of its resolution. */
   private static final int ENCODED_TOKEN_COUNT = 61;
 
-  final EventLoop loop;
+  /** In {@link ServerState#loops}. */
+  final int index;
+
+  final NettyEventLoop loop;
   final LoopPacer pacer;
   final ClientBatch clientBatch;
   final Cluster cluster;
@@ -49,7 +52,8 @@ final class LoopState {
 
   private record EncodedToken(long position, List<StateChange> changes) {}
 
-  LoopState(SqlLoop sqlLoop, long clusterId, CatalogCache catalogs) {
+  LoopState(int index, SqlLoop sqlLoop, long clusterId, CatalogCache catalogs) {
+    this.index = index;
     this.loop = sqlLoop.loop();
     this.pacer = sqlLoop.loop().getPacer();
     this.clientBatch = new ClientBatch(loop::execute);
@@ -69,14 +73,14 @@ final class LoopState {
 
   /** Most reads share the site cut or a recent commit position, whose token is encoded once. */
   List<StateChange> getTokenChange(long position) {
-    int index = Math.floorMod(position, ENCODED_TOKEN_COUNT);
-    EncodedToken encoded = encodedTokens[index];
+    int slot = Math.floorMod(position, ENCODED_TOKEN_COUNT);
+    EncodedToken encoded = encodedTokens[slot];
     if (encoded == null || encoded.position() != position) {
       String token = PositionToken.encode(clusterId, position);
       encoded =
           new EncodedToken(
               position, List.of(StateChange.ofVariable(SystemVariables.POSITION_TOKEN, token)));
-      encodedTokens[index] = encoded;
+      encodedTokens[slot] = encoded;
     }
     return encoded.changes();
   }

@@ -49,6 +49,7 @@ final class NamedLocks {
   private Cancellable renewalTimer = Cancellable.NONE;
   private @Nullable LockAcquisition runningAcquisition;
   private boolean isDdlRunning;
+  private int runningRenewalCount;
 
   private static final class HeldLock {
     private final Owner owner;
@@ -273,6 +274,16 @@ final class NamedLocks {
     return locks.isEmpty();
   }
 
+  /** See {@link SessionState#isMovable}. */
+  boolean isMovable() {
+    return locks.isEmpty() && !isDdlRunning && runningRenewalCount == 0;
+  }
+
+  /** Cancels the timer that remains after the release of the last lock. */
+  void cancelRenewals() {
+    renewalTimer.cancel();
+  }
+
   /** {@code leaseStartTime} is the {@link #getProofTime} before the acquisition was sent. */
   void addLock(String name, Owner owner, long leaseStartTime) {
     locks.put(name, new HeldLock(owner, leaseStartTime + VALIDITY_NANOS));
@@ -368,6 +379,12 @@ final class NamedLocks {
       return;
     }
     held.isRenewing = true;
+    runningRenewalCount++;
+    Runnable finishRenewal =
+        () -> {
+          held.isRenewing = false;
+          runningRenewalCount--;
+        };
     long startTime = getProofTime();
     getStore()
         .changeLock(
@@ -376,14 +393,14 @@ final class NamedLocks {
             held.owner,
             Callback.of(
                 lock -> {
-                  held.isRenewing = false;
+                  finishRenewal.run();
                   if (lock.isOwnedBy(held.owner)) {
                     held.validUntilTime = startTime + VALIDITY_NANOS;
                   } else if (held.equals(locks.get(name))) {
                     closeAfterExpiry(ClusterError.OUTCOME_UNKNOWN, name);
                   }
                 },
-                _ -> held.isRenewing = false));
+                _ -> finishRenewal.run()));
   }
 
   private void closeAfterExpiry(ClusterError code, String name) {

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class ServerState {
   final SqlServerOptions options;
   final List<LoopState> loops;
+  final SessionMoves moves;
   final SessionCounters counters;
   final ClientGate gate = new ClientGate(this);
   final CatalogCache catalogs = new CatalogCache();
@@ -68,7 +70,11 @@ final class ServerState {
     this.options = options;
     rootAccount = new Account(Account.ROOT_USER, 0, options.rootPassword(), AccessLevel.ADMIN);
     loops =
-        sqlLoops.stream().map(loop -> new LoopState(loop, options.clusterId(), catalogs)).toList();
+        IntStream.range(0, sqlLoops.size())
+            .mapToObj(
+                index -> new LoopState(index, sqlLoops.get(index), options.clusterId(), catalogs))
+            .toList();
+    moves = new SessionMoves(loops, processCounters);
     loops.getFirst().cluster.addDataLossListener(allocator::invalidateRanges);
     counters = new SessionCounters(processCounters);
     defaultSettings = new SessionSettings(new SystemVariables(options));
@@ -114,22 +120,30 @@ final class ServerState {
   /** Runs {@code visitor} on each loop in turn, and passes all its results to {@code caller}. */
   <T> void visitLoops(
       Function<LoopState, List<T>> visitor, LoopState caller, Callback<List<T>> callback) {
-    CompletableFuture<List<T>> results = CompletableFuture.completedFuture(List.of());
-    for (LoopState loop : loops) {
-      results =
-          results.thenApplyAsync(
-              previous -> Stream.concat(previous.stream(), visitor.apply(loop).stream()).toList(),
-              loop.loop::execute);
-    }
     var _ =
-        results.whenCompleteAsync(
-            (result, failure) -> {
-              if (failure == null) {
-                callback.onSuccess(result);
-              } else {
-                callback.onFailure(ClusterError.INTERNAL.toException(failure.toString()));
-              }
-            },
-            caller.loop::execute);
+        visitLoops(visitor)
+            .whenCompleteAsync(
+                (result, failure) -> {
+                  if (failure == null) {
+                    callback.onSuccess(result);
+                  } else {
+                    callback.onFailure(ClusterError.INTERNAL.toException(failure.toString()));
+                  }
+                },
+                caller.loop::execute);
+  }
+
+  /** Runs {@code visitor} on each loop in turn, while no session moves between them. */
+  <T> CompletableFuture<List<T>> visitLoops(Function<LoopState, List<T>> visitor) {
+    return moves.runVisit(() -> {
+      CompletableFuture<List<T>> results = CompletableFuture.completedFuture(List.of());
+      for (LoopState loop : loops) {
+        results =
+            results.thenApplyAsync(
+                previous -> Stream.concat(previous.stream(), visitor.apply(loop).stream()).toList(),
+                loop.loop::execute);
+      }
+      return results;
+    });
   }
 }

@@ -106,6 +106,7 @@ final class Session implements CommandHandler {
       hasParseBytes = false;
       parseMemory.releaseAll();
     }
+    server.moves.onCommandEnd(this);
   }
 
   @Override

@@ -66,7 +66,6 @@ public final class SessionState implements StatementEnvironment, VariableReader 
 
   final ServerState server;
   final StatementTimer timer = new StatementTimer(this);
-  final LoopState loop;
   final MysqlConnection connection;
   final Diagnostics diagnostics;
   final AccountChecks accountChecks;
@@ -76,6 +75,12 @@ public final class SessionState implements StatementEnvironment, VariableReader 
   final HeldTableLocks tableLocks = new HeldTableLocks(this);
   final NamedLocks namedLocks;
   final TemporaryTables temporaryTables;
+
+  /** It changes only while {@link #isMovable} holds and no command runs. */
+  LoopState loop;
+
+  /** The last plan of {@link SessionMoves} that has chosen this session's loop. */
+  LoopBalancer.Plan appliedPlan;
 
   /** The calls on named locks of the running statement, if it has any. */
   @Nullable LockCalls lockCalls;
@@ -133,6 +138,7 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     this.server = server;
     this.temporaryTables = new TemporaryTables(server.privateTables, this::getBudgetOwner);
     this.loop = loop;
+    this.appliedPlan = server.moves.getPlan();
     this.connection = connection;
     this.diagnostics = new Diagnostics(connection.getMemoryBudget());
     var _ = connection.getChannel().closeFuture().addListener(_ -> diagnostics.close());
@@ -166,6 +172,14 @@ public final class SessionState implements StatementEnvironment, VariableReader 
     primaryStatementCount = 0;
     lastInsertId = 0;
     diagnostics.reset();
+  }
+
+  /** Returns whether, between commands, nothing of this session refers to {@link #loop}. */
+  boolean isMovable() {
+    return transaction.isMovable()
+        && namedLocks.isMovable()
+        && tableLocks.isMovable()
+        && accountChecks.isMovable();
   }
 
   void beginStatement() {

@@ -15,6 +15,7 @@ import io.cellgate.sql.ast.AccessLevel;
 import io.cellgate.sql.catalog.Account;
 import io.cellgate.sql.catalog.CatalogCache.Staleness;
 import io.cellgate.transport.netty.EventLoops;
+import io.cellgate.transport.netty.NettyEventLoop;
 import io.cellgate.transport.netty.PeerLiveness;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -32,7 +33,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A router's MySQL endpoint. Each connection stays on the event loop that accepted it. */
+/** A router's MySQL endpoint. Each connection belongs to one event loop at a time. */
 public final class SqlServer implements AutoCloseable {
   private static final long MAX_CURSOR_BYTES = 8L << 30;
 
@@ -100,6 +101,17 @@ public final class SqlServer implements AutoCloseable {
 
   public ClientGate getGate() {
     return server.gate;
+  }
+
+  /**
+   * Serves the clients on as few of the loops as carry their load, but at least {@code
+   * minLoopCount}.
+   *
+   * @param loops those that the constructor was given
+   * @param timerLoop another loop, whose timers a saturated one does not delay
+   */
+  public void startBalancing(EventLoops loops, int minLoopCount, NettyEventLoop timerLoop) {
+    server.moves.startBalancing(minLoopCount, timerLoop, loops::setActiveCount);
   }
 
   /**

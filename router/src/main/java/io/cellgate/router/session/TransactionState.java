@@ -121,6 +121,11 @@ public final class TransactionState {
     return phase.isOpen();
   }
 
+  /** See {@link SessionState#isMovable}. */
+  boolean isMovable() {
+    return !isOpen() && session == null && !readCut.isSet();
+  }
+
   /** Returns whether the open transaction's statements run at a cut that is already chosen. */
   public boolean hasFixedCut() {
     return isPinned && transaction == null;

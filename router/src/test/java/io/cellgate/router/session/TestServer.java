@@ -26,8 +26,12 @@ import java.util.Properties;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
-/** Routers on one event loop, over an in-memory cluster with a database {@code app}. */
+/**
+ * Routers that accept connections on one event loop, over an in-memory cluster with a database
+ * {@code app}.
+ */
 final class TestServer implements AutoCloseable {
   static final long CLUSTER_ID = 42;
   static final String PASSWORD = "root-secret";
@@ -39,12 +43,13 @@ final class TestServer implements AutoCloseable {
   volatile RouterPeers peers = this::confirmCatalog;
 
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
-  private final EventLoops loops = new EventLoops("sql-test", 1, fatalErrors::add);
+  private final EventLoops loops = new EventLoops("sql-test", 2, fatalErrors::add);
   private final List<SqlServer> routers = new CopyOnWriteArrayList<>();
   private final List<Connection> connections = new ArrayList<>();
   private final int firstPort;
 
   TestServer() throws SQLException {
+    loops.setActiveCount(1);
     cluster = new ObservedCluster(loops.getLoops().getFirst());
     firstPort = startRouter(SessionLimits.DEFAULT, null);
     try (Connection connection = connect("mysql", firstPort, "", "root", PASSWORD)) {
@@ -65,8 +70,23 @@ final class TestServer implements AutoCloseable {
     return startRouter(limits, readLog, cluster, tls);
   }
 
+  /** The second loop has a cluster of its own, so its sessions can use no table or account. */
+  int startRouterWithTwoLoops(SslContext tls) {
+    NettyEventLoop secondLoop = loops.getLoops().getLast();
+    return startRouter(
+        SessionLimits.DEFAULT,
+        null,
+        cluster,
+        tls,
+        new SqlLoop(secondLoop, new ObservedCluster(secondLoop)));
+  }
+
   private int startRouter(
-      SessionLimits limits, Path readLog, ObservedCluster view, SslContext tls) {
+      SessionLimits limits,
+      Path readLog,
+      ObservedCluster view,
+      SslContext tls,
+      SqlLoop... otherLoops) {
     NettyEventLoop loop = loops.getLoops().getFirst();
     SqlServerOptions options =
         new SqlServerOptions(
@@ -83,7 +103,12 @@ final class TestServer implements AutoCloseable {
             CLUSTER_ID, "router", Map.of(), new byte[32], null, InjectedLinks.createDisabled());
     RouterLinks links =
         new RouterLinks(loop, new NettyNetwork(loop, credentials), () -> List.of("router"));
-    SqlServer router = new SqlServer(options, List.of(new SqlLoop(loop, view)), links, counters);
+    SqlServer router =
+        new SqlServer(
+            options,
+            Stream.concat(Stream.of(new SqlLoop(loop, view)), Stream.of(otherLoops)).toList(),
+            links,
+            counters);
     routers.add(router);
     return router
         .listen(

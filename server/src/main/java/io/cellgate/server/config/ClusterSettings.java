@@ -13,7 +13,7 @@ import java.util.HexFormat;
  *
  * @param listenAddress the address that every process binds; empty for its own host's
  * @param nodeCacheMebibytes a size, or {@link CacheSize#AUTOMATIC}
- * @param routerThreadCount 0 for one per core
+ * @param routerThreadCount 0 for as many as the load needs, up to one per core
  * @param commitWait whether routers hold replies even while that is not cheap. Reads then wait for
  *     no failover under light load either. It is off by default because such writes take longer;
  *     turn it on if read latency matters more. See journal/reads-in-a-failover.md
@@ -53,8 +53,7 @@ public record ClusterSettings(
       boolean tls,
       boolean allowFaults,
       Duration linkRoundTrip,
-      int nodeCacheMebibytes,
-      int routerThreadCount) {
+      int nodeCacheMebibytes) {
     return new ClusterSettings(
         new SecureRandom().nextLong(),
         Instant.now(),
@@ -66,7 +65,7 @@ public record ClusterSettings(
         linkRoundTrip,
         nodeCacheMebibytes,
         DEFAULT_ROUTER_CACHE_MEBIBYTES,
-        routerThreadCount,
+        /* routerThreadCount= */ 0,
         DEFAULT_PACING_INTERVAL_MICROS,
         false,
         false,

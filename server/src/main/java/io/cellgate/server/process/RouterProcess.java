@@ -127,6 +127,7 @@ public final class RouterProcess {
                 new RouterServer(monitor, probe, sqlServer),
                 new PlacementAgent(context, () -> false),
                 networks));
+    sqlServer.startBalancing(loops, Math.max(1, threadCount), controlLoop);
     startListening(context, loops, sqlServer);
     StatusPage statusPage = new StatusPage(admin::getStatus, sqlServer::verifyReader);
     Map<String, Function<HttpHeaders, HttpPage>> pages = new HashMap<>(statusPage.getPages());

@@ -52,7 +52,7 @@ public final class TestConfigs {
         };
     return new ClusterConfig(
         directory.resolve("topology.json"),
-        ClusterSettings.create("data", true, false, Duration.ZERO, 64, 0),
+        ClusterSettings.create("data", true, false, Duration.ZERO, 64),
         new PlacementPlanner(hostsBySite, shardCount, layout)
             .createPlacement(routerHostsBySite, ports));
   }

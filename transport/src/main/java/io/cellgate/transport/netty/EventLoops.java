@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** The event loop threads of a process: epoll on Linux, NIO elsewhere. */
@@ -45,6 +46,8 @@ public final class EventLoops implements AutoCloseable {
   private final EventLoopGroup group;
   private final ExecutorService blockingExecutor;
   private final List<NettyEventLoop> loops = new ArrayList<>();
+  private final AtomicInteger registrationCount = new AtomicInteger();
+  private volatile int activeCount;
 
   /**
    * Starts {@code loopCount} daemon threads.
@@ -61,9 +64,16 @@ public final class EventLoops implements AutoCloseable {
             new PacedIoHandler(
                 handlerFactory.newHandler(executor),
                 pacers.computeIfAbsent(executor, _ -> new LoopPacer(tolerance)));
+    activeCount = loopCount;
     group =
         new MultiThreadIoEventLoopGroup(
             loopCount, new DefaultThreadFactory(threadName, true), pacedFactory) {
+          @Override
+          public IoEventLoop next() {
+            int index = Math.floorMod(registrationCount.getAndIncrement(), activeCount);
+            return (IoEventLoop) loops.get(index).getExecutor();
+          }
+
           @Override
           protected IoEventLoop newChild(
               Executor executor, IoHandlerFactory factory, Object... arguments) {
@@ -113,6 +123,11 @@ public final class EventLoops implements AutoCloseable {
 
   public EventLoopGroup getGroup() {
     return group;
+  }
+
+  /** Makes {@link #getGroup} register new channels with only the first {@code loopCount} loops. */
+  public void setActiveCount(int loopCount) {
+    activeCount = loopCount;
   }
 
   public List<NettyEventLoop> getLoops() {
