@@ -73,6 +73,14 @@ final class SuspendedHostScenarioTest extends Scenario {
     assertReadSeesWrite("c", SCAN);
   }
 
+  /** The stale reply is there first, and the check that shows the suspension does not time out. */
+  @Test
+  void readBesideAClockCheckIsRepeatedAfterASuspension() {
+    suspendSharedHost(WallClock.STOPPED, "c", getNode(0, 4));
+
+    assertReadSeesWrite("c", SCAN, 1);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "STOPPED, AUTOCOMMIT",
@@ -320,10 +328,14 @@ final class SuspendedHostScenarioTest extends Scenario {
     (pauses.isEmpty() ? suspensions : pauses).forEach(Cancellable::cancel);
   }
 
-  /** The other hosts become reachable 400 ms after the read has begun. */
   private void assertReadSeesWrite(String site, SessionPlan plan) {
+    assertReadSeesWrite(site, plan, 400);
+  }
+
+  /** The other hosts become reachable {@code isolationMillis} after the read has begun. */
+  private void assertReadSeesWrite(String site, SessionPlan plan, int isolationMillis) {
     SessionRecord read = start(site, plan);
-    runForMillis(400);
+    runForMillis(isolationMillis);
     heal();
     simulation.waitForSessions();
     int writeCount = countSeenWrites(read).getFirst();
