@@ -147,7 +147,8 @@ public final class ClientGate {
         isMoveDue
             && !state.transaction.isOpen()
             && (isStopping || !state.hasAccess(AccessLevel.ADMIN));
-    if (!isMovable && !(isUnavailable && isEvictable(state))) {
+    // A login is accepted as soon as the problem ends, up to one check before the flag is cleared.
+    if (!isMovable && !(isUnavailable && !canServeConnections() && isEvictable(state))) {
       return false;
     }
     server.counters.redirectedClients.increment();
